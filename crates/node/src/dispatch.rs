@@ -5,6 +5,7 @@ use std::time::Duration;
 use tailwater_types::{Message, NodeId, WorkerIndex, WorkerSet};
 
 use crate::mailbox::{Event, Mailboxes};
+use crate::relay::build_backlog_notice;
 
 /// A reader of a connection pauses while a worker that it feeds has more queued bytes than this.
 const MAX_MAILBOX_BYTES: usize = 4 << 20;
@@ -63,6 +64,19 @@ impl Dispatcher {
             self.add_event(worker, Event::LinkReset(source), 0);
         }
         self.flush_batches();
+    }
+
+    /// Tells every worker here and at `source` that the bytes of `source` are arriving, although its heartbeats and
+    /// probes wait behind them.
+    pub fn report_backlog(&mut self, source: NodeId) {
+        self.broadcast_backlog(source);
+        self.add_event(self.own_worker, Event::Send(source, build_backlog_notice(self.own_worker)), 0);
+    }
+
+    pub(crate) fn broadcast_backlog(&mut self, node: NodeId) {
+        for worker in self.get_all_workers().iter() {
+            self.add_event(worker, Event::LinkBacklog(node), 0);
+        }
     }
 
     /// Hands over all batches. Returns the workers whose queues are now over their limit.

@@ -42,6 +42,11 @@ pub trait PeerSender: Outbox {
     fn get_loss_rate(&self, _node: NodeId) -> LossRate {
         LossRate::default()
     }
+
+    /// Returns the size of the flushed messages to `node` that still wait in this process.
+    fn get_queued_bytes(&self, _node: NodeId) -> usize {
+        0
+    }
 }
 
 /// The state that requests and job results act on.
@@ -227,6 +232,7 @@ impl Worker {
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
                 self.context.shard.update_loss_rates(|node| outbox.remote.get_loss_rate(node));
+                self.context.shard.set_relayed_nodes(outbox.remote.iter_relayed_nodes());
                 self.handle_tick(now);
                 outbox.remote.handle_tick(now);
             }
@@ -284,6 +290,7 @@ impl Worker {
         self.handle_own_events(now, events, outbox);
         outbox.local.flush_batches();
         outbox.remote.flush();
+        self.context.shard.update_send_queues(|node| outbox.remote.get_queued_bytes(node));
     }
 
     /// Delivers the messages between this worker's router and shard, without the mailbox.
@@ -336,6 +343,11 @@ impl Worker {
                     self.shared.snapshots.handle_link_reset(node);
                     self.shared.incumbents.record_link_reset(node);
                 }
+            }
+            Event::LinkBacklog(node) => {
+                self.context.shard.handle_link_backlog(node, now);
+                self.context.router.handle_link_backlog(node, now);
+                outbox.remote.record_backlog(node);
             }
             Event::WalSynced(sequence) => {
                 self.wal.handle_synced(sequence);

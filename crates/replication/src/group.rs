@@ -23,6 +23,7 @@ use crate::leadership::Timers;
 use crate::log_cache::LogShare;
 use crate::memory::MemoryPressure;
 use crate::output::Output;
+use crate::page_window::PageWindows;
 use crate::parking::ParkingBudget;
 use crate::proposals::ProposalContext;
 use crate::repair::Repair;
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub(crate) catch_up_budget: CatchUpBudget,
     pub(crate) transfer_budget: TransferBudget,
     pub(crate) parking_budget: ParkingBudget,
+    pub(crate) page_windows: PageWindows,
     pub(crate) directory: DirectoryDependents,
     pub(crate) output: Output,
     pub(crate) stats: ShardStats,
@@ -74,6 +76,7 @@ impl Context {
             catch_up_budget: CatchUpBudget::default(),
             transfer_budget: TransferBudget::default(),
             parking_budget: ParkingBudget::default(),
+            page_windows: PageWindows::default(),
             directory: DirectoryDependents::default(),
             output: Output::default(),
             stats: ShardStats::default(),
@@ -90,7 +93,13 @@ impl Context {
     }
 
     pub(crate) fn get_fitness(&self) -> Fitness {
-        if self.health.is_disk_stalled() { Fitness::Unfit } else { self.condition.fitness }
+        if self.health.is_disk_stalled() {
+            Fitness::Unfit
+        } else if self.health.depends_on_relays() {
+            self.condition.fitness.min(Fitness::Degraded)
+        } else {
+            self.condition.fitness
+        }
     }
 }
 

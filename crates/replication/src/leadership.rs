@@ -22,6 +22,11 @@ const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// After opening, a replica waits this long to hear from a leader and from its peers.
 const STARTUP_DELAY: Duration = Duration::from_millis(250);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A leader that is not fit resigns after this many transfers in a row have timed out.
+const MAX_EXPIRED_TRANSFER_COUNT: u32 = 3;
+/// The backlog of a link postpones a follower's campaign until its leader has been silent in the group for this long.
+const MAX_BACKLOG_SILENCE: Duration = Duration::from_secs(10);
+
 /// A replica's deadlines.
 #[derive(Debug)]
 pub(crate) struct Timers {
@@ -30,6 +35,8 @@ pub(crate) struct Timers {
     /// A leader's last quorum check, or another replica's last append from its leader.
     last_contact_at: Duration,
     transfer_deadline: Option<Duration>,
+    /// Transfers that have timed out despite commits since this leader was last fit, and the last one's commit index.
+    expired_transfers: (u32, LogIndex),
     /// Campaigns since the last contact with a leader.
     campaign_count: u32,
     /// Whether the leader's node has failed since the last append from it.
@@ -44,6 +51,7 @@ impl Timers {
             deadline: now + STARTUP_DELAY,
             last_contact_at: now,
             transfer_deadline: None,
+            expired_transfers: Default::default(),
             campaign_count: 0,
             is_leader_suspected: false,
             is_stagger_pending: true,
@@ -213,6 +221,10 @@ impl Group {
         if self.timers.transfer_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.expire_parked_writes(context);
             self.replica.set_transfer_target(None);
+            // Without a commit, one large entry may be in transit, which a resignation would discard.
+            let ((count, previous_index), index) =
+                (self.timers.expired_transfers, self.replica.get_commit_index());
+            self.timers.expired_transfers = (count + u32::from(index > previous_index), index);
             // Writes wait during a transfer, so they must get a turn before the next attempt.
             self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
             self.replica.request_heartbeat();
@@ -228,6 +240,14 @@ impl Group {
 
     fn start_campaign(&mut self, context: &mut Context) {
         let now = context.now;
+        let is_leader_delayed =
+            self.replica.get_leader().is_some_and(|leader| context.health.has_backlog(leader, now))
+                && !self.timers.is_leader_suspected
+                && now < self.timers.last_contact_at + MAX_BACKLOG_SILENCE;
+        if is_leader_delayed {
+            self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
+            return;
+        }
         if self.timers.is_stagger_pending {
             let delay = CAMPAIGN_STAGGER * self.get_campaign_rank(context);
             self.timers.set_deadline(now + delay, false);
@@ -291,14 +311,23 @@ impl Group {
         let (now, own_node) = (context.now, context.config.node_id);
         self.timers.deadline = get_next_heartbeat_time(self.id, now);
         // A connection that closed may be open again at once, so only silence counts here.
-        let is_responsive =
-            |node| node == own_node || context.health.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
+        let is_responsive = |node| {
+            node == own_node
+                || context.health.get_silence(node, now) <= crate::config::NODE_TIMEOUT
+                || context.health.has_backlog(node, now)
+        };
+        if context.get_fitness() == Fitness::Fit {
+            self.timers.expired_transfers.0 = 0;
+        }
         if !has_quorum(self.replica.get_log().get_membership(), is_responsive)
             || self.must_yield_to_followers(context)
         {
             return self.call_replica(context, |replica, environment| replica.resign_leadership(environment));
         }
-        if now >= self.timers.last_contact_at + GROUP_TIMEOUT {
+        let has_backlog =
+            self.replica.iter_followers().any(|follower| context.health.has_backlog(follower.node, now));
+        if now >= self.timers.last_contact_at + if has_backlog { MAX_BACKLOG_SILENCE } else { GROUP_TIMEOUT }
+        {
             self.timers.last_contact_at = now;
             self.call_replica(context, |replica, environment| replica.check_quorum(environment));
         }
@@ -317,16 +346,17 @@ impl Group {
     }
 
     /// A transfer waits for a commit, which a leader with a hung disk reaches only if no follower lags.
-    /// It cannot serve a snapshot either, so the followers must elect one of themselves.
+    /// It cannot serve a snapshot either, so the followers must elect one of themselves. The same holds for a
+    /// leader whose inbound link delays every acknowledgement beyond the timeout of a transfer.
     fn must_yield_to_followers(&self, context: &Context) -> bool {
         let is_healthy_follower = |node| {
-            context.health.get_fitness(node) > Fitness::Unfit
+            context.health.get_fitness(node) > context.get_fitness()
                 && self
                     .replica
                     .iter_followers()
                     .any(|follower| follower.node == node && !follower.is_rejoining)
         };
-        context.health.is_disk_hung()
+        (context.health.is_disk_hung() || self.timers.expired_transfers.0 >= MAX_EXPIRED_TRANSFER_COUNT)
             && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
     }
 }

@@ -33,6 +33,7 @@ mod leadership;
 mod log_cache;
 mod memory;
 mod output;
+mod page_window;
 mod parking;
 mod proposals;
 mod queries;

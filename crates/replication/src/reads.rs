@@ -122,6 +122,14 @@ impl Group {
             context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
         }
+        let node = read.requester.node;
+        if node != context.config.node_id {
+            read.request.max_bytes = context.page_windows.limit_page_bytes(
+                node,
+                read.request.max_bytes,
+                context.config.read_budget_bytes,
+            );
+        }
         match context.machines.plan_read(self.id, &read.request, self.leader.clock.read_time(context.now)) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
@@ -133,6 +141,7 @@ impl Group {
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
                     self.subscribe_reader(&read, page.info.stream_id, context);
+                    context.page_windows.record_page(node, page.data.len());
                 }
                 context.stats.read_count += 1;
                 context.send_reply(read.requester, Reply::Read(result));
@@ -143,6 +152,7 @@ impl Group {
                 if !context.reserve_read_bytes(reserved_bytes) {
                     return read.wait_for_budget(context);
                 }
+                context.page_windows.begin_stored_read(node, reserved_bytes);
                 self.subscribe_reader(&read, stored.info.stream_id, context);
                 let ticket =
                     ReadTicket { group: self.id, stream_id: stored.info.stream_id, read, reserved_bytes };
@@ -176,12 +186,14 @@ impl Shard {
         let ReadTicket { group, stream_id, mut read, reserved_bytes } = ticket;
         let context = &mut self.context;
         context.release_read_bytes(reserved_bytes);
+        context.page_windows.end_stored_read(read.requester.node, reserved_bytes);
         if result.is_err() && read.request.subscribes {
             // The router may never learn of its subscription.
             context.probe_subscription(read.requester, group, stream_id);
         }
         let reply = match (result, self.groups.mark_ready(group)) {
             (Ok(page), _) => {
+                context.page_windows.record_page(read.requester.node, page.data.len());
                 context.stats.read_count += 1;
                 Reply::Read(Ok(page))
             }

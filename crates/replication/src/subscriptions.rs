@@ -178,7 +178,8 @@ impl Shard {
         let probe_delay = SUBSCRIBER_PROBE_DELAY.max(SUBSCRIBER_PROBE_SPACING * nodes.len() as u32);
         for node in nodes {
             let silence = self.context.health.get_silence(node, now);
-            if silence > probe_delay + SUBSCRIBER_PROBE_TIMEOUT {
+            if silence > probe_delay + SUBSCRIBER_PROBE_TIMEOUT && !self.context.health.has_backlog(node, now)
+            {
                 self.drop_subscriber(node);
             } else if silence > probe_delay {
                 self.context.output.send_message(node, Message::Ping { worker: self.context.config.worker });

@@ -92,6 +92,11 @@ impl RouterHandle {
         self.update_router(|router| router.handle_link_reset(node, now));
     }
 
+    /// Reports that the link from or to `node` is moving bytes that hold up other messages.
+    pub fn handle_link_backlog(&self, node: NodeId, now: Duration) {
+        self.0.borrow_mut().requests.peers.record_backlog(node, now.as_millis() as u64);
+    }
+
     /// Sets the wall-clock time, from which the router tells when a tailed stream is due to expire.
     pub fn set_wall_time(&self, wall_time: tailwater_types::UnixMillis) {
         self.0.borrow_mut().requests.wall_time = wall_time;

@@ -51,6 +51,8 @@ enum Body {
         position: Position,
         message: Bytes,
     },
+    /// The receiver's bytes are arriving at the sender, ahead of its probes.
+    Backlog,
 }
 
 /// A message's index in the traffic from one worker to one node.
@@ -70,6 +72,11 @@ pub fn decode_relayed_message(message: &Message) -> Option<(NodeId, Message)> {
         return None;
     };
     Some((destination, codec::decode(&message).ok()?))
+}
+
+/// Returns the message that causes an [`Event::LinkBacklog`] at all workers of its receiver.
+pub(crate) fn build_backlog_notice(worker: WorkerIndex) -> Message {
+    Message::Relay { worker, payload: codec::encode(&Envelope::Direct(Body::Backlog)).into() }
 }
 
 /// A [`PeerSender`] that routes around cut paths.
@@ -117,6 +124,18 @@ impl<S: PeerSender> RelayingSender<S> {
         self.paths.get(&node).is_some_and(|path| path.session.is_some())
     }
 
+    /// Iterates over the nodes for which [`Self::is_relayed`] holds.
+    pub fn iter_relayed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.paths.iter().filter(|(_, path)| path.session.is_some()).map(|(node, _)| *node)
+    }
+
+    /// Handles an [`Event::LinkBacklog`].
+    pub fn record_backlog(&mut self, node: NodeId) {
+        if let Some(path) = self.paths.get_mut(&node) {
+            path.record_backlog(self.now);
+        }
+    }
+
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
         self.now += elapsed / self.addresses.count_nodes().div_ceil(MAX_FULL_RATE_NODE_COUNT).max(1) as u32;
@@ -153,6 +172,7 @@ impl<S: PeerSender> RelayingSender<S> {
                 (Some(path), None) => path.record_direct_answer(self.now),
                 (None, _) => {}
             },
+            Body::Backlog => self.dispatcher.broadcast_backlog(source),
             Body::Data { position, message } => self.receive_data(source, worker, position, &message),
         }
     }
@@ -320,6 +340,11 @@ impl<S: PeerSender> PeerSender for RelayingSender<S> {
 
     fn get_loss_rate(&self, node: NodeId) -> tailwater_types::LossRate {
         self.transport.get_loss_rate(node)
+    }
+
+    fn get_queued_bytes(&self, node: NodeId) -> usize {
+        let session = self.paths.get(&node).and_then(|path| path.session);
+        self.transport.get_queued_bytes(session.map_or(node, |session| session.relay))
     }
 }
 

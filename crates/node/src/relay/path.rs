@@ -73,6 +73,12 @@ impl Path {
         self.working_since.get_or_insert(now);
     }
 
+    /// Notes that the direct path is congested. Leaving it would send its backlog a second time.
+    pub fn record_backlog(&mut self, now: Duration) {
+        (self.recent_delay, self.candidate) = (MAX_DELAY, None);
+        self.unanswered_since = self.unanswered_since.map(|_| now);
+    }
+
     pub fn record_relayed_answer(&mut self, relay: NodeId, now: Duration) {
         let is_suspect = self.is_suspect(now);
         match &mut self.session {

@@ -174,8 +174,9 @@ impl Drop for Process {
     }
 }
 
-/// Starts nodes whose seeds are the nodes 1 to 3.
+/// Starts nodes whose seeds are the nodes 1 to `seed_count`.
 pub struct Launcher {
+    pub seed_count: u32,
     pub worker_count: usize,
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
@@ -207,7 +208,7 @@ impl Launcher {
             zone: String::new(),
             address: address.into(),
             client_url: format!("http://{address}"),
-            seeds: (1..=3).map(format_address).collect(),
+            seeds: (1..=self.seed_count).map(format_address).collect(),
             worker_count: self.worker_count,
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: 1 << 30,
@@ -327,6 +328,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
         let launcher = Launcher {
+            seed_count: 3,
             worker_count: 2,
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),

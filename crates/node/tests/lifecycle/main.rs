@@ -9,6 +9,7 @@ mod format_versions;
 mod identity;
 mod interrupted_restarts;
 mod large_snapshots;
+mod links;
 mod membership;
 mod old_rows;
 mod outdated_directories;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tailwater_raft::get_members;
+use tailwater_raft::{get_members, has_quorum, is_voter};
 use tailwater_types::{Fitness, Heartbeat, LossRate, Message, NodeId, UnixMillis};
 
 use super::FailureDetector;
@@ -19,6 +19,7 @@ pub(super) struct HeartbeatSchedule {
     are_peers_outdated: bool,
     /// The node's fitness in the previous tick.
     fitness: Fitness,
+    pub(super) depends_on_relays: bool,
 }
 
 impl FailureDetector {
@@ -78,6 +79,26 @@ impl Shard {
         self.context.health.note_link_reset(node);
         self.handle_node_failure(node);
         self.drop_subscriber(node);
+    }
+
+    /// Reports that the link from or to `node` is moving bytes that hold up other messages.
+    pub fn handle_link_backlog(&mut self, node: NodeId, now: Duration) {
+        if let Some(peer) = self.context.health.peers.get_mut(&node) {
+            peer.last_backlog_at = Some(now);
+        }
+    }
+
+    /// Sets the nodes to which messages take a relay. Call it before each tick.
+    pub fn set_relayed_nodes(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        let (relayed_nodes, own_node) = (BTreeSet::from_iter(nodes), self.context.config.node_id);
+        let is_reachable = |node| node == own_node || self.context.health.is_reachable(node);
+        let needs_relay = |membership| {
+            has_quorum(membership, is_reachable)
+                && !has_quorum(membership, |node| is_reachable(node) && !relayed_nodes.contains(&node))
+        };
+        let mut memberships = self.groups.iter().map(|group| group.replica.get_log().get_membership());
+        self.context.health.heartbeats.depends_on_relays = !relayed_nodes.is_empty()
+            && memberships.any(|membership| is_voter(membership, own_node) && needs_relay(membership));
     }
 
     pub(crate) fn receive_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {

@@ -36,11 +36,19 @@ const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 struct Peer {
     last_contact_at: Duration,
+    /// When its link last moved bytes that held up its messages, or those to it.
+    last_backlog_at: Option<Duration>,
     /// Absent while the node is down.
     up_since: Option<Duration>,
     /// The last heartbeat and its arrival time.
     heartbeat: Option<(Heartbeat, Duration)>,
     speed: PeerSpeed,
+}
+
+impl Peer {
+    fn has_backlog(&self, now: Duration) -> bool {
+        self.last_backlog_at.is_some_and(|time| now <= time + NODE_TIMEOUT)
+    }
 }
 
 /// Serves all of a shard's groups.
@@ -83,7 +91,7 @@ impl FailureDetector {
     fn note_link_reset(&mut self, node: NodeId) {
         self.link_reset_count += 1;
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.up_since = None;
+            (peer.up_since, peer.last_backlog_at) = (None, None);
         }
     }
 
@@ -96,7 +104,7 @@ impl FailureDetector {
                 peer.last_contact_at = now.min(peer.last_contact_at + elapsed);
             }
             let silence = now.saturating_sub(peer.last_contact_at);
-            if silence > NODE_TIMEOUT && peer.up_since.take().is_some() {
+            if silence > NODE_TIMEOUT && !peer.has_backlog(now) && peer.up_since.take().is_some() {
                 timed_out_nodes.push(node);
             }
             self.is_any_full |= peer.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.is_full);
@@ -125,6 +133,17 @@ impl FailureDetector {
 
     pub(crate) fn get_silence(&self, node: NodeId, now: Duration) -> Duration {
         self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_contact_at))
+    }
+
+    /// Returns whether a transfer in progress explains the silence of `node`.
+    pub(crate) fn has_backlog(&self, node: NodeId, now: Duration) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_backlog(now))
+    }
+
+    /// Returns whether this shard reaches a quorum of one of its groups only through relays. Nodes that do not reach
+    /// it directly may then have no path to it.
+    pub(crate) fn depends_on_relays(&self) -> bool {
+        self.heartbeats.depends_on_relays
     }
 
     fn find_live_heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {

@@ -3,6 +3,7 @@
 mod catch_up;
 mod clocks;
 mod cluster;
+mod congestion;
 mod corruption;
 mod forced_recovery;
 mod leadership;

@@ -38,6 +38,8 @@ use crate::{RouteError, RouterConfig, UnavailableCause};
 const REQUEST_TIMEOUT: Millis = 20_000;
 /// The backstop for a lost attempt on a responsive node. It doubles with each timeout.
 const FIRST_ATTEMPT_TIMEOUT: Millis = 3_000;
+/// A write's first attempt also gets the time to replicate its bytes beyond 1 MiB at this rate, because a copy adds to a slow link's backlog.
+const MIN_BYTES_PER_MILLISECOND: usize = 1 << 10;
 pub(crate) const MAX_ATTEMPT_TIMEOUT: Millis = 12_000;
 /// A request ID is the attempt number followed by this many bits of slot index.
 const SLOT_BITS: u32 = 20;
@@ -272,6 +274,8 @@ impl Requests {
         let request = Request::Write(StreamCommand { name, session, condition, operation });
         let slot = self.insert_entry(group, request, Owner::Client(None), byte_count);
         self.entries[slot].client_class = class;
+        let transfer_time = (byte_count.saturating_sub(1 << 20) / MIN_BYTES_PER_MILLISECOND) as Millis;
+        self.entries[slot].attempt_timeout = MAX_ATTEMPT_TIMEOUT.min(FIRST_ATTEMPT_TIMEOUT + transfer_time);
         self.entries[slot].has_implicit_condition = has_implicit_condition;
         self.dispatch_request(slot);
         Ok(slot)

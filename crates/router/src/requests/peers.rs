@@ -96,6 +96,13 @@ impl Peers {
         peer.is_suspect = false;
     }
 
+    /// Notes that pings to `node`, or its answers, wait behind bytes that are moving.
+    pub fn record_backlog(&mut self, node: NodeId, now: Millis) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.restart_silence(now);
+        }
+    }
+
     /// Returns whether `run_id` shows a restart that no failure has accounted for.
     pub fn record_run_id(&mut self, node: NodeId, run_id: RunId) -> bool {
         self.peers.entry(node).or_default().run_id.replace(run_id).is_some_and(|previous| previous != run_id)

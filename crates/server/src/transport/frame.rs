@@ -173,6 +173,11 @@ impl FrameReader {
         Ok(())
     }
 
+    /// Returns whether a message has arrived in part. Call it once [`Self::take_frame`] has returned `None`.
+    pub fn has_partial_frame(&self) -> bool {
+        !self.buffer.is_empty() || !self.continued_payload.is_empty()
+    }
+
     /// Removes the next frame and its continuations from the buffer and returns their payload, if it is complete.
     pub fn take_frame(&mut self) -> io::Result<Option<BytesMut>> {
         while let Some((payload, is_continued)) = self.take_single_frame()? {

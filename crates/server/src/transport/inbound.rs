@@ -1,11 +1,12 @@
 //! Reads message connections on a worker thread.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tailwater_node::{Dispatcher, Mailboxes};
-use tailwater_types::{NodeId, WorkerIndex, codec};
+use tailwater_types::{Message, NodeId, WorkerIndex, codec};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -15,6 +16,32 @@ use super::stream::{PeerStream, delay_acknowledgements, move_to_current_runtime}
 
 /// The kernel returns to immediate acknowledgements after a pause, so they are delayed again this often.
 const DELAYED_ACK_READ_COUNT: u32 = 8;
+
+/// Exceeds the interval of heartbeats, and is well below every timeout that a silent peer causes.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(120);
+/// A backlog that has held up the heartbeats for this long counts as silence, so that leaderships leave its sender.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(10);
+
+/// A period in which bytes keep arriving, and no heartbeat does.
+struct Backlog {
+    start_time: Instant,
+    report_time: Instant,
+}
+
+impl Backlog {
+    fn new(now: Instant) -> Self {
+        Self { start_time: now, report_time: now }
+    }
+
+    /// Returns whether the workers must be told of the bytes that have arrived at `now`.
+    fn record_read(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.report_time + PROGRESS_INTERVAL;
+        if is_due {
+            self.report_time = now;
+        }
+        is_due && now < self.start_time + MAX_BACKLOG_DURATION
+    }
+}
 
 /// A message connection whose handshake is valid and not yet answered.
 pub(crate) struct InboundConnection {
@@ -62,7 +89,7 @@ async fn read_messages(
     move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
-    let mut read_count = 0u32;
+    let (mut read_count, mut backlog) = (0u32, None);
     loop {
         reader.fill_buffer(&mut stream).await?;
         read_count = read_count.wrapping_add(1);
@@ -78,8 +105,19 @@ async fn read_messages(
             while !input.is_empty() {
                 let previous_length = input.len();
                 let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
+                if matches!(message, Message::Heartbeat(_)) {
+                    backlog = None;
+                }
                 dispatcher.dispatch_message(source, message, previous_length - input.len());
             }
+        }
+        if reader.has_partial_frame() {
+            let now = Instant::now();
+            if backlog.get_or_insert_with(|| Backlog::new(now)).record_read(now) {
+                dispatcher.report_backlog(source);
+            }
+        } else {
+            backlog = None;
         }
         dispatcher.flush_and_wait_for_capacity().await;
     }

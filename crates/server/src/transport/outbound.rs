@@ -81,6 +81,12 @@ impl PeerSender for TcpPeerSender {
         self.destinations.get(&node).map(|destination| destination.queue.get_loss_rate()).unwrap_or_default()
     }
 
+    fn get_queued_bytes(&self, node: NodeId) -> usize {
+        self.destinations
+            .get(&node)
+            .map_or(0, |destination| destination.queue.link.lock().get_queued_byte_count())
+    }
+
     fn flush(&mut self) {
         if self.pending_nodes.is_empty() {
             return;

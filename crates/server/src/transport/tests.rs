@@ -87,6 +87,8 @@ async fn wait_for_events(
     poll_fn(|context| {
         let mut events = Vec::new();
         mailboxes.take_events(worker, &mut events, context.waker());
+        // A busy machine can be slow enough for the report of a backlog.
+        events.retain(|event| !matches!(event, Event::LinkBacklog(_) | Event::Send(..)));
         results.extend(events.into_iter().map(|event| match event {
             Event::Message(SENDER, message) => Some(message),
             Event::LinkReset(_) | Event::SendFailure(_) => None,
@@ -315,4 +317,36 @@ async fn deliver_control_response_that_exceeds_one_frame() {
     let transport = TcpControlTransport(PeerSecurity::default());
     let (response, ()) = tokio::join!(transport.call(&address, Bytes::new()), serve_request);
     assert!(response.unwrap() == expected_response);
+}
+
+#[tokio::test]
+async fn report_backlog_while_a_frame_is_incomplete() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let header = handshake::LinkHeader {
+            cluster_id: CLUSTER,
+            source: SENDER,
+            source_worker: 0,
+            destination: RECEIVER,
+            follows_loss: false,
+        };
+        let hello = handshake::Hello::Messages(header);
+        let (mut stream, _) =
+            handshake::connect_to_peer(&PeerSecurity::default(), &address, &hello).await.unwrap();
+        let mut frames = frame::FrameWriter::default();
+        frames.push_value(&Message::Snapshot(vec![0; 1000].into()));
+        frames.finish_frame();
+        let mut bytes = frames.get_unsent_bytes().chunks(1);
+        while !mailboxes.has_events(1) {
+            stream
+                .write_all(bytes.next().expect("no event has preceded the end of the frame"))
+                .await
+                .unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let mut events = Vec::new();
+        mailboxes.take_events(1, &mut events, std::task::Waker::noop());
+        assert!(matches!(events[0], Event::LinkBacklog(SENDER)));
+    };
+    LocalSet::new().run_until(test).await;
 }
