@@ -68,14 +68,14 @@ impl Dispatcher {
 
     /// Tells every worker here and at `source` that the bytes of `source` are arriving, although its heartbeats and
     /// probes wait behind them.
-    pub fn report_backlog(&mut self, source: NodeId) {
-        self.broadcast_backlog(source);
+    pub fn report_backlog(&mut self, source: NodeId, is_large_message: bool) {
+        self.broadcast_backlog(source, is_large_message);
         self.add_event(self.own_worker, Event::Send(source, build_backlog_notice(self.own_worker)), 0);
     }
 
-    pub(crate) fn broadcast_backlog(&mut self, node: NodeId) {
+    pub(crate) fn broadcast_backlog(&mut self, node: NodeId, is_large_message: bool) {
         for worker in self.get_all_workers().iter() {
-            self.add_event(worker, Event::LinkBacklog(node), 0);
+            self.add_event(worker, Event::LinkBacklog { node, is_large_message }, 0);
         }
     }
 

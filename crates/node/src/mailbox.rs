@@ -18,8 +18,13 @@ pub enum Event {
     LinkReset(NodeId),
     /// This worker's direct messages to the given node may have been lost.
     SendFailure(NodeId),
-    /// The direct link from or to the given node is moving bytes, but they hold up its small messages.
-    LinkBacklog(NodeId),
+    /// The direct link from or to `node` is moving bytes, but they hold up its small messages.
+    LinkBacklog {
+        /// The peer.
+        node: NodeId,
+        /// Whether the bytes are one large message from `node`.
+        is_large_message: bool,
+    },
     /// The WAL is durable through this sequence number.
     WalSynced(u64),
     /// A node-wide task's message to the given node.

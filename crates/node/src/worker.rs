@@ -344,8 +344,8 @@ impl Worker {
                     self.shared.incumbents.record_link_reset(node);
                 }
             }
-            Event::LinkBacklog(node) => {
-                self.context.shard.handle_link_backlog(node, now);
+            Event::LinkBacklog { node, is_large_message } => {
+                self.context.shard.handle_link_backlog(node, is_large_message, now);
                 self.context.router.handle_link_backlog(node, now);
                 outbox.remote.record_backlog(node);
             }

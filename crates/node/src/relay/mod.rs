@@ -172,7 +172,7 @@ impl<S: PeerSender> RelayingSender<S> {
                 (Some(path), None) => path.record_direct_answer(self.now),
                 (None, _) => {}
             },
-            Body::Backlog => self.dispatcher.broadcast_backlog(source),
+            Body::Backlog => self.dispatcher.broadcast_backlog(source, false),
             Body::Data { position, message } => self.receive_data(source, worker, position, &message),
         }
     }

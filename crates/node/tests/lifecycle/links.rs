@@ -28,7 +28,7 @@ fn keep_leaders_and_paths_while_a_large_message_arrives() {
                 for &id in receiver_ids {
                     let mut dispatcher =
                         Dispatcher::new(processes[id as usize - 1].node.get_mailboxes().clone(), 0);
-                    dispatcher.report_backlog(NodeId(1));
+                    dispatcher.report_backlog(NodeId(1), true);
                     dispatcher.flush_batches();
                 }
             }

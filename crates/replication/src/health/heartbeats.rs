@@ -11,6 +11,10 @@ use crate::Shard;
 use crate::config::NODE_HEARTBEAT_INTERVAL;
 use crate::group::Context;
 
+/// A large message does not make its sender slow, because the next leader would have to send it again. The packet
+/// loss that it causes takes this long to decay.
+const SLOWNESS_EXEMPTION_DURATION: Duration = Duration::from_secs(5);
+
 #[derive(Debug, Default)]
 pub(super) struct HeartbeatSchedule {
     next_heartbeat_at: Duration,
@@ -81,10 +85,14 @@ impl Shard {
         self.drop_subscriber(node);
     }
 
-    /// Reports that the link from or to `node` is moving bytes that hold up other messages.
-    pub fn handle_link_backlog(&mut self, node: NodeId, now: Duration) {
+    /// Reports that the link from or to `node` is moving bytes that hold up other messages. With
+    /// `is_large_message`, they are one message from `node`.
+    pub fn handle_link_backlog(&mut self, node: NodeId, is_large_message: bool, now: Duration) {
         if let Some(peer) = self.context.health.peers.get_mut(&node) {
             peer.last_backlog_at = Some(now);
+            if is_large_message {
+                peer.slowness_exemption_end = now + SLOWNESS_EXEMPTION_DURATION;
+            }
         }
     }
 
@@ -164,7 +172,8 @@ impl Shard {
         let heartbeat = context.build_heartbeat(wall_time);
         context.health.finish_window(context.now);
         for &node in context.health.get_replication_peers() {
-            let receiver_slowness = context.health.find_slowness(node, context.config.node_id);
+            let receiver_slowness = (context.health.find_slowness(node, context.config.node_id))
+                .filter(|_| context.now >= context.health.peers[&node].slowness_exemption_end);
             let is_receiving = context.health.is_up(node);
             let needs_clock = context.wall_clocks.needs_report(node, context.now);
             let loss_rate = context.health.get_outbound_loss(node);

@@ -38,6 +38,8 @@ struct Peer {
     last_contact_at: Duration,
     /// When its link last moved bytes that held up its messages, or those to it.
     last_backlog_at: Option<Duration>,
+    /// Until when its delays and its packet loss may be those of its own large message.
+    slowness_exemption_end: Duration,
     /// Absent while the node is down.
     up_since: Option<Duration>,
     /// The last heartbeat and its arrival time.

@@ -173,9 +173,9 @@ impl FrameReader {
         Ok(())
     }
 
-    /// Returns whether a message has arrived in part. Call it once [`Self::take_frame`] has returned `None`.
-    pub fn has_partial_frame(&self) -> bool {
-        !self.buffer.is_empty() || !self.continued_payload.is_empty()
+    /// Returns how much of an incomplete frame has arrived. Call it once [`Self::take_frame`] has returned `None`.
+    pub fn get_partial_bytes(&self) -> usize {
+        self.buffer.len() + self.continued_payload.len()
     }
 
     /// Removes the next frame and its continuations from the buffer and returns their payload, if it is complete.

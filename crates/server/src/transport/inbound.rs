@@ -21,6 +21,8 @@ const DELAYED_ACK_READ_COUNT: u32 = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(120);
 /// A backlog that has held up the heartbeats for this long counts as silence, so that leaderships leave its sender.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(10);
+/// Exceeds a frame of small messages.
+const LARGE_MESSAGE_BYTES: usize = 256 << 10;
 
 /// A period in which bytes keep arriving, and no heartbeat does.
 struct Backlog {
@@ -111,10 +113,10 @@ async fn read_messages(
                 dispatcher.dispatch_message(source, message, previous_length - input.len());
             }
         }
-        if reader.has_partial_frame() {
+        if let partial_bytes @ 1.. = reader.get_partial_bytes() {
             let now = Instant::now();
             if backlog.get_or_insert_with(|| Backlog::new(now)).record_read(now) {
-                dispatcher.report_backlog(source);
+                dispatcher.report_backlog(source, partial_bytes >= LARGE_MESSAGE_BYTES);
             }
         } else {
             backlog = None;

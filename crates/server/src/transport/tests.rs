@@ -88,7 +88,7 @@ async fn wait_for_events(
         let mut events = Vec::new();
         mailboxes.take_events(worker, &mut events, context.waker());
         // A busy machine can be slow enough for the report of a backlog.
-        events.retain(|event| !matches!(event, Event::LinkBacklog(_) | Event::Send(..)));
+        events.retain(|event| !matches!(event, Event::LinkBacklog { .. } | Event::Send(..)));
         results.extend(events.into_iter().map(|event| match event {
             Event::Message(SENDER, message) => Some(message),
             Event::LinkReset(_) | Event::SendFailure(_) => None,
@@ -346,7 +346,7 @@ async fn report_backlog_while_a_frame_is_incomplete() {
         }
         let mut events = Vec::new();
         mailboxes.take_events(1, &mut events, std::task::Waker::noop());
-        assert!(matches!(events[0], Event::LinkBacklog(SENDER)));
+        assert!(matches!(events[0], Event::LinkBacklog { node: SENDER, is_large_message: false }));
     };
     LocalSet::new().run_until(test).await;
 }
