@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 import httpx
 import pytest
-from support import collect_text, get_urls, run_cluster
+from support import HttpProxy, collect_text, get_urls, run_cluster
 
 from tailwater import AsyncClient, ProducerIdentity, RetryPolicy, RetryTimeoutError, TailwaterError
 
@@ -130,11 +130,7 @@ async def test_keep_retried_deletion_out_of_next_incarnation(transport, client, 
         transport.delay_count = int(not tasks[0].done())
 
     transport.delay_count, transport.on_delay = 1, start_replacement
-    if is_cached:
-        with pytest.raises(TailwaterError, match="stream_recreated"):
-            await handles[0].delete()
-    else:
-        await client.get_stream(handles[0].name).delete()
+    await (handles[0] if is_cached else client.get_stream(handles[0].name)).delete()
     assert await read_state(handles[1]) == ("new text", None)
 
 
@@ -222,6 +218,36 @@ async def test_bind_first_producer_to_created_incarnation(handles, identity):
         await stream.create_producer(identity=identity).append("old")
     await stream.create_producer(identity=identity).append("!")
     assert await read_state(stream) == ("new text!", None)
+
+
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+async def test_change_one_incarnation_after_closed_connection(endpoints, handles, method):
+    other_stream = handles[1]
+    await other_stream.delete()
+
+    async def discard_first_response(request, forward_request):
+        response = await forward_request()
+        if request.method == method and len(proxy.get_requests(method)) == 1:
+            await (other_stream.delete() if method == "PUT" else replace_stream(other_stream))
+            request.transport.close()
+        return response
+
+    async with HttpProxy(endpoints[0], discard_first_response) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream(other_stream.name)
+        if method == "PUT":
+            with pytest.raises(TailwaterError, match="stale_creation_token"):
+                await stream.create()
+        else:
+            await stream.create()
+            await stream.delete()
+    assert await read_state(other_stream) == (None if method == "PUT" else ("new text", None))
+
+
+async def test_create_after_removal_of_predecessor(transport, handles):
+    stream, other_stream = handles
+    transport.delay_count, transport.on_delay = 1, other_stream.delete
+    await stream.create()
+    assert await read_state(other_stream) == ("", None)
 
 
 async def test_delete_during_first_append(transport, handles):

@@ -106,7 +106,7 @@ async def test_renew_during_slow_first_append(endpoints):
     async with HttpProxy(endpoints[0], delay_append) as proxy, AsyncClient([proxy.url]) as client:
         stream = client.get_stream("slow-append")
         await stream.create(writer_timeout_seconds=8)
-        # Only the first producer after a creation starts with a final incarnation.
+        # Only the first producer after a creation knows its incarnation at once.
         stream.create_producer()
         async with stream.create_producer() as producer:
             await producer.submit("slow")

@@ -116,7 +116,11 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
   response.isCancelled = true;
   recordStoppedCalls(response);
-  return response.isClosed ? undefined : response.stream.close("cancelled");
+  const { stream, incarnation, isClosed } = response;
+  if (isClosed) return undefined;
+  return incarnation === undefined
+    ? stream.close("cancelled")
+    : stream.closeIncarnation("cancelled", incarnation);
 }
 
 /**

@@ -41,14 +41,11 @@ export class AppendSource extends Abortable implements RoutedStream {
   /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
   linePrefix: string | undefined;
   linePrefixBytes = 0;
-  /** The incarnation that every request names. It is set before the first request. */
+  /** The incarnation that every request names. It is set before the first request, and never changes. */
   incarnation: string | undefined;
-  /** Whether `incarnation` is from the handle's cache, and may be stale. Otherwise it never changes. */
-  isProvisional = false;
   readonly name: string;
   readonly headers: Record<string, string>;
   #binding: Promise<void> | undefined;
-  #onFirstResult: (() => void) | undefined;
 
   constructor(
     readonly connection: Connection,
@@ -64,10 +61,10 @@ export class AppendSource extends Abortable implements RoutedStream {
       "Producer-Id": normalizeHeaderValue("identity.id", `${identity.id}`),
       "Producer-Epoch": `${identity.epoch}`,
     };
-    if (connection.incarnation && !hasPendingFences(this.name)) {
-      this.setIncarnation(connection.incarnation);
-      this.isProvisional = true;
-    }
+    const { createdIncarnation } = connection;
+    connection.createdIncarnation = undefined;
+    if (createdIncarnation && createdIncarnation === connection.incarnation && !hasPendingFences(this.name))
+      this.setIncarnation(createdIncarnation);
   }
 
   /**
@@ -79,50 +76,19 @@ export class AppendSource extends Abortable implements RoutedStream {
     const { pendingBindings } = this.connection.transport;
     const storedName = getStoredName(this.name);
     const binding = this.#selectIncarnation().finally(() => {
-      pendingBindings.deleteValue(storedName, this);
+      pendingBindings.deleteValue(storedName, binding);
       this.#binding = undefined;
     });
-    pendingBindings.addValue(storedName, this);
+    pendingBindings.addValue(storedName, binding);
     this.#binding = binding;
     return binding;
   }
 
-  /** Keeps a cached incarnation, so that the binding does not wait for the result of an append. */
-  async bindBeforeDeletion(): Promise<void> {
-    this.isProvisional = false;
-    this.#onFirstResult?.();
-    await this.#binding?.catch(() => {});
-  }
-
   async #selectIncarnation(): Promise<void> {
-    const hasProvisionalRequest = () => this.isProvisional && this.pendingCount > 0;
-    // The result of an append that directly follows the construction makes the lookup unnecessary.
-    await undefined;
-    const incarnation = hasProvisionalRequest() ? undefined : await this.#fetchIncarnation();
-    if (hasProvisionalRequest()) {
-      await new Promise<void>((resolve) => {
-        this.#onFirstResult = resolve;
-      });
-    }
-    if (this.isProvisional || this.incarnation === undefined)
-      this.setIncarnation(incarnation ?? (await this.#fetchIncarnation()));
-  }
-
-  async #fetchIncarnation(): Promise<string> {
     const signal = this.callerSignal && this.signal;
     const incarnation = await fetchIncarnation(this.connection, this.name, signal);
     await completeFences(this.connection, signal);
-    return incarnation;
-  }
-
-  /** Ends `isProvisional`. Returns whether the cache was stale, so that `append` must be sent again. */
-  applyFirstResult({ failure, retryState }: Append): boolean {
-    const mayBeStored = retryState?.isOutcomeUnknown || this.pendingCount > 1;
-    const isStale = hasErrorCode(failure?.error, "stream_recreated") && !mayBeStored;
-    this.isProvisional = false;
-    if (isStale) this.incarnation = undefined;
-    this.#onFirstResult?.();
-    return isStale;
+    this.setIncarnation(incarnation);
   }
 
   /** Resolves when `incarnation` is set. */
@@ -138,8 +104,7 @@ export class AppendSource extends Abortable implements RoutedStream {
 
   /** Has no effect once the producer is bound. */
   setIncarnation(incarnation: string): void {
-    if (this.incarnation !== undefined && !this.isProvisional) return;
-    this.isProvisional = false;
+    if (this.incarnation !== undefined) return;
     this.incarnation = incarnation;
     Object.assign(this.headers, buildCondition("Stream-Incarnation", incarnation));
     const entries = Object.entries(this.headers);

@@ -271,11 +271,6 @@ export class Batcher {
   }
 
   #finishAppend(append: Append): void {
-    if (append.source.isProvisional && append.source.applyFirstResult(append)) {
-      append.failure = undefined;
-      this.#dispatchAppend(append);
-      return;
-    }
     this.#pendingCount--;
     append.source.pendingCount--;
     append.source.onActivity?.();

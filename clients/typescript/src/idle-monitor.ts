@@ -34,7 +34,7 @@ function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): vo
 
 function rejectReplacement(source: AppendSource, headers: ResultHeaders): void {
   const incarnation = parseIncarnation(headers);
-  if (!incarnation || source.isProvisional) return;
+  if (!incarnation) return;
   source.setIncarnation(incarnation);
   if (source.incarnation && source.incarnation !== incarnation)
     throw new ResponseError(

@@ -64,30 +64,21 @@ export async function fetchIncarnation(
 }
 
 /**
- * Sends `request` to the incarnation that is current during this call. If `request` finds that one replaced,
- * `handleReplacement` supplies the result. Without it, the call throws `stream_recreated`.
+ * Sends `request` to the incarnation that a lookup finds. A cached one could not be replaced after a refusal,
+ * because a browser or a proxy may have sent an earlier copy of `request` that took effect.
  */
 export async function sendToIncarnation<T>(
   connection: Connection,
   request: RetriedRequest,
   parseResponse: (headers: ResultHeaders) => T,
-  handleReplacement?: () => T,
 ): Promise<T> {
-  for (let cachedIncarnation = connection.incarnation; ; cachedIncarnation = undefined) {
-    const incarnation = cachedIncarnation || (await fetchIncarnation(connection));
-    connection.incarnation = incarnation;
-    const headers = { ...request.headers, ...buildCondition("Stream-Incarnation", incarnation) };
-    const retryState = new RetryState(connection, undefined);
-    try {
-      return await connection.sendRequest({ ...request, headers }, parseResponse, retryState);
-    } catch (error) {
-      if (isAbsentStream(error)) connection.incarnation = undefined;
-      if (!hasErrorCode(error, "stream_recreated")) throw error;
-      if (!cachedIncarnation && handleReplacement) return handleReplacement();
-      // The cached incarnation may have been replaced before this call, or after an attempt took effect.
-      if (!cachedIncarnation || retryState.isOutcomeUnknown) throw error;
-    }
-  }
+  const condition = buildCondition("Stream-Incarnation", await fetchIncarnation(connection));
+  return connection.sendRequest({ ...request, headers: { ...request.headers, ...condition } }, parseResponse);
+}
+
+/** After a reused connection closes, a browser repeats its request without telling the caller. */
+function hasHiddenRetries(): boolean {
+  return "document" in globalThis || "WorkerGlobalScope" in globalThis;
 }
 
 /** Creates the stream, as a fork if `sourceName` is set, or confirms that it exists. Returns its tail offset. */
@@ -107,7 +98,9 @@ export async function sendCreation(
     return parseOffset(headers);
   };
   const retryState = new RetryState(connection, undefined);
+  let mayHaveCreated = false;
   for (;;) {
+    retryState.isOutcomeUnknown = hasHiddenRetries();
     const headers = {
       ...creationHeaders,
       ...buildCondition("Stream-Creation-Token", nameState.creationToken),
@@ -123,10 +116,12 @@ export async function sendCreation(
       return await connection.sendRequest(request, parseResponse, retryState);
     } catch (error) {
       if (!hasErrorCode(error, "stale_creation_token") || retryState.exceedsTimeout(0)) throw error;
+      // The token of an existing stream creates nothing.
+      mayHaveCreated ||= retryState.isOutcomeUnknown && nameState.incarnation === undefined;
       await sleep(CREATION_RETRY_DELAY_MS, undefined);
       nameState = await fetchNameState(connection, name);
       // An earlier attempt may have created the stream that has been deleted since.
-      if (retryState.isOutcomeUnknown && nameState.incarnation === undefined) throw error;
+      if (mayHaveCreated && nameState.incarnation === undefined) throw error;
     }
   }
 }

@@ -38,14 +38,8 @@ export class Producer<T> {
     this.#sequence = new AppendSequence(connection, batcher, encoding, contentType, ownIdentity, signal);
     if (identity) this.#sequence.checkEpoch = (content) => this.#checkEpoch(content);
     this.#idleMonitor = new IdleMonitor(this.#sequence, batcher);
-    const { createdIncarnation } = connection;
-    connection.createdIncarnation = undefined;
-    if (this.#sequence.isProvisional && createdIncarnation && createdIncarnation === connection.incarnation) {
-      this.#sequence.setIncarnation(createdIncarnation);
-    } else {
-      // After a failure, the first request repeats the binding and reports its error.
-      this.#sequence.startBinding().catch(() => {});
-    }
+    // After a failure, the first request repeats the binding and reports its error.
+    if (this.#sequence.incarnation === undefined) this.#sequence.startBinding().catch(() => {});
   }
 
   /** The position after the last acknowledged append. */

@@ -1,7 +1,7 @@
 import type { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
 import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
-import { ResponseError } from "./errors.js";
+import { isAbsentStream, ResponseError } from "./errors.js";
 import { completeFences } from "./fences.js";
 import { buildCondition, sendCreation, sendToIncarnation } from "./incarnation.js";
 import { fetchMetadata, type StreamMetadata } from "./metadata.js";
@@ -112,20 +112,40 @@ export class Stream {
     return sendToIncarnation(this.connection, request, parseClosure);
   }
 
+  /**
+   * Like `close`, but returns `undefined` if the stream whose offsets have `offsetIncarnation` is gone.
+   * @internal
+   */
+  async closeIncarnation(reason: CloseReason, offsetIncarnation: number): Promise<Closure | undefined> {
+    const metadata = await this.getMetadata();
+    if (!metadata || Number.parseInt(metadata.nextOffset, 10) !== offsetIncarnation) return undefined;
+    const headers = {
+      ...buildCloseHeaders(reason),
+      ...buildCondition("Stream-Incarnation", this.connection.incarnation),
+    };
+    try {
+      return await this.connection.sendRequest({ method: "POST", path: this.#path, headers }, parseClosure);
+    } catch (error) {
+      if (!isAbsentStream(error)) throw error;
+      return undefined;
+    }
+  }
+
   /** Also succeeds if the stream does not exist, which a retry cannot distinguish from its own deletion. */
   async delete(): Promise<void> {
     const { connection } = this;
     // An earlier producer must not bind itself to the incarnation that the caller creates next.
-    const producers = connection.transport.pendingBindings.getValues(getStoredName(this.name));
-    await Promise.all([...producers].map((producer) => producer.bindBeforeDeletion()));
-    const request = { method: "DELETE", path: this.#path, expectedStatus: 204 };
-    const clearIncarnation = () => {
-      connection.incarnation = undefined;
-    };
+    await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
+    connection.incarnation = undefined;
     try {
-      await sendToIncarnation(connection, request, clearIncarnation, clearIncarnation);
+      await sendToIncarnation(
+        connection,
+        { method: "DELETE", path: this.#path, expectedStatus: 204 },
+        () => {},
+      );
     } catch (error) {
-      const isAbsent = error instanceof ResponseError && /^stream_(not_found|soft_deleted)$/.test(error.code);
+      const isAbsent =
+        error instanceof ResponseError && /^stream_(not_found|soft_deleted|recreated)$/.test(error.code);
       if (!isAbsent) throw error;
     }
   }

@@ -1,6 +1,5 @@
 /** Single HTTP exchanges, and the state that all requests of a client share. */
 
-import type { AppendSource } from "./append.js";
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
@@ -35,8 +34,8 @@ function isEndpointFailure(error: unknown): boolean {
 export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
-  /** The producers that wait for their incarnation, by stored name. */
-  readonly pendingBindings = new SetMap<string, AppendSource>();
+  /** The unanswered requests of producers for their incarnation, by stored name. */
+  readonly pendingBindings = new SetMap<string, Promise<void>>();
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
   /** From the last `HEAD` response. A producer's incarnation always follows one. */

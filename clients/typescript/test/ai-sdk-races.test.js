@@ -129,6 +129,21 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual([callCount, chat.messages.length, chat.getResponseText()], [1, 4, "Second."]);
   });
 
+  await context.test("cancelResponse does not close a later response with the same name", async () => {
+    const lookupGate = createGate();
+    const nodeFetch = async (url, request) =>
+      fetch(url, request.method === "HEAD" ? await lookupGate.then(() => request) : request);
+    const { chat, streams } = await startChat(buildText("First."), { nodeFetch });
+    await waitForText(chat, "First.");
+    const cancellation = chat.transport.cancelResponse(chat.id);
+    await chat.stop();
+    await streams[0].delete();
+    await streams[0].create({ contentType: "application/json" });
+    lookupGate.resolve();
+    await cancellation;
+    assert.equal((await streams[0].getMetadata()).closeReason, undefined);
+  });
+
   await context.test("cancelResponse closes a resumed response that reuses a stream name", async () => {
     const { chat, completion, producer, streams } = await startChat(buildText("First."));
     await producer.close();

@@ -116,7 +116,7 @@ test("incarnations", TEST_OPTIONS, async (context) => {
         await network.deliverFirstRequest();
         await replaceStream(otherStream);
         network.delayCount = 0;
-        await (isCached ? assert.rejects(deletion, { code: "stream_recreated" }) : deletion);
+        await deletion;
         assert.equal(await readState(otherStream), "new text: open");
       },
     );
@@ -201,6 +201,51 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     delete options.retryTimeoutMs;
     assert.equal(await readState(reader), "old text one: open");
   });
+
+  /** Returns a handle whose first write is sent twice, as by a browser, with `runBetween` in between. */
+  function createResendingHandle(name, runBetween) {
+    let isRepeated = false;
+    const repeatWrite = async (url, request) => {
+      if (request.method !== "HEAD" && !isRepeated) {
+        isRepeated = true;
+        await (await fetch(url, request)).text();
+        await runBetween();
+      }
+      return fetch(url, request);
+    };
+    return new Client({ endpoints, fetch: repeatWrite }).getStream(name);
+  }
+
+  for (const [kind, sendWrite] of WRITES) {
+    await testStream(`${kind} with a hidden copy changes one incarnation`, async ({ otherStream }) => {
+      const stream = createResendingHandle(otherStream.name, () => replaceStream(otherStream));
+      await stream.getMetadata();
+      await sendWrite(stream).catch((error) => assert.equal(error.code, "stream_recreated"));
+      assert.equal(await readState(otherStream), "new text: open");
+    });
+  }
+
+  await context.test("a browser's hidden copy of a creation revives no stream", async (subtest) => {
+    globalThis.document = {};
+    subtest.after(() => delete globalThis.document);
+    const otherStream = otherClient.getStream("hidden creation");
+    const stream = createResendingHandle(otherStream.name, () => otherStream.delete());
+    await assert.rejects(stream.create(), { code: "stale_creation_token" });
+    assert.equal(await otherStream.getMetadata(), undefined);
+  });
+
+  await testStream(
+    "a creation succeeds after its predecessor's removal",
+    async ({ network, stream, otherStream }) => {
+      network.delayCount = Number.POSITIVE_INFINITY;
+      const creation = stream.create();
+      await network.waitForDelayedRequest();
+      await otherStream.delete();
+      network.delayCount = 0;
+      await creation;
+      assert.equal(await readState(otherStream), ": open");
+    },
+  );
 
   await testStream("the first producer keeps the created incarnation", async ({ stream, otherStream }) => {
     await stream.create();

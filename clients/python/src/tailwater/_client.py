@@ -161,19 +161,15 @@ class AsyncStream:
     async def delete(self) -> None:
         """Also succeeds if the stream does not exist, as it does not for the retry of a deletion."""
         # An earlier producer must not bind itself to the incarnation that the caller creates next.
-        tasks = []
-        for task, (name, keep_incarnation) in self._connection.cluster.pending_bindings.items():
-            if name == get_stored_name(self.name):
-                keep_incarnation()
-                tasks.append(task)
-        if tasks:
+        bindings = self._connection.cluster.pending_bindings
+        if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
             await asyncio.wait(tasks)
+        self._connection.incarnation = None
         request = Request("DELETE", self._path, {}, expected_status=204)
         try:
-            await send_to_incarnation(self._connection, request, lambda *_: None, lambda: None)
-            self._connection.incarnation = None
+            await send_to_incarnation(self._connection, request, lambda *_: None)
         except ResponseError as error:
-            if error.code not in ("stream_not_found", "stream_soft_deleted"):
+            if error.code not in ("stream_not_found", "stream_soft_deleted", "stream_recreated"):
                 raise
 
     def create_producer(

@@ -5,7 +5,7 @@ import json
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
@@ -38,11 +38,8 @@ class Cluster:
         self.cluster_id: str | None = None
         """From the last `HEAD` response. A producer's incarnation always follows one."""
         self.background_fence_lock = asyncio.Lock()
-        self.pending_bindings: dict[asyncio.Task[None], tuple[str, Callable[[], None]]] = {}
-        """The unanswered requests of producers for their incarnation.
-
-        Each has the stream's stored name, and a function that binds the producer to its cached incarnation.
-        """
+        self.pending_bindings: dict[asyncio.Task[None], str] = {}
+        """The unanswered requests of producers for their incarnation, with the stream's stored name."""
         self._transport = transport
         self._tasks: set[asyncio.Task[None]] = set()
         self.is_closed = False

@@ -62,31 +62,16 @@ async def send_to_incarnation(
     connection: Connection,
     request: Request,
     parse_response: Callable[[Mapping[str, str], bytes], T],
-    handle_replacement: Callable[[], T] | None = None,
 ) -> T:
-    """Sends `request` to the incarnation that is current during this call.
+    """Sends `request` to the incarnation that a lookup finds.
 
-    If `request` finds that one replaced, `handle_replacement` supplies the result. Without it, the call
-    raises `stream_recreated`.
+    A cached one could not be replaced after a refusal, because a proxy may have sent an earlier copy of
+    `request` that took effect.
     """
-    cached_incarnation = connection.incarnation
-    while True:
-        connection.incarnation = cached_incarnation or await fetch_incarnation(connection, connection.name)
-        conditional_request = add_condition(request, "stream-incarnation", connection.incarnation)
-        state = connection.create_retry_state()
-        try:
-            return await connection.send_request(conditional_request, parse_response, state)
-        except ResponseError as error:
-            if error.status in ABSENT_STATUSES:
-                connection.incarnation = None
-            if error.code != "stream_recreated":
-                raise
-            if not cached_incarnation and handle_replacement:
-                return handle_replacement()
-            # The cached incarnation may have been replaced before this call, or after an attempt took effect.
-            if not cached_incarnation or state.is_outcome_unknown:
-                raise
-            cached_incarnation = None
+    incarnation = await fetch_incarnation(connection, connection.name)
+    return await connection.send_request(
+        add_condition(request, "stream-incarnation", incarnation), parse_response
+    )
 
 
 async def send_creation(
@@ -104,15 +89,19 @@ async def send_creation(
         )
         request = add_condition(request, "stream-source-incarnation", source_incarnation)
     state = connection.create_retry_state()
+    may_have_created = False
     while True:
+        state.is_outcome_unknown = False
         conditional_request = add_condition(request, "stream-creation-token", name_state.creation_token)
         try:
             return await connection.send_request(conditional_request, parse_response, state)
         except ResponseError as error:
             if error.code != "stale_creation_token" or state.exceeds_timeout():
                 raise
+            # The token of an existing stream creates nothing.
+            may_have_created |= state.is_outcome_unknown and name_state.incarnation is None
             await asyncio.sleep(CREATION_RETRY_DELAY_SECONDS)
             name_state = await fetch_name_state(connection, connection.name)
             # An earlier attempt may have created the stream that has been deleted since.
-            if state.is_outcome_unknown and name_state.incarnation is None:
+            if may_have_created and name_state.incarnation is None:
                 raise

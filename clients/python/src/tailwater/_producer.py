@@ -75,15 +75,13 @@ class AsyncProducer(Generic[T]):
         self._head = AppendHead(connection, {"content-type": content_type, **headers})
         # Whether `_head` names the incarnation, which then never changes.
         self._is_bound = False
-        # Whether `_head` names the handle's cached incarnation, which may be stale.
-        self._is_provisional = False
-        if connection.incarnation and not get_fences(get_stored_name(connection.name)):
-            self._is_bound = connection.incarnation == connection.created_incarnation
-            self._is_provisional = not self._is_bound and not identity
-            if self._is_bound or self._is_provisional:
-                self._set_incarnation(connection.incarnation)
-        connection.created_incarnation = None
-        self._first_outcome = asyncio.Event()
+        incarnation, connection.created_incarnation = connection.created_incarnation, None
+        if (
+            incarnation
+            and incarnation == connection.incarnation
+            and not get_fences(get_stored_name(connection.name))
+        ):
+            self._set_incarnation(incarnation)
         self._binding_task: asyncio.Task[None] | None = None
         # The unacknowledged appends. The batcher has received the first `_started_count` of them.
         self._appends: deque[Append] = deque()
@@ -173,7 +171,7 @@ class AsyncProducer(Generic[T]):
         if not (self._renewer or self._error or self._is_closing):
             self._renewer = Renewer(
                 self._head.connection,
-                self._get_incarnation,
+                self._complete_binding,
                 lambda: self.acknowledged_offset,
             )
             self._renewer.start_checks(self._creation)
@@ -231,58 +229,25 @@ class AsyncProducer(Generic[T]):
         if not self._binding_task or self._binding_task.done():
             self._binding_task = connection.cluster.start_task(self._select_incarnation())
             self._binding_task.add_done_callback(remove_task)
-            connection.cluster.pending_bindings[self._binding_task] = (
-                get_stored_name(connection.name),
-                self._keep_cached_incarnation,
-            )
+            connection.cluster.pending_bindings[self._binding_task] = get_stored_name(connection.name)
         return self._binding_task
 
     async def _select_incarnation(self) -> None:
-        # The outcome of an append that directly follows the construction makes the lookup unnecessary.
-        await asyncio.sleep(0)
-        incarnation = None if self._is_provisional and self._appends else await self._fetch_incarnation()
-        if self._is_provisional and self._appends:
-            await self._first_outcome.wait()
-        if not self._is_bound:
-            self._set_incarnation(incarnation if incarnation is not None else await self._fetch_incarnation())
-            self._is_bound, self._is_provisional = True, False
-
-    async def _fetch_incarnation(self) -> str:
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name)
         await complete_fences(connection, connection.name)
-        return incarnation
+        self._set_incarnation(incarnation)
 
     def _set_incarnation(self, incarnation: str) -> None:
+        self._is_bound = True
         if incarnation:
             self._head.set_headers(self._head.headers | {"stream-incarnation": incarnation})
 
-    def _keep_cached_incarnation(self) -> None:
-        if self._is_provisional:
-            self._is_bound, self._is_provisional = True, False
-            self._first_outcome.set()
-
-    def _apply_first_outcome(self, append: Append) -> None:
-        """Ends `_is_provisional`. If the cache was stale, `append` is sent again after a lookup."""
-        self._is_provisional = False
-        self._first_outcome.set()
-        is_stale = isinstance(append.error, ResponseError) and append.error.code == "stream_recreated"
-        if is_stale and not append.may_be_stored():
-            append.error, append.retry_state, self._started_count = None, None, 0
-            self._head.connection.cluster.start_task(self._prepare_first_append())
-        else:
-            self._is_bound = True
-
     def _can_send(self) -> bool:
-        return (self._is_bound or self._is_provisional) and not self._needs_epoch_check
+        return self._is_bound and not self._needs_epoch_check
 
-    async def _get_incarnation(self) -> str | None:
-        """Does not wait for a first append, which may be slow. Older nodes have no incarnations."""
-        if not (self._is_provisional and self._appends):
-            await self._complete_binding()
-        return self._head.headers.get("stream-incarnation")
-
-    async def _complete_binding(self) -> None:
+    async def _complete_binding(self) -> str | None:
+        """Returns the incarnation, or `None` if the nodes do not support conditions."""
         # The stream may have been created after an earlier request was answered, so a 404 is checked again.
         for is_last_attempt in (False, True):
             try:
@@ -291,6 +256,7 @@ class AsyncProducer(Generic[T]):
             except ResponseError as error:
                 if is_last_attempt or error.code != "stream_not_found":
                     raise
+        return self._head.headers.get("stream-incarnation")
 
     async def _prepare_first_append(self) -> None:
         try:
@@ -331,8 +297,6 @@ class AsyncProducer(Generic[T]):
 
     def _apply_outcomes(self) -> None:
         appends = self._appends
-        if self._is_provisional:
-            self._apply_first_outcome(appends[0])
         while appends and appends[0].offset:
             self.acknowledged_offset = appends.popleft().offset
             self._acknowledged_count += 1

@@ -77,9 +77,7 @@ class Renewer:
                     request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
                     await connection.send_request(request, lambda headers, _: parse_offset(headers))
         except TailwaterError as error:
-            # A producer replaces a stale cached incarnation after its first append.
-            if error.code != "stream_recreated":
-                # If the stream is closed or deleted, the producer's next append reports that.
-                logger.info("the writer timeout is no longer renewed: %r", error)
-                return
-        self.schedule_check()
+            # If the stream is closed or deleted, the producer's next append reports that.
+            logger.info("the writer timeout is no longer renewed: %r", error)
+        else:
+            self.schedule_check()

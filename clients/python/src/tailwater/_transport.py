@@ -89,6 +89,8 @@ class AiohttpTransport:
             # Each reader holds a connection, so a limit would let readers block producers.
             connector = aiohttp.TCPConnector(limit=0, ssl=self._ssl_context)
             self._sessions[base_url] = aiohttp.ClientSession(connector=connector)
+            # aiohttp would repeat a PUT whose connection closes, and hide that its outcome is unknown.
+            self._sessions[base_url]._retry_connection = False
         self._request_counts[self._sessions[base_url]] += 1
         return self._sessions[base_url]
 
