@@ -13,8 +13,7 @@ kernel then retransmitted the abandoned append: `one two three two `.
   read, metadata request, creation, fork and new producer for that name completes the fence first.
 - For a successor in another process, `flush` before the first value fences the earlier epochs of its identity.
 
-**Cost.** One more write after such a failure. Until it succeeds, the process's reads of that stream wait. A client of another cluster sends the fence
-too, once, which stops a producer there only if its stream name, incarnation, ID and epoch match.
+**Cost.** One more write after such a failure. Until it succeeds, the process's reads of that stream wait. A later fix [keeps the fence in its cluster](fence-reaches-wrong-cluster.md).
 
 **Failed attempts.** A second tester broke 0f9b386 twice: a client with other endpoint URLs skipped the fence, and another process could only take
 over by appending, which depends on the read. A process that dies with a random producer ID cannot be fenced; closing the stream settles it.

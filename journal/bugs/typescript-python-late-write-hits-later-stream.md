@@ -12,10 +12,9 @@ producer of the old stream wrote into the new one, and with a fixed identity dis
 
 - Every write names an incarnation, which the handle has from a creation, from metadata or from a lookup. A creation or fork has a creation token.
 - A producer never changes its incarnation once it has one. `delete` first lets the client's earlier producers get theirs.
-- A cached incarnation that gets a definite 410 is looked up again, so that a long-lived handle still reaches a stream that another process has
-  replaced.
+- A cached incarnation that got a 410 was at first looked up again. That [was unsafe](hidden-retry-changes-second-incarnation.md), so each call now starts with a lookup.
 
-**Cost.** One `HEAD` before a creation, and before the first write of a handle that has not seen the stream. A call with an unanswered attempt can
+**Cost.** One `HEAD` before each creation, closure, trim and deletion, and for most producers. A call with an unanswered attempt can
 fail with `stream_recreated`. Throughput was not measured again.
 
 **A failed attempt.** In 0f9b386 every producer could look its name up again. A second tester paused a node for 100 ms after `create`, and the
@@ -24,7 +23,7 @@ incarnation that its first request finds: its construction sends nothing synchro
 or just after it.
 
 The same holds for a `delete`, `close` or `trim` whose first request waits in a node while another client replaces the stream. It then applies to the
-replacement, which is linearizable, because the calls overlap. A lookup before each write would not help, since it can wait just as long.
+replacement, which is linearizable, because the calls overlap. The lookup cannot prevent that, since it is the request that waits.
 
 **Tests.** The cases of late writes, creations and retried deletions in `clients/typescript/test/incarnations.test.js` and
 `clients/python/tests/test_incarnations.py` fail with the earlier clients. The testers' scripts pass with a pause, a lost response, packet loss and
