@@ -48,6 +48,7 @@ Recording costs 48 B of uncompressed keys for each created stream. Its CPU cost 
 
 A delta resends every fragment that is in no object, also those that the follower has. Normally that is under a minute of
 bytes, but during a store outage it is the whole backlog. It also drops the follower's local copies of uploaded segments.
+A [later fix](bugs/follower-never-catches-up-in-outage.md) keeps the sealed segments during an outage.
 
 ## What the measurement found instead
 

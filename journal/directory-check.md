@@ -54,6 +54,8 @@ next publication. Its tests and 12,400 seeds passed. But of 94,270 further swarm
 no range without the rule had shown. Neither was diagnosed. The 60 seeds of `force_recovery_under_faults` also stopped reaching an old directory of a survivor. The rule left the
 same loss open in the metadata group, and while the bucket is silent at startup.
 
+A [later fix](bugs/outdated-majority-elects-leader.md) has the diagnosis, and prevents the loss.
+
 ## Simulation
 
 With every copy of a survivor allowed, 9 of 1,027 seeds of `forced-recovery` still fail. In three, the old directory returned within 2.3 s of

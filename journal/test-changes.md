@@ -284,3 +284,9 @@ Each is one run. Two first attempts found nothing new. Producers in the existing
 cut. And without slow links, three runs had no oversized snapshot.
 
 The simulator still has no byte rate and no large records. The bursts at the limits do not abort de4f570, which took 6,000 appends with large heads.
+
+## The loser of a claim
+
+Not yet checked by a model that did not make the change. The replicas of a directory that has lost its claim are now reported as `Lost`, not `Unverified`.
+`verify_only_first_successor_of_clean_stop` expects that stricter value. `verify_interrupted_stop_with_its_marker` requires that the copy is not `Verified`,
+because it is `Unverified` without a stop record and `Lost` with one.

@@ -1,0 +1,34 @@
+# A copy from after the last publication can reuse offsets
+
+**Status: open.** No complete fix exists. The parts that could be closed are.
+
+**Found by** [earlier reviews](../directory-check.md#what-no-protocol-can-detect) and the simulator. A model that did not write that argument has checked it here.
+
+**How it shows.** A node's directory is copied, and the node acknowledges further appends. It dies before its next publication, and the copy starts. Either the node is a
+sole voter, or the third voter lagged, the second is down, and an operator runs `cluster trust-disk`. The appends are lost, and their offsets get other bytes.
+
+**Proof.** Let Q be the quorum that acknowledged an append at time t, and let the copy be from time s < t. Suppose that nothing which Q sent after s has reached
+the bucket or a node that is reachable now. Compare a run in which the node lost power at s, and the append was never sent. Every reachable disk, memory and object is
+the same in both runs, so any protocol acts the same in both. In the second run the directory is the latest. A sole voter must then serve after its reboot, and
+`cluster trust-disk` exists for exactly that case. So both also happen in the first run.
+
+The supposition can only be excluded if an acknowledgement waits for a witness outside Q. The bucket cannot be that witness, because appends must continue while it
+is down. Another node would be a larger quorum, to which the same argument applies.
+
+The earlier argument holds, but it was applied to cases in which something had reached the bucket or the directory:
+
+| Case | Verdict |
+|---|---|
+| The original was stopped cleanly | Closed (3e21e09): the stop publishes its position |
+| An earlier start of the copy saw evidence, and the bucket is now silent | [Closed](restart-forgets-lost-claim.md) |
+| Two successors of one clean stop | [Closed](sole-voter-leads-after-lost-claim.md) |
+| The node was drained or removed since the copy | [Closed](removed-node-copy-leads.md) from the next publication on |
+| A removed replica's tombstone is rolled back, a lagging replica still has the old voter set, and one more disk is lost | Closed (3e21e09) from the next publication on: positions list tombstones, so the replica [votes as lost](outdated-majority-elects-leader.md). Before it, the proof applies |
+| The original crashed before its next publication | Open, by the proof |
+| A sole voter's copy starts beside its original, and no peer hears both | Open, by the proof: the original has sent nothing that the copy can see. The copy stops only if it starts after the original's next publication |
+| The original crashed, and a node outside Q heard its later heartbeats and still runs | Open, and not covered by the proof. Heartbeats could carry the WAL position, and peers could answer with it. That is not built |
+| The old machine of a moved sole voter starts without a reboot while the bucket is silent | Open, and not covered by the proof. It could wait for the bucket, which would stop a sole voter after any crash in an outage |
+
+**Tests.** `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
+`lead_no_group_on_copy_from_after_last_publication` show the open case, and are expected to fail. The simulator's scenario `undetectable-copy` lets a survivor of
+`cluster recover` return to such a copy. Only its runs that do so may fail.
