@@ -3,19 +3,16 @@
 use bytes::Bytes;
 use futures::future::FusedFuture;
 use futures::{FutureExt, TryFutureExt};
-use tailwater_router::{AppendResult, ClientClass, ForkRequest, FromOutcome, RouteError, UnavailableCause};
-use tailwater_types::{
-    ByteString, IncarnationCondition, NameState, Operation, Outcome, ReadRequest, ReadStart,
-};
+use tailwater_router::{AppendResult, ClientClass, FromOutcome, RouteError, UnavailableCause};
+use tailwater_types::{ByteString, IncarnationCondition, NameState, Operation};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::deadline::Deadline;
 use super::write::respond_to_creation;
-use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
+use super::{Response, ResponseBody, StreamService};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::metadata::{describe_listing, describe_report};
 use crate::protocol::problem::Problem;
-use crate::protocol::request::convert_to_stored_form;
 use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
@@ -23,10 +20,7 @@ use crate::protocol::response::{CachePolicy, ResponseHead};
 pub const MAX_CONCURRENT_LISTING_COUNT: usize = 2;
 /// Inspections that one worker executes at a time, so that their answers leave the router's budget to writes.
 pub const MAX_CONCURRENT_INSPECTION_COUNT: usize = 4;
-/// Large forks that one worker copies at a time. The pages of more would fill the router's budget, and their steps
-/// the queue of bulk writes.
-pub const MAX_CONCURRENT_LARGE_FORK_COUNT: usize = 8;
-/// A listing, inspection or large fork that waits this long for its turn is refused.
+/// A listing or inspection that waits this long for its turn is refused.
 const LISTING_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 impl StreamService {
@@ -38,7 +32,7 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         match request {
             ExtendedRequest::Fork { request, location } => {
-                respond_to_creation(deadline.limit_write(self.create_fork(&request, body)).await?, location)
+                respond_to_creation(self.create_fork(&request, body, deadline).await?, location)
             }
             ExtendedRequest::Trim { name, stream_id, end } => {
                 let trim = self.router.trim_stream(&name, stream_id, end).err_into();
@@ -93,24 +87,6 @@ impl StreamService {
                 )))
             }
         }
-    }
-
-    /// A large fork waits for its turn before it reserves its name or reads a page.
-    async fn create_fork(&self, request: &ForkRequest, body: Bytes) -> Result<Outcome, Problem> {
-        let name = request.source.clone();
-        let read =
-            ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
-        let is_large = self.router.submit_read(read).await?.is_ok_and(|page| {
-            let end = request
-                .offset
-                .filter(|_| request.sub_offset == 0)
-                .map_or(page.info.tail_offset, |token| token.offset);
-            end.saturating_distance_from(page.info.start_offset) > SMALL_BODY_BYTES as u64
-        });
-        let _permit = if is_large { Some(acquire_permit(&self.fork_permits).await?) } else { None };
-        let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
-        let admit_copy = async |byte_count| self.admit_bytes(byte_count).await;
-        self.router.fork_stream_with_pacing(request, admit_copy, encode_body).await
     }
 }
 

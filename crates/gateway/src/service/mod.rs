@@ -9,6 +9,7 @@ pub mod dispatch;
 mod event_stream;
 mod extended;
 pub mod fan_out;
+mod fork;
 mod live;
 mod page_reader;
 mod page_stream;
@@ -54,7 +55,7 @@ pub struct StreamService {
     pub worker: Rc<WorkerResources>,
     listing_permits: tokio::sync::Semaphore,
     inspection_permits: tokio::sync::Semaphore,
-    fork_permits: tokio::sync::Semaphore,
+    copy_limiter: fork::CopyLimiter,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
     read_retries: retry_schedule::RetrySchedule,
@@ -72,7 +73,7 @@ impl StreamService {
             }),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
-            fork_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LARGE_FORK_COUNT),
+            copy_limiter: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             read_retries: Default::default(),

@@ -209,3 +209,31 @@ fn report_appends_that_wait_for_upload_memory_or_for_the_scheduler() {
         );
     }
 }
+
+#[test]
+fn continue_repeated_forks_before_new_ones_begin() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        client.create_stream("s", &[TEXT], generate_text(200_000)).await;
+        server.read_limits.set(ReadLimits { max_page_bytes: Some(10_000), max_concurrent_count: None });
+        delay_page_reads(&server);
+        pause();
+        let start_time = Instant::now();
+        let list_statuses = async |name: String| {
+            let mut statuses = vec![send_fork(&client, &name, "s").await.get_status()];
+            while statuses.last() != Some(&201) && start_time.elapsed() < Duration::from_secs(30) {
+                sleep(Duration::from_secs(1)).await;
+                statuses.push(send_fork(&client, &name, "s").await.get_status());
+            }
+            statuses
+        };
+        let histories = join_all((0..24).map(|index| list_statuses(format!("fork-{index}")))).await;
+        assert_eq!(histories.iter().filter(|statuses| **statuses == [504, 201]).count(), 8, "{histories:?}");
+        // The others wait for the 40 s of those copies.
+        assert_eq!(
+            histories.iter().filter(|statuses| statuses.iter().all(|&status| status == 503)).count(),
+            16,
+            "{histories:?}"
+        );
+    });
+}

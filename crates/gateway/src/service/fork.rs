@@ -1,0 +1,103 @@
+//! Creates forks, of which only a few large ones copy at a time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailwater_router::{ForkRequest, RouteError, UnavailableCause};
+use tailwater_types::{Answer, Outcome, Query, ReadRequest, ReadStart, StreamName};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use super::deadline::Deadline;
+use super::{SMALL_BODY_BYTES, StreamService};
+use crate::protocol::problem::Problem;
+use crate::protocol::request::convert_to_stored_form;
+
+/// No large fork begins while one worker copies this many. The pages of more would fill the router's budget, and
+/// their steps the queue of bulk writes.
+const MAX_COPY_COUNT: usize = 8;
+/// A large fork that waits this long for its turn is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy that has reached its request's deadline still counts for this long, in which its client repeats it.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Counts one worker's large forks.
+#[derive(Default)]
+pub(super) struct CopyLimiter {
+    /// Keeps the waiting forks in their order of arrival.
+    queue: Mutex<()>,
+    copy_count: watch::Sender<usize>,
+}
+
+/// Counts as one copy until it is dropped.
+struct CopyPermit(watch::Sender<usize>);
+
+impl Drop for CopyPermit {
+    fn drop(&mut self) {
+        self.0.send_modify(|copy_count| *copy_count -= 1);
+    }
+}
+
+impl CopyLimiter {
+    /// Returns a permit at once, also beyond [`MAX_COPY_COUNT`].
+    fn create_permit(&self) -> CopyPermit {
+        self.copy_count.send_modify(|copy_count| *copy_count += 1);
+        CopyPermit(self.copy_count.clone())
+    }
+
+    async fn wait_for_permit(&self) -> CopyPermit {
+        let _turn = self.queue.lock().await;
+        _ = self.copy_count.subscribe().wait_for(|&copy_count| copy_count < MAX_COPY_COUNT).await;
+        self.create_permit()
+    }
+}
+
+impl StreamService {
+    pub(super) async fn create_fork(
+        &self,
+        request: &ForkRequest,
+        body: Bytes,
+        deadline: Deadline,
+    ) -> Result<Outcome, Problem> {
+        let permit = deadline.limit_read(self.admit_fork(request)).await?;
+        let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
+        let admit_copy = async |byte_count| self.admit_bytes(byte_count).await;
+        let result =
+            deadline.limit_write(self.router.fork_stream_with_pacing(request, admit_copy, encode_body)).await;
+        if let Some(permit) = permit.filter(|_| deadline.get_remaining_time().is_zero()) {
+            tokio::task::spawn_local(async move { drop((sleep(REPEAT_TIMEOUT).await, permit)) });
+        }
+        result
+    }
+
+    /// A large fork waits for its turn before it reserves its name or reads a page. One that has begun does not,
+    /// because its copy would be discarded meanwhile.
+    async fn admit_fork(&self, request: &ForkRequest) -> Result<Option<CopyPermit>, Problem> {
+        let name = request.source.clone();
+        let read =
+            ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
+        let is_large = self.router.submit_read(read).await?.is_ok_and(|page| {
+            let end = request
+                .offset
+                .filter(|_| request.sub_offset == 0)
+                .map_or(page.info.tail_offset, |token| token.offset);
+            end.saturating_distance_from(page.info.start_offset) > SMALL_BODY_BYTES as u64
+        });
+        if !is_large {
+            return Ok(None);
+        }
+        if self.is_name_reserved(&request.name).await? {
+            return Ok(Some(self.copy_limiter.create_permit()));
+        }
+        let permit = timeout(QUEUE_TIMEOUT, self.copy_limiter.wait_for_permit()).await;
+        Ok(Some(permit.map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?))
+    }
+
+    /// Returns whether `name` has a stream or an incomplete fork.
+    async fn is_name_reserved(&self, name: &StreamName) -> Result<bool, RouteError> {
+        let group =
+            self.router.find_group(name).ok_or(RouteError::Unavailable(UnavailableCause::NotInitialized))?;
+        let query = Query::Inspect { name: name.clone(), producer_limit: 1 };
+        Ok(matches!(self.router.submit_query(group, query).await?, Answer::Report(Some(_))))
+    }
+}
