@@ -7,6 +7,7 @@ use tailwater_types::{Message, NodeId, Outbox, Reply};
 
 use crate::config::Millis;
 use crate::hints::Hints;
+use crate::procedures::SavedScans;
 use crate::requests::Requests;
 use crate::tails::{StreamKey, Tails};
 use crate::{RouterConfig, TailPolicy};
@@ -35,6 +36,7 @@ pub(crate) struct Router {
     pub tails: Tails,
     pub tail_policy: TailPolicy,
     pub hints: Hints,
+    pub saved_scans: SavedScans,
     pub node_waker: Option<Waker>,
     /// Whether `node_waker` has been woken since the last flush.
     pub is_flush_requested: bool,
@@ -50,6 +52,7 @@ impl Router {
             tails: Tails::new(config),
             tail_policy: TailPolicy::Keep,
             hints: Hints::default(),
+            saved_scans: SavedScans::default(),
             node_waker: None,
             is_flush_requested: false,
             tick_wakers: Vec::new(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ForkStep, Operation, Request, StreamCommand};
+use tailwater_types::{ForkStep, Operation, ReadRequest, ReadStart, Request, StreamCommand};
 use tokio::time::{Instant, pause, sleep};
 
 use crate::backpressure::generate_text;
@@ -234,6 +234,37 @@ fn continue_repeated_forks_before_new_ones_begin() {
             histories.iter().filter(|statuses| statuses.iter().all(|&status| status == 503)).count(),
             16,
             "{histories:?}"
+        );
+    });
+}
+
+#[test]
+fn continue_count_of_sub_offset_messages_when_fork_is_repeated() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        let messages: Vec<_> = (0..150).map(|index| format!("\"{index:01000}\"")).collect();
+        client.create_stream("s", &[JSON], format!("[{}]", messages.join(","))).await;
+        server.read_limits.set(ReadLimits { max_page_bytes: Some(10_000), max_concurrent_count: None });
+        delay_page_reads(&server);
+        pause();
+        let headers = [
+            ("stream-forked-from", "/v1/stream/s"),
+            ("stream-fork-offset", "0000000000000000_0000000000000000"),
+            ("stream-fork-sub-offset", "149"),
+        ];
+        assert_eq!(client.send("PUT", "fork", &headers, "").await.get_status(), 504);
+        let first_offset = Rc::new(Cell::new(None));
+        let recorded_offset = first_offset.clone();
+        server.set_reply_delay(move |request| {
+            if let Request::Read(ReadRequest { start: ReadStart::Pinned(token), .. }) = request {
+                recorded_offset.set(recorded_offset.get().or(Some(token.offset.0)));
+            }
+            Duration::ZERO
+        });
+        assert_eq!(client.send("PUT", "fork", &headers, "").await.get_status(), 201);
+        assert!(first_offset.get() > Some(100_000), "the count began again at {first_offset:?}");
+        assert!(
+            client.send_get("fork").await.read_body().await == format!("[{}]", messages[..149].join(","))
         );
     });
 }

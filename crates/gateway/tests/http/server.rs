@@ -254,7 +254,10 @@ impl Leader {
             WriteResult::Outcome(outcome) => {
                 Reply::Applied { outcome, index: self.index, feedback: Default::default() }
             }
-            result => panic!("expected an outcome, got {result:?}"),
+            WriteResult::NeedsReceipt(query) => {
+                let outcome = query.build_refusal(None).expect("only a fenced tuple can lack a receipt");
+                Reply::Applied { outcome, index: self.index, feedback: Default::default() }
+            }
         }
     }
 

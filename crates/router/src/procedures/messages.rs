@@ -1,5 +1,7 @@
 //! Positions that must respect the message boundaries of JSON streams.
 
+use std::collections::VecDeque;
+
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, ReadRequest, ReadStart, StreamError, StreamId,
@@ -10,8 +12,28 @@ use super::Result;
 use super::results::{FromOutcome, TrimResult};
 use crate::RouterHandle;
 
-/// Page size of a search for the end of a message.
+/// The first page size of a search for the end of a message. Later pages grow with the distance covered.
 const SCAN_PAGE_BYTES: u64 = 64 << 10;
+const MAX_SAVED_SCAN_COUNT: usize = 64;
+
+/// A count of messages: the stream, its incarnation, the start, and the number of messages to pass.
+type ScanKey = (StreamName, StreamId, StreamOffset, u64);
+
+/// The positions of recent long scans and their remaining counts, so that a repeated request continues.
+#[derive(Default)]
+pub(crate) struct SavedScans(VecDeque<(ScanKey, (StreamOffset, u64))>);
+
+impl SavedScans {
+    fn find_progress(&self, key: &ScanKey) -> Option<(StreamOffset, u64)> {
+        self.0.iter().find(|(saved_key, _)| saved_key == key).map(|(_, progress)| *progress)
+    }
+
+    fn save_progress(&mut self, key: &ScanKey, progress: (StreamOffset, u64)) {
+        self.0.retain(|(saved_key, _)| saved_key != key);
+        self.0.truncate(MAX_SAVED_SCAN_COUNT - 1);
+        self.0.push_front((key.clone(), progress));
+    }
+}
 
 impl RouterHandle {
     /// Discards the bytes before `end`, which is a position or the tail. Returns the new metadata.
@@ -62,9 +84,14 @@ impl RouterHandle {
             return Ok(start + unit_count);
         }
         // The result is the separator with the index `unit_count`, or the tail in its stead.
-        let (mut offset, mut remaining_count) = (start, unit_count);
+        let key = (name.clone(), info.stream_id, start, unit_count);
+        let progress = self.inspect_router(|router| router.saved_scans.find_progress(&key));
+        // A forced recovery can have shortened the stream.
+        let (mut offset, mut remaining_count) =
+            progress.filter(|&(offset, _)| offset <= info.tail_offset).unwrap_or((start, unit_count));
         while offset < info.tail_offset {
-            let max_bytes = if unit_count == 0 { 1 } else { SCAN_PAGE_BYTES.min(info.tail_offset - offset) };
+            let page_bytes = if unit_count == 0 { 1 } else { SCAN_PAGE_BYTES.max(offset - start) };
+            let max_bytes = page_bytes.min(info.tail_offset - offset);
             let data = self.read_pinned_page(name, info.stream_id, offset, max_bytes, false).await?;
             if offset == start && data[0] != JSON_SEPARATOR {
                 return Err(StreamError::OffsetInsideMessage.into());
@@ -74,6 +101,7 @@ impl RouterHandle {
                 remaining_count = count;
             }
             offset += data.len() as u64;
+            self.update_router(|router| router.saved_scans.save_progress(&key, (offset, remaining_count)));
         }
         if remaining_count == 0 { Ok(offset) } else { Err(beyond_tail.into()) }
     }

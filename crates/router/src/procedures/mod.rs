@@ -15,6 +15,7 @@ use tailwater_types::{
 
 pub use self::fork::ForkRequest;
 pub use self::listing::{Listing, MAX_LISTING_COUNT};
+pub(crate) use self::messages::SavedScans;
 pub use self::pending_tasks::PendingTaskRunner;
 use self::results::FromAnswer;
 pub use self::results::{AppendResult, CreateResult, DeleteResult, FromOutcome};
