@@ -12,7 +12,7 @@ use crate::assignment::order_groups;
 use crate::leaders::LeaderLoads;
 use crate::move_timeouts::MoveTimeouts;
 use crate::observations::Observations;
-use crate::{ClusterMap, MapChanges};
+use crate::{ClusterMap, MapChanges, MemberState};
 
 /// A group that lacks a healthy voter may exceed the limit on concurrent moves by this factor.
 const REPAIR_CONCURRENCY_FACTOR: usize = 2;
@@ -111,7 +111,13 @@ pub(crate) fn start_moves(
             let (placement, voters) = (map.get_group(group), &goal[group.0 as usize]);
             let is_changing = placement.is_moving() || changes.groups.contains_key(&group);
             let Some(observation) = observations.find_group(group).filter(|_| !is_changing) else { continue };
-            let is_lost = |node: &NodeId| !voters.contains(node) && observations.is_down(*node);
+            // A node that must leave may still report although its replica will never become healthy.
+            let is_faulty = |node: &NodeId| {
+                map.get_member_state(*node) != MemberState::Active
+                    && observation.report.unhealthy_voters.contains(node)
+            };
+            let is_lost =
+                |node: &NodeId| !voters.contains(node) && (observations.is_down(*node) || is_faulty(node));
             let is_repair = placement.voters.len() < voters.len() || placement.voters.iter().any(is_lost);
             let is_allowed =
                 is_repair || (limits.allows_rebalancing && observation.report.unhealthy_voters.is_empty());

@@ -20,6 +20,8 @@ struct NodeObservation {
     up_since: Option<Duration>,
     /// The node's last report without its groups, and the time of arrival.
     report: Option<(NodeReport, Duration)>,
+    /// The first and the last restart since a run last reported for `stable_run_duration`.
+    restart_times: Option<(Duration, Duration)>,
 }
 
 /// The latest report about a group.
@@ -54,7 +56,8 @@ impl Observations {
         let removed_members = map.members.iter().filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         for &node in map.members.keys() {
-            let unobserved = NodeObservation { last_contact_at: now, up_since: None, report: None };
+            let unobserved =
+                NodeObservation { last_contact_at: now, up_since: None, report: None, restart_times: None };
             let observation = self.nodes.entry(node).or_insert(unobserved);
             if now > observation.last_contact_at + self.silence_timeout {
                 observation.up_since = None;
@@ -63,7 +66,13 @@ impl Observations {
     }
 
     /// A healthy follower counts as heard, so a node that only this one cannot reach is not replaced.
-    pub fn add_report(&mut self, leader: NodeId, mut report: NodeReport, now: Duration) {
+    pub fn add_report(
+        &mut self,
+        leader: NodeId,
+        mut report: NodeReport,
+        now: Duration,
+        stable_run_duration: Duration,
+    ) {
         self.now = now;
         self.note_contact(leader);
         if self.removed_nodes.contains(&leader) {
@@ -76,6 +85,11 @@ impl Observations {
             self.add_group_report(leader, group, report.map_version);
         }
         if let Some(observation) = self.nodes.get_mut(&leader) {
+            if observation.report.as_ref().is_some_and(|(previous, _)| previous.run_id != report.run_id) {
+                observation.restart_times =
+                    Some((observation.restart_times.map_or(now, |(first, _)| first), now));
+            }
+            observation.restart_times.take_if(|(_, last)| now - *last > stable_run_duration);
             observation.report = Some((report, now));
         }
     }
@@ -135,6 +149,12 @@ impl Observations {
     pub fn get_downtime(&self, node: NodeId) -> Option<Duration> {
         let last_contact_at = self.nodes.get(&node).map_or(Duration::ZERO, |known| known.last_contact_at);
         (!self.is_recent(last_contact_at)).then(|| self.now - last_contact_at)
+    }
+
+    /// Returns for how long `node` has restarted without a stable run. Zero after a single restart.
+    pub fn get_crash_loop_duration(&self, node: NodeId) -> Duration {
+        let restart_times = self.nodes.get(&node).and_then(|known| known.restart_times);
+        restart_times.map_or(Duration::ZERO, |(first, last)| last - first)
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

@@ -81,7 +81,7 @@ impl Planner {
 
     /// Records the report of `node`.
     pub fn add_report(&mut self, node: NodeId, report: NodeReport, now: Duration) {
-        self.observations.add_report(node, report, now);
+        self.observations.add_report(node, report, now, self.config.repair_timeout / REVIVAL_DIVISOR);
     }
 
     /// Returns the current report of each node that has one.
@@ -136,11 +136,19 @@ impl Planner {
         for (node, member) in map.iter_members() {
             let (uptime, downtime) =
                 (self.observations.get_uptime(node), self.observations.get_downtime(node));
+            let crash_loop_duration = self.observations.get_crash_loop_duration(node);
             let state = match member.state {
-                MemberState::Active if downtime > Some(repair_timeout.saturating_mul(factor)) => {
+                MemberState::Active
+                    if downtime.max(Some(crash_loop_duration))
+                        > Some(repair_timeout.saturating_mul(factor)) =>
+                {
                     MemberState::Dead
                 }
-                MemberState::Dead if uptime > Some(repair_timeout / REVIVAL_DIVISOR) => MemberState::Active,
+                MemberState::Dead
+                    if uptime > Some(repair_timeout / REVIVAL_DIVISOR) && crash_loop_duration.is_zero() =>
+                {
+                    MemberState::Active
+                }
                 MemberState::Removing
                     if !used_nodes.get_or_insert_with(|| map.list_used_nodes()).contains(&node) =>
                 {

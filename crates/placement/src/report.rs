@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{GroupId, NodeList, SegmentId, Term};
+use tailwater_types::{GroupId, NodeList, RunId, SegmentId, Term};
 
 use crate::MapVersion;
 
@@ -80,4 +80,6 @@ pub struct NodeReport {
     pub restore_errors: BTreeMap<GroupId, String>,
     /// Why the groups in which the node is the sole voter have no leader, and what an operator can do.
     pub remedy: Option<String>,
+    /// The reporting process.
+    pub run_id: RunId,
 }

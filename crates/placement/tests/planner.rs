@@ -28,6 +28,10 @@ struct Model {
     silent_nodes: BTreeSet<u32>,
     /// Nodes that report, but never finish copying a replica.
     hung_nodes: BTreeSet<u32>,
+    /// Nodes that report, but whose replicas are unhealthy.
+    faulty_nodes: BTreeSet<u32>,
+    /// Nodes whose reports each come from a new process.
+    restarting_nodes: BTreeSet<u32>,
     /// How long a copy of each listed group takes, and since when its move is in the map.
     slow_groups: BTreeMap<GroupId, (Duration, Duration)>,
     copied_replica_count: usize,
@@ -59,6 +63,8 @@ impl Model {
             down_nodes: BTreeSet::new(),
             silent_nodes: BTreeSet::new(),
             hung_nodes: BTreeSet::new(),
+            faulty_nodes: BTreeSet::new(),
+            restarting_nodes: BTreeSet::new(),
             slow_groups: BTreeMap::new(),
             copied_replica_count: 0,
             transfer_count: 0,
@@ -91,7 +97,11 @@ impl Model {
             }
             let leader =
                 placement.voters.iter().chain(&*voters).find(|node| is_up(node) && voters.contains(node));
-            let unhealthy_voters = voters.iter().copied().filter(|node| !is_up(node)).collect();
+            let unhealthy_voters = voters
+                .iter()
+                .copied()
+                .filter(|node| !is_up(node) || self.faulty_nodes.contains(&node.0))
+                .collect();
             let load = self.loads[group.0 as usize];
             let report = GroupReport {
                 group,
@@ -116,6 +126,7 @@ impl Model {
                 address,
                 usage,
                 groups,
+                run_id: RunId(if self.restarting_nodes.contains(&node.0) { self.now.as_secs() } else { 0 }),
                 ..NodeReport::default()
             };
             self.planner.add_report(node, report, self.now);
@@ -442,4 +453,28 @@ fn restore_equal_leader_counts_after_uneven_load_ends() {
         assert_eq!([0, 1, 2].map(count_leaders), [8; 3], "load {load} on node {busy_node}");
         assert_eq!(model.transfer_count == 0, load == 1, "load {load} on node {busy_node}");
     }
+}
+
+#[test]
+fn drain_node_that_reports_with_unhealthy_replicas() {
+    let mut model = Model::create_cluster("aaaaa", 100, 3);
+    model.faulty_nodes.insert(3);
+    assert_eq!(model.run_second(&[MemberChange::Drain(vec![NodeId(3)])]), [Ok(())]);
+    model.run_for(30);
+    assert_eq!(model.count_replicas(3), 0);
+}
+
+#[test]
+fn rebuild_replicas_of_node_in_a_crash_loop() {
+    let mut model = Model::create_cluster("aaaaa", 100, 3);
+    model.faulty_nodes.insert(3);
+    model.restarting_nodes.insert(3);
+    model.run_for(9);
+    assert_eq!(model.copied_replica_count, 0);
+    model.run_for(30);
+    assert_eq!((model.map.get_member_state(NodeId(3)), model.count_replicas(3)), (MemberState::Dead, 0));
+    model.faulty_nodes.clear();
+    model.restarting_nodes.clear();
+    model.run_for(30);
+    assert!(model.count_replicas(3) > 0);
 }

@@ -297,6 +297,7 @@ impl Reporter {
             leaderless_groups,
             restore_errors: shared.tiering.get_restore_errors(),
             remedy: self.directory_check.describe_remedy(),
+            run_id: self.node.environment.run_id,
         }
     }
 }
