@@ -9,7 +9,7 @@ pub struct StoreConfig {
     pub hot_retention: Duration,
     /// Uploaded fragments are trimmed early while all local fragments together exceed this size.
     pub hot_budget_bytes: u64,
-    /// Below this much free disk space, uploaded fragments are trimmed early and snapshots are refused.
+    /// Below this much free disk space, uploaded fragments are trimmed early. Below half of it, snapshots are refused.
     pub min_available_bytes: u64,
     /// The zstd level of fragments. See journal/checkpoints.md.
     pub compression_level: i32,

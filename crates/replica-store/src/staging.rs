@@ -141,7 +141,7 @@ impl ReplicaStore {
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
             .is_some_and(|current| current.first_uncommitted_segment < header.first_uncommitted_segment);
-        if available_bytes < self.config.min_available_bytes / if frees_fragments { 8 } else { 1 } {
+        if available_bytes < self.config.min_available_bytes / if frees_fragments { 8 } else { 2 } {
             return Err(StoreError::DiskFull { available_bytes });
         }
         self.with_writer(|writer| {

@@ -146,11 +146,20 @@ async fn report_unusable_sources() {
 async fn refuse_snapshot_on_a_nearly_full_disk() {
     let mut scenario = Scenario::new();
     scenario.receiver =
-        scenario.receiver_storage.open(StoreConfig { min_available_bytes: 50_000, ..build_config() });
+        scenario.receiver_storage.open(StoreConfig { min_available_bytes: 100_000, ..build_config() });
     scenario.receiver_storage.disk.set_capacity(60_000);
     let result = scenario.connect(|_, payload| Some(payload)).receiver.fetch_snapshot(SOURCE, GROUP).await;
     assert!(matches!(result, Err(FetchError::Store(StoreError::DiskFull { .. }))));
     scenario.assert_receiver_is_empty();
+}
+
+#[tokio::test(start_paused = true)]
+async fn accept_snapshot_while_the_disk_is_low_but_not_full() {
+    let mut scenario = Scenario::new();
+    scenario.receiver =
+        scenario.receiver_storage.open(StoreConfig { min_available_bytes: 120 << 20, ..build_config() });
+    scenario.receiver_storage.disk.set_capacity(100 << 20);
+    scenario.connect(|_, payload| Some(payload)).receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
