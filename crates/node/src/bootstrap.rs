@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{
@@ -95,8 +96,10 @@ impl EmptyNode {
         let mut seeds = self.node.config.seeds.iter().cycle();
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
-            let addresses: Vec<_> =
-                seeds.by_ref().take(POLLED_SEED_COUNT.min(self.node.config.seeds.len())).cloned().collect();
+            // A name may lead to several nodes, among them this one and other empty ones.
+            let polled_seeds = seeds.by_ref().take(POLLED_SEED_COUNT.min(self.node.config.seeds.len()));
+            let resolutions = join_all(polled_seeds.map(|seed| self.node.resolve_address(seed))).await;
+            let addresses: Vec<_> = resolutions.into_iter().flatten().flatten().collect();
             let results = self
                 .node
                 .call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor)

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::select_ok;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ use crate::wal::SharedWal;
 const PATH: &str = "clean-stop";
 /// Has a line with the name and the token of each attempt of this directory to claim its last stop.
 const ATTEMPTS_PATH: &str = "claim-attempts";
+/// The claim with which a stopping node checks the object store. Its content does not matter.
+const PROBE_NAME: &str = "probe";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -177,7 +180,9 @@ impl StopClaims {
     /// A sole voter verifies itself, but it inherits its serving permit only if it wins the claim.
     /// Returns whether the object store has answered.
     pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) -> bool {
-        if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
+        // The store refuses at least one of two concurrent PUTs, so even the first probe takes one round trip.
+        let probes = [(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, "", STOP_TIMEOUT)));
+        if let Err(cause) = select_ok(probes).await {
             tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
             return false;
         }
@@ -275,6 +280,7 @@ impl StopClaims {
                             return Err(ClaimError::NotEnforced);
                         }
                         Ok(_) => continue,
+                        Err(object_store::Error::AlreadyExists { .. }) if name == PROBE_NAME => return Ok(()),
                         Err(object_store::Error::AlreadyExists { .. }) => {
                             async { store.get(&path).await?.bytes().await }.await
                         }

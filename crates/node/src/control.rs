@@ -24,6 +24,12 @@ const MAX_CONCURRENT_CALLS: usize = 128;
 pub trait ControlTransport: Send + Sync {
     /// Returns the response. The caller applies a timeout.
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>>;
+
+    /// Returns an address for each host that `address` names. The result also serves calls and connections while
+    /// the name cannot be resolved. The caller applies a timeout.
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move { Ok(vec![address.to_owned()]) })
+    }
 }
 
 /// The current peer address of each node: from the cluster map, or as the node has announced it.
@@ -147,6 +153,12 @@ impl LocalNode {
         let call = self.environment.control_transport.call(address, codec::encode(request).into());
         let response = tokio::time::timeout(CALL_TIMEOUT, call).await??;
         codec::decode(&response).map_err(io::Error::other)
+    }
+
+    /// See [`ControlTransport::resolve_address`].
+    pub(crate) async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        tokio::time::timeout(CALL_TIMEOUT, self.environment.control_transport.resolve_address(address))
+            .await?
     }
 
     /// Calls several nodes concurrently, and returns the results in the order of `addresses`.

@@ -7,7 +7,7 @@
 //! An incumbent that receives no heartbeats yields to any other run, because the peers send to that one.
 //! A refused data directory stays refused, or a supervisor would start it when the other process restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A starting process is refused once another has been the incumbent for this long.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same for the last run on this machine, whose heartbeats the kernel can still deliver after its exit.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(120);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A serving process exits after this many consecutive checks have found the same other incumbent.
 const MAX_CONFLICT_COUNT: u32 = 3;
@@ -128,22 +130,41 @@ impl DuplicateDetector {
             return Err(NodeError::DuplicateId(self.node.config.node_id));
         }
         let start_time = Instant::now();
-        let mut conflict_count = 0;
-        while STARTUP_POLL_INTERVAL * conflict_count < STARTUP_TIMEOUT {
+        let (mut conflict_count, mut other_run_ids) = (0, BTreeSet::new());
+        let mut max_duration = STARTUP_TIMEOUT;
+        while STARTUP_POLL_INTERVAL * conflict_count < max_duration {
             let addresses = self.list_asked_peers();
             let calls = addresses
                 .iter()
                 .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_incumbent(address, None)));
-            let mut incumbents = join_all(calls).await.into_iter().flatten().flatten();
+            let incumbents = join_all(calls).await.into_iter().flatten().flatten();
             // An incumbent that has outlasted the timeout is running, so its link reset does not end the wait.
-            if !incumbents.any(|incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT)
-            {
+            let is_running =
+                |incumbent: &Incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT;
+            let run_ids: Vec<_> = incumbents.filter(is_running).map(|incumbent| incumbent.run_id).collect();
+            if run_ids.is_empty() {
                 return Ok(());
             }
+            other_run_ids.extend(run_ids);
             conflict_count += 1;
+            if STARTUP_POLL_INTERVAL * conflict_count == STARTUP_TIMEOUT
+                && other_run_ids.iter().eq(&self.find_local_predecessor())
+            {
+                tracing::warn!(
+                    "waiting until the peers receive no more heartbeats from the previous process"
+                );
+                max_duration = PREDECESSOR_TIMEOUT;
+            }
             sleep(STARTUP_POLL_INTERVAL).await;
         }
         self.refuse_data_directory().await
+    }
+
+    /// Returns the last run that has written to this node's freshness marker. It has released the marker's lock.
+    fn find_local_predecessor(&self) -> Option<RunId> {
+        let (environment, cluster_id) = (&self.node.environment, self.cluster.descriptor.cluster_id);
+        environment.marker.select_owner(cluster_id, self.node.config.node_id, environment.run_id).ok()?;
+        Some(environment.marker.load_position()?.run_id)
     }
 
     async fn refuse_data_directory(&self) -> Result<(), NodeError> {

@@ -31,7 +31,8 @@ pub struct WalPosition {
 
 /// Holds one [`WalPosition`] until the machine reboots. It has a single writer.
 pub trait FreshnessMarker: Send + Sync {
-    /// Selects the marker of node `node_id` of cluster `cluster_id`. Call it before the other methods.
+    /// Selects the marker of node `node_id` of cluster `cluster_id`. Call it before the other methods, and again
+    /// only with the same arguments.
     ///
     /// Returns the marker's ID: the `run_id` of the first such call since the last reboot.
     fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId>;
@@ -263,8 +264,10 @@ impl FreshnessMarker for MappedMarker {
     fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId> {
         // The hash is never zero, as that of a record without an owner is.
         let owner_hash = xxh3_64(format!("{cluster_id} {node_id}").as_bytes()) | 1;
-        let selection = self.run_exclusively(|| self.acquire_record(owner_hash, run_id))?;
-        self.selection.set(selection).expect("select_owner is called once");
+        if self.selection.get().is_none() {
+            let selection = self.run_exclusively(|| self.acquire_record(owner_hash, run_id))?;
+            self.selection.set(selection).expect("calls of select_owner do not overlap");
+        }
         Ok(RunId(self.get_layout().id.load(Ordering::SeqCst)))
     }
 

@@ -13,6 +13,8 @@ use crate::control::{ControlRequest, Introduction};
 
 type ChangeResult = Result<(), MemberChangeError>;
 
+const ADDRESS_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
+
 impl ClusterView {
     /// Makes one attempt. A request is forwarded at most once.
     pub(crate) async fn submit_member_change(&self, change: MemberChange, may_forward: bool) -> ChangeResult {
@@ -82,6 +84,48 @@ impl ClusterView {
         let Introduction { node, cluster_id } = introduction;
         if *cluster_id == Some(self.descriptor.cluster_id) && self.get_map().members.contains_key(&node.id) {
             self.node.addresses.set_address(node.id, &node.address);
+        }
+    }
+
+    /// Returns to a member's address in the map once the member answers there, and not at the address that it has
+    /// announced. A duplicate process leaves such an announcement behind.
+    pub(super) async fn replace_outdated_addresses(&self) {
+        let cluster_id = Some(self.descriptor.cluster_id);
+        let request = ControlRequest::Introduce(self.node.build_introduction(cluster_id));
+        let answers_at = async |node: NodeId, address: &str| {
+            let result = self.node.call_node::<Introduction>(address, &request).await;
+            result.is_ok_and(|introduction| {
+                (introduction.node.id, introduction.cluster_id) == (node, cluster_id)
+            })
+        };
+        loop {
+            sleep(ADDRESS_CHECK_INTERVAL).await;
+            let map = self.get_map();
+            for (node, member) in map.iter_members().filter(|(node, _)| *node != self.node.config.node_id) {
+                let find_announced =
+                    || self.node.addresses.find_address(node).filter(|address| *address != member.address);
+                if let Some(announced_address) = find_announced()
+                    && !answers_at(node, &announced_address).await
+                    && answers_at(node, &member.address).await
+                    && find_announced() == Some(announced_address)
+                {
+                    self.node.addresses.set_address(node, &member.address);
+                }
+            }
+        }
+    }
+
+    /// Resolves each member's address once, so that a first connection succeeds during an outage of DNS.
+    pub(super) async fn resolve_peer_addresses(&self) {
+        let mut resolved_addresses = BTreeSet::new();
+        loop {
+            for address in self.node.addresses.list_peer_addresses(self.node.config.node_id) {
+                if !resolved_addresses.contains(&address) && self.node.resolve_address(&address).await.is_ok()
+                {
+                    resolved_addresses.insert(address);
+                }
+            }
+            sleep(ADDRESS_CHECK_INTERVAL).await;
         }
     }
 

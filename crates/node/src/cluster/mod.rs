@@ -97,6 +97,8 @@ pub(crate) async fn run_cluster_service(
             agent.push_map_without_coordinator(),
             cluster.save_changed_maps(),
             agent.announce_new_address(),
+            cluster.replace_outdated_addresses(),
+            cluster.resolve_peer_addresses(),
         );
         Ok(())
     };

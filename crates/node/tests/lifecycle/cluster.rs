@@ -69,9 +69,16 @@ pub struct Network {
     /// The running nodes, by address.
     nodes: Arc<Mutex<BTreeMap<String, Arc<Node>>>>,
     faults: Arc<Mutex<Faults>>,
+    /// The addresses of each name that has several. A call reaches the first.
+    pub aliases: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
+    pub resolved_names: Arc<Mutex<Vec<String>>>,
 }
 
 impl Network {
+    fn list_addresses(&self, name: &str) -> Vec<String> {
+        self.aliases.lock().get(name).cloned().unwrap_or_else(|| vec![name.to_owned()])
+    }
+
     fn find_node(&self, address: &str) -> Option<Arc<Node>> {
         self.nodes.lock().get(address).cloned()
     }
@@ -81,9 +88,15 @@ impl ControlTransport for Network {
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>> {
         Box::pin(async move {
             sleep(Duration::from_millis(1)).await;
-            let node = self.find_node(address).ok_or(io::ErrorKind::ConnectionRefused)?;
+            let node =
+                self.find_node(&self.list_addresses(address)[0]).ok_or(io::ErrorKind::ConnectionRefused)?;
             node.handle_control_request(&request).await.map_err(io::Error::other)
         })
+    }
+
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        self.resolved_names.lock().push(address.to_owned());
+        Box::pin(async move { Ok(self.list_addresses(address)) })
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::ownership::disconnect_store;
+use crate::store_binding::connect_faulty_store;
 use crate::{check_streams, create_streams};
 
 /// Returns another machine with a copy of the disk of `machine`.
@@ -350,5 +351,48 @@ fn refuse_to_trust_backup_that_votes_in_other_groups() {
         let plan = process.node.plan_recovery().await.unwrap();
         assert!(!plan.groups.is_empty());
         assert!(plan.groups.iter().all(|group| group.committed_index.is_some()), "{plan:?}");
+    });
+}
+
+#[test]
+fn record_clean_stop_with_slow_object_store() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        store.state.lock().latency = Duration::from_secs(2);
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        store.state.lock().latency = Duration::ZERO;
+        assert_eq!(
+            get_startup_trust(&mut launcher, &copy_to_new_machine(&machines[1])).await,
+            Trust::Verified
+        );
+    });
+}
+
+#[test]
+fn wait_for_late_heartbeats_of_predecessor_on_the_same_machine() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        // The first process stands for the messages that its kernel still sends.
+        let successor = launcher.start_node_at(2, "successor", &machines[1].copy_disk()).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert!(!successor.task.is_finished());
+        drop(processes.remove(1));
+        wait_until(async || successor.is_ready().await).await;
+    });
+}
+
+#[test]
+fn return_to_the_address_in_the_map_after_a_duplicate_has_exited() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        processes.iter().for_each(|process| process.node.get_addresses().set_address(NodeId(2), "copy"));
+        sleep(Duration::from_secs(10)).await;
+        for process in [&processes[0], &processes[2]] {
+            assert_eq!(process.node.get_addresses().find_address(NodeId(2)).as_deref(), Some("a2"));
+        }
     });
 }

@@ -202,3 +202,22 @@ fn relay_through_member_after_many_removals() {
         create_streams(&processes[2], 0..40).await;
     });
 }
+
+#[test]
+fn join_through_seed_name_whose_first_address_is_the_own_one() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        (launcher.address_prefix, launcher.seed_count) = ("b", 1);
+        launcher.network.aliases.lock().insert("b1".into(), vec!["b4".into(), "a1".into()]);
+        let _process = launcher.start_node(4, &Machine::default()).unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 4).await;
+    });
+}
+
+#[test]
+fn resolve_each_member_once_before_it_is_needed() {
+    run_test(async |mut launcher| {
+        let _cluster = grow_cluster(&mut launcher, 4).await;
+        assert_eq!(launcher.network.resolved_names.lock().iter().filter(|name| *name == "a4").count(), 3);
+    });
+}

@@ -16,6 +16,7 @@ use super::frame::build_protocol_error;
 use super::handshake::{
     Hello, HelloResponse, LinkHeader, MAX_HELLO_BYTES, connect_to_peer, read_handshake, write_handshake,
 };
+use super::resolver::SYSTEM_RESOLVER;
 use super::{InboundConnection, PeerSecurity, TransportMetrics};
 
 /// Limit on the life of a connection that has not been handed to a worker.
@@ -87,5 +88,11 @@ pub(crate) struct TcpControlTransport(pub PeerSecurity);
 impl ControlTransport for TcpControlTransport {
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>> {
         Box::pin(async move { Ok(connect_to_peer(&self.0, address, &Hello::Control(request)).await?.1) })
+    }
+
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move {
+            Ok(SYSTEM_RESOLVER.resolve_address(address).await?.iter().map(ToString::to_string).collect())
+        })
     }
 }
