@@ -24,10 +24,10 @@ use tailwater_types::{Bytes, Priority, RunId, Trust};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
-use crate::cluster::ClusterView;
+use crate::cluster::{ClusterView, retry_request};
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::run_history::OUTDATED_PATH;
+use crate::run_history::{OUTDATED_PATH, PositionRecords, RunHistory};
 use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 
@@ -86,6 +86,8 @@ enum ClaimError {
     NotEnforced,
     #[error("another process has created {0}")]
     Taken(Path, Bytes),
+    #[error("the bucket has a WAL position that this directory lacks")]
+    Outdated,
 }
 
 fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option<String>) {
@@ -132,6 +134,13 @@ fn save_stop_record(
     disk.replace_file(PATH, &FORMAT.encode(&Some(record)))
 }
 
+/// Tells the token of another claimant from a damaged response. A token has its ID twice, and once in earlier releases.
+fn is_other_token(content: &[u8], own_token: &str) -> bool {
+    let (id, remainder) = content.split_at_checked(2 * size_of::<RunId>()).unwrap_or_default();
+    !own_token.as_bytes().starts_with(id)
+        && (remainder.is_empty() || remainder.strip_prefix(b" ") == Some(id))
+}
+
 /// Saves an attempt to create the claim `name` with `token`, and returns the tokens of all such attempts.
 fn record_attempt(disk: &dyn Disk, name: &str, token: &str) -> io::Result<BTreeSet<String>> {
     let (content, prefix) = (disk.read_file(ATTEMPTS_PATH)?.unwrap_or_default(), format!("{name} "));
@@ -154,6 +163,7 @@ pub(crate) struct StopClaims {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    position_records: Arc<PositionRecords>,
     /// Set by the first PUT of a claim or by [`Self::cancel_claim`], whichever is first.
     is_cancelled: OnceLock<bool>,
 }
@@ -163,11 +173,13 @@ impl StopClaims {
         node: &Arc<LocalNode>,
         cluster: &Arc<ClusterView>,
         binding: &Arc<StoreBinding>,
+        position_records: &Arc<PositionRecords>,
     ) -> Self {
         Self {
             node: node.clone(),
             cluster: cluster.clone(),
             binding: binding.clone(),
+            position_records: position_records.clone(),
             is_cancelled: OnceLock::new(),
         }
     }
@@ -228,12 +240,22 @@ impl StopClaims {
             }
         };
         let name = format!("{}-{}", self.node.config.node_id, position.run_id);
-        let (disk, token) = (self.node.environment.disk.clone(), marker_id.to_string());
+        let (disk, token) = (self.node.environment.disk.clone(), format!("{marker_id} {marker_id}"));
         let attempt = (name.clone(), token.clone());
         let save_attempt = move || record_attempt(&*disk, &attempt.0, &attempt.1);
         let own_tokens = self.node.environment.executor.run(Priority::Checkpoint, save_attempt).await;
         let own_tokens = own_tokens.map_err(NodeError::wrap_io_error("update the file `claim-attempts`"))?;
-        while let Err(cause) = self.create_claim(&name, &token, CLAIM_TIMEOUT).await {
+        let disk = self.node.environment.disk.clone();
+        let history = self
+            .node
+            .environment
+            .executor
+            .run(Priority::Checkpoint, move || RunHistory::load_earlier_runs(&*disk));
+        let history = history.await.map_err(NodeError::wrap_io_error("read the file `runs`"))?;
+        while let (Err(cause), _) | (_, Err(cause)) = futures::join!(
+            self.create_claim(&name, &token, CLAIM_TIMEOUT),
+            self.check_positions(&history, position.run_id)
+        ) {
             if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
                 tracing::warn!(%cause, "{WAIT_MESSAGE}");
                 continue;
@@ -247,6 +269,18 @@ impl StopClaims {
             });
         }
         Ok(StopClaim::Won(position))
+    }
+
+    /// A successor that could not reach the bucket has left the stop unclaimed. Its later positions reveal it.
+    async fn check_positions(&self, history: &RunHistory, stopped_run_id: RunId) -> Result<(), ClaimError> {
+        let listing =
+            retry_request(|| self.position_records.list_published_positions(self.node.config.node_id));
+        let records = (timeout(CLAIM_TIMEOUT, listing).await)
+            .map_err(|_| ClaimError::Unavailable(format!("cannot list `positions/` in {CLAIM_TIMEOUT:?}")))?;
+        match records.iter().any(|record| history.lacks_position(stopped_run_id, record.position)) {
+            true => Err(ClaimError::Outdated),
+            false => Ok(()),
+        }
     }
 
     /// Giving up a claim is final, and a rejoin may need every other voter.
@@ -288,7 +322,10 @@ impl StopClaims {
                     };
                 match result {
                     Ok(content) if content == token => return Ok(()),
-                    Ok(content) => return Err(ClaimError::Taken(path, content)),
+                    Ok(content) if is_other_token(&content, token) => {
+                        return Err(ClaimError::Taken(path, content));
+                    }
+                    Ok(_) => cause = format!("{path} is damaged"),
                     Err(error) => cause = error.to_string(),
                 }
                 sleep(RETRY_INTERVAL).await;

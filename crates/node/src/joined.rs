@@ -41,7 +41,7 @@ impl JoinedNode {
         let position_records = Arc::new(PositionRecords::new(node, &cluster, &binding));
         Arc::new(Self {
             duplicate_detector: DuplicateDetector::new(node, &cluster),
-            stop_claims: StopClaims::new(node, &cluster, &binding),
+            stop_claims: StopClaims::new(node, &cluster, &binding, &position_records),
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
             binding,

@@ -32,8 +32,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_
 /// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
 const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
-/// No directory has this position, so it shows that all directories of a removed node are outdated.
-const REMOVAL_POSITION: WalPosition = WalPosition { run_id: RunId(0), sequence: u64::MAX };
+/// No directory has this run, so its position shows that all directories of a removed node are outdated. Its
+/// sequence number is the map version of the removal.
+const REMOVAL_RUN_ID: RunId = RunId(0);
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
 /// A [`FORMAT`] value of two fixed-width numbers.
@@ -108,6 +109,15 @@ impl RunHistory {
         disk.open_file(PATH)?.write_and_sync(&encode_slot(tip), (index * SLOT_BYTES) as u64)?;
         slots[index] = Some(tip);
         Ok(Self { tips: slots.into_iter().flatten().collect(), is_outdated })
+    }
+
+    /// Returns the runs that the file has before this run's recovery, which omit the last one. Blocks on disk.
+    pub fn load_earlier_runs(disk: &dyn Disk) -> io::Result<Self> {
+        let content = disk.read_file(PATH)?.unwrap_or_default();
+        Ok(Self {
+            tips: content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect(),
+            is_outdated: false.into(),
+        })
     }
 
     /// Returns whether this run or an earlier one has found evidence of a later directory, which still matters.
@@ -207,21 +217,22 @@ impl PositionRecords {
         self.put_position(self.node.config.node_id, position, branch_id, content.into()).await
     }
 
-    /// Also replaces the positions of each removed node with [`REMOVAL_POSITION`].
+    /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
     async fn publish_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<()> {
         let path = self.put_own_position(sequence, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
         let is_removed =
             |node| map.members.get(&node).is_some_and(|member| member.state == MemberState::Removed);
-        for &node in map.members.keys().filter(|&&node| is_removed(node)) {
-            if !records.iter().any(|record| (record.node, record.position) == (node, REMOVAL_POSITION)) {
-                let path = self.put_position(node, REMOVAL_POSITION, branch_id, PutPayload::new()).await?;
+        for (&node, member) in map.members.iter().filter(|(node, _)| is_removed(**node)) {
+            let position = WalPosition { run_id: REMOVAL_RUN_ID, sequence: member.version };
+            if !records.iter().any(|record| (record.node, record.position) == (node, position)) {
+                let path = self.put_position(node, position, branch_id, PutPayload::new()).await?;
                 records.extend(PositionRecord::parse_path(path));
             }
         }
         for record in records.iter().filter(|record| record.path != path) {
             let is_replaced = match is_removed(record.node) {
-                true => record.position != REMOVAL_POSITION,
+                true => record.position.run_id != REMOVAL_RUN_ID,
                 false => record.node == self.node.config.node_id,
             };
             if is_replaced || record.is_replaced(&records) {
@@ -261,7 +272,14 @@ impl PositionRecords {
         let result =
             timeout(READ_TIMEOUT, self.list_position_records()).await.map_err(|error| error.to_string())?;
         let records = result.map_err(|error| error.to_string())?;
-        Ok(records.into_iter().filter(|record| record.node == node).collect())
+        // A removal does not concern a node that has joined with its ID since.
+        let member_version = self.cluster.get_map().members.get(&node).map_or(0, |member| member.version);
+        let is_obsolete =
+            |position: WalPosition| position.run_id == REMOVAL_RUN_ID && position.sequence < member_version;
+        Ok(records
+            .into_iter()
+            .filter(|record| record.node == node && !is_obsolete(record.position))
+            .collect())
     }
 }
 

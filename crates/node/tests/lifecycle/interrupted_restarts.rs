@@ -93,3 +93,22 @@ fn trust_disk_after_its_own_interrupted_rejoin() {
         crate::check_streams(&processes[0], 20).await;
     });
 }
+
+#[test]
+fn win_claim_despite_corrupt_responses() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        drop(processes);
+        let store = crate::ownership::disconnect_store(&mut launcher);
+        store.state.lock().is_down = false;
+        for start_index in 0..20 {
+            store.state.lock().corrupt_probability = 0.3;
+            let process = launcher.start_node(2, &machines[1]).unwrap();
+            process.wait_for_router().await;
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(process.node.list_group_statuses().await[0].trust, Trust::Verified, "{start_index}");
+            store.state.lock().corrupt_probability = 0.0;
+            process.node.record_clean_stop(launcher.store_url, None).await;
+        }
+    });
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_node::MemberChange;
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -127,6 +127,26 @@ fn refuse_to_trust_loser_of_claim_after_restart() {
         for start_index in 0..2 {
             assert!(!trust_node_2(&mut launcher, &machines[1], &machines[2]).await.1, "start {start_index}");
         }
+    });
+}
+
+/// The directory itself starts during an outage of the store, and so leaves its stop unclaimed.
+#[test]
+fn distrust_backup_of_clean_stop_that_nobody_claimed() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
+        let (backup, store) = (copy_to_new_machine(&machines[1]), disconnect_store(&mut launcher));
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        store.state.lock().is_down = false;
+        sleep(Duration::from_secs(20)).await;
+        drop((process, processes));
+
+        let process = launcher.start_node(2, &backup).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let statuses = process.node.list_group_statuses().await;
+        assert!(statuses.iter().all(|status| status.trust == Trust::Lost), "{statuses:?}");
     });
 }
 

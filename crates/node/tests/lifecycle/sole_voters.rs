@@ -206,3 +206,27 @@ fn lead_no_group_on_copy_from_after_last_publication() {
         assert_no_quorum(&[&processes[index]]).await;
     });
 }
+
+/// The bucket still shows the removal of the earlier node with that ID.
+#[test]
+fn lead_with_reused_id_before_first_publication() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (id, machine) = (index as u32 + 1, Machine::default());
+        let other_node = processes[(index + 1) % 3].node.clone();
+        other_node.change_members(MemberChange::Remove(vec![NodeId(id)])).await.unwrap();
+        wait_until(async || other_node.get_cluster_status().await.nodes.len() == 2).await;
+        sleep(PUBLICATION_DELAY).await;
+
+        disconnect_store(&mut launcher);
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        wait_until(async || {
+            processes[index].node.list_group_statuses().await.iter().any(|status| status.is_available)
+        })
+        .await;
+        sleep(Duration::from_secs(5)).await;
+        launcher.node_stores.clear();
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        create_streams(&processes[index], STREAM_COUNT..2 * STREAM_COUNT).await;
+    });
+}
