@@ -79,6 +79,8 @@ pub(crate) struct ClientState {
     pub routes: Routes,
     pub has_connected: AtomicBool,
     pub config: ClientConfig,
+    /// The last `Stream-Cluster` of a response.
+    pub cluster_id: RwLock<Option<HeaderValue>>,
     pub background_fence_lock: tokio::sync::Mutex<()>,
 }
 
@@ -138,7 +140,7 @@ impl Client {
             .http2_max_send_buf_size(MAX_UNSENT_BYTES)
             .http2_only(config.uses_http2)
             .build(connector);
-        let (authorization, has_connected, background_fence_lock) = Default::default();
+        let (authorization, has_connected, cluster_id, background_fence_lock) = Default::default();
         let routes = Routes::new(endpoints);
         let client = Self(Arc::new(ClientState {
             pool,
@@ -146,6 +148,7 @@ impl Client {
             routes,
             has_connected,
             config,
+            cluster_id,
             background_fence_lock,
         }));
         credentials.token.iter().try_for_each(|token| client.set_token(token))?;

@@ -3,6 +3,8 @@
 //! A node can execute an abandoned attempt arbitrarily late, so each write names the incarnation that it is
 //! meant for, and each creation has a token that a deletion of the name invalidates.
 
+use std::sync::atomic::Ordering;
+
 use http::{HeaderValue, Method};
 use tokio::time::Instant;
 
@@ -34,6 +36,9 @@ impl Stream {
     }
 
     pub(crate) fn record_incarnation(&self, response: &Response) -> Incarnation {
+        if let Some(cluster_id) = response.copy_header("stream-cluster") {
+            *self.client.0.cluster_id.write() = Some(cluster_id);
+        }
         let value = response.copy_header(INCARNATION_HEADER);
         self.cached_incarnation.lock().clone_from(&value);
         Incarnation(value)
@@ -94,26 +99,13 @@ impl Stream {
         result
     }
 
-    /// Returns `None` if no incarnation is cached, or it was replaced before any attempt took effect.
-    pub(crate) async fn send_to_cached_incarnation(
-        &self,
-        request: &Request,
-    ) -> Option<Result<Response, ClientError>> {
-        match self.send_to_incarnation(request, &self.get_cached_incarnation()?).await {
-            Err(error) if error.has_code("stream_recreated") && !request.may_have_executed() => None,
-            result => Some(result),
-        }
-    }
-
-    /// Sends `request` to an incarnation that is current during this call.
+    /// Sends `request` to the incarnation that a lookup finds. A cached one could not be replaced after a refusal,
+    /// because a proxy may have sent an earlier copy of `request` that took effect.
     pub(crate) async fn send_to_current_incarnation(
         &self,
         request: &Request,
     ) -> Result<Response, ClientError> {
-        match self.send_to_cached_incarnation(request).await {
-            Some(result) => result,
-            None => self.send_to_incarnation(request, &self.fetch_incarnation().await?).await,
-        }
+        self.send_to_incarnation(request, &self.fetch_incarnation().await?).await
     }
 
     /// Sends a `PUT`, of which at most one attempt creates a stream.
@@ -124,6 +116,7 @@ impl Stream {
     ) -> Result<Response, ClientError> {
         let (start_time, mut token_count) = (Instant::now(), 1);
         loop {
+            let earlier_attempt_count = request.effective_attempt_count.load(Ordering::SeqCst);
             let conditional_request =
                 request.add_condition(CREATION_TOKEN_HEADER, &name_state.creation_token);
             let refusal = match self.send_request(&conditional_request).await {
@@ -134,6 +127,10 @@ impl Stream {
                 return Err(refusal);
             }
             token_count += 1;
+            if name_state.incarnation.is_some() {
+                // The token of an occupied name creates nothing.
+                request.effective_attempt_count.store(earlier_attempt_count, Ordering::SeqCst);
+            }
             name_state = self.fetch_name_state().await.map_err(|mut error| {
                 if let ClientError::Unavailable { is_outcome_unknown, .. } = &mut error {
                     *is_outcome_unknown = request.may_have_executed();

@@ -28,14 +28,12 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 /// duplicate. Call [`Self::retry_append`], or read the stream and continue with a new producer.
 ///
 /// No such attempt is stored after a read in this process: a new reader and [`Stream::get_metadata`] first send
-/// the appends with an unknown outcome again, or fence the producer if it has been dropped. The reader's client
-/// must share an endpoint with the producer's, unless the producer is from [`Stream::open_producer`].
+/// the appends with an unknown outcome again, or fence the producer if it has been dropped.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
     content_type: String,
     id: String,
-    has_random_id: bool,
     epoch: u64,
     next_sequence: u64,
     /// Unacknowledged appends, in the order of their sequence numbers.
@@ -167,7 +165,6 @@ impl Producer {
             sender: Arc::new(AppendSender { stream, progress: watch::Sender::new(progress) }),
             content_type,
             id,
-            has_random_id: false,
             epoch,
             next_sequence: 0,
             pending: VecDeque::new(),
@@ -177,8 +174,7 @@ impl Producer {
     }
 
     pub(crate) fn with_random_id(stream: Stream, content_type: String, incarnation: Incarnation) -> Self {
-        let mut producer = Self::new(stream, content_type, format!("{:032x}", rand::random::<u128>()), 0);
-        producer.has_random_id = true;
+        let producer = Self::new(stream, content_type, format!("{:032x}", rand::random::<u128>()), 0);
         producer.sender.progress.send_modify(|progress| progress.incarnation = Some(incarnation));
         producer
     }
@@ -301,7 +297,8 @@ impl Producer {
         }
         let stream = self.sender.stream.clone();
         let fence = self.build_fence(self.epoch).ok()?.add_condition(INCARNATION_HEADER, &condition);
-        Some(Settlement { stream, fence, appends, has_random_id: self.has_random_id })
+        let cluster_id = stream.client.0.cluster_id.read().clone();
+        Some(Settlement { stream, fence, appends, cluster_id })
     }
 
     fn replace_settlement(&mut self, settlement: Option<Settlement>) {

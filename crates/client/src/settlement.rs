@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::HeaderValue;
 use parking_lot::Mutex;
 use tailwater_types::StreamName;
 
@@ -28,8 +29,7 @@ pub(crate) struct Settlement {
     pub fence: Request,
     /// The appends with an unknown outcome, in order. Empty if the producer has been dropped.
     pub appends: Vec<Request>,
-    /// Whether no producer of another cluster can have the same ID.
-    pub has_random_id: bool,
+    pub cluster_id: Option<HeaderValue>,
 }
 
 fn list_settlements(name: &StreamName) -> Vec<Arc<Settlement>> {
@@ -85,20 +85,24 @@ impl Settlement {
         Ok(true)
     }
 
-    async fn complete_with_client(self: &Arc<Self>, client: &Client) -> Result<(), ClientError> {
-        let producer_client = &self.stream.client;
-        let list_urls = |client: &Client| -> Vec<_> {
-            client.0.routes.configured_endpoints.iter().map(|endpoint| endpoint.url.clone()).collect()
-        };
-        let producer_urls = list_urls(producer_client);
-        if list_urls(client).iter().any(|url| producer_urls.contains(url)) {
-            // If neither token allows writing, neither can continue the stream.
-            if !self.send_requests(client).await? {
-                self.send_requests(producer_client).await?;
-            }
-        } else if self.has_random_id {
-            // `client` may belong to another cluster, where only this fence is harmless. It stays pending.
-            client.send_request(&self.fence).await?;
+    /// Another cluster can have a stream with the same name and incarnation.
+    async fn is_in_cluster_of(&self, reader: &Stream) -> Result<bool, ClientError> {
+        let (own_state, state) = (&self.stream.client.0, &reader.client.0);
+        let has_url =
+            |url: &str| own_state.routes.configured_endpoints.iter().any(|endpoint| endpoint.url == url);
+        if state.routes.configured_endpoints.iter().any(|endpoint| has_url(&endpoint.url)) {
+            return Ok(true);
+        }
+        if self.cluster_id.is_some() && state.cluster_id.read().is_none() {
+            reader.fetch_name_state().await?;
+        }
+        Ok(self.cluster_id.is_some() && *state.cluster_id.read() == self.cluster_id)
+    }
+
+    async fn complete_for_reader(self: &Arc<Self>, reader: &Stream) -> Result<(), ClientError> {
+        // If neither token allows writing, neither can continue the stream.
+        if self.is_in_cluster_of(reader).await? && !self.send_requests(&reader.client).await? {
+            self.send_requests(&self.stream.client).await?;
         }
         Ok(())
     }
@@ -118,7 +122,7 @@ impl Stream {
     async fn complete_settlements(&self, is_selected: fn(&Settlement) -> bool) -> Result<(), ClientError> {
         for settlement in list_settlements(&self.name) {
             if is_selected(&settlement) {
-                settlement.complete_with_client(&self.client).await.map_err(|error| match error {
+                settlement.complete_for_reader(self).await.map_err(|error| match error {
                     // The caller's own request has not been sent.
                     ClientError::Unavailable { cause, .. } => {
                         ClientError::Unavailable { cause, is_outcome_unknown: false }

@@ -67,7 +67,7 @@ pub struct StreamMetadata {
 /// A stream name on a cluster.
 ///
 /// A write changes only a stream that has this name during the call, however late one of its attempts arrives.
-/// For that, each creation and the handle's first other write look up the name, which takes a round trip.
+/// For that, each write of a handle first looks up the name, which takes a round trip.
 #[derive(Debug, Clone)]
 pub struct Stream {
     pub(crate) client: Client,
@@ -157,9 +157,6 @@ impl Stream {
     }
 
     /// Deletes the stream. A 404 or 410 counts as success if an earlier attempt may have deleted it.
-    ///
-    /// If the name has a later stream by then, and this handle cannot tell whether that is older than the call,
-    /// the call keeps it and fails with `stream_recreated`.
     pub async fn delete(&self) -> Result<(), ClientError> {
         self.send_deletion(&self.build_request(Method::DELETE)).await
     }
@@ -172,13 +169,11 @@ impl Stream {
     }
 
     async fn send_deletion(&self, request: &Request) -> Result<(), ClientError> {
-        let (result, is_current) = match self.send_to_cached_incarnation(request).await {
-            Some(result) => (result, false),
-            None => (self.send_to_incarnation(request, &self.fetch_incarnation().await?).await, true),
-        };
+        let result = self.send_to_current_incarnation(request).await;
         self.clear_cached_incarnation();
         match result {
-            Err(error) if error.has_code("stream_recreated") => is_current.then_some(()).ok_or(error),
+            // The stream that the lookup found is gone.
+            Err(error) if error.has_code("stream_recreated") => Ok(()),
             Err(error) if error.is_stream_absent() && request.may_have_executed() => Ok(()),
             result => result.map(drop),
         }

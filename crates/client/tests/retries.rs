@@ -218,7 +218,10 @@ async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
 async fn resend_an_append_after_a_gap_without_a_flush() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let mut producer = create_producer(&[&url], ClientConfig::default());
+    // The process keeps this producer's fence pending, so no other test may use the name.
+    let stream =
+        Client::new([url], ClientConfig::default()).unwrap().get_stream(&StreamName::parse("gap").unwrap());
+    let mut producer = Producer::new(stream, "text/plain".into(), "writer".into(), 0);
     producer.submit_bytes("a").await.unwrap();
     let (mut first_connection, _) = accept_request(&listener).await;
     producer.submit_bytes("b").await.unwrap();
@@ -283,4 +286,27 @@ async fn report_corrupt_storage_without_retrying() {
     let (url, _) = start_server(vec![build_response(500, 0, "", body)]).await;
     let mut reader = get_stream(&[&url], ClientConfig::default()).open_reader(ReadStart::Beginning);
     assert!(matches!(reader.read_page().await, Err(ClientError::Rejected { status: 500, .. })));
+}
+
+#[tokio::test]
+async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied_name() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let build_lookup = |headers| build_response(204, 0, headers, "");
+    let responses = [
+        build_lookup("stream-incarnation: 7\r\nstream-creation-token: 99\r\n"),
+        DISCONNECT,
+        build_response(412, 0, "", r#"{"code":"stale_creation_token","detail":""}"#),
+        build_lookup("stream-creation-token: 7\r\n"),
+        build_response(201, 0, "", ""),
+    ];
+    tokio::spawn(async move {
+        for response in responses {
+            let mut connection = BufReader::new(listener.accept().await.unwrap().0);
+            while connection.read_line(&mut String::new()).await.unwrap() > 2 {}
+            connection.write_all(response.as_bytes()).await.unwrap();
+        }
+    });
+    let stream = get_stream(&[&url], ClientConfig::default());
+    assert_eq!(stream.create(&CreateOptions::default()).await, Ok(build_token(0)));
 }

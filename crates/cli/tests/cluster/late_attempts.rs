@@ -11,6 +11,8 @@ use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster};
 
 use crate::support::{send_with_retries, start_cluster};
 
+type Action = Box<dyn FnOnce() + Send>;
+
 #[derive(Clone)]
 struct RecordedRequest {
     method: String,
@@ -50,6 +52,8 @@ struct RecordingProxy {
     requests: Arc<Mutex<Vec<RecordedRequest>>>,
     /// Closes the connection instead of forwarding a request.
     is_dropping: Arc<AtomicBool>,
+    /// Runs after the next write has been forwarded. The proxy then sends that write again.
+    before_resend: Arc<Mutex<Option<Action>>>,
 }
 
 impl RecordingProxy {
@@ -58,13 +62,24 @@ impl RecordingProxy {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (url, node_url) =
             (format!("http://{}", listener.local_addr().unwrap()), cluster.get_node_url(0).to_owned());
-        let proxy = Self { cluster, url, requests: Arc::default(), is_dropping: Arc::default() };
+        let proxy = Self {
+            cluster,
+            url,
+            requests: Arc::default(),
+            is_dropping: Arc::default(),
+            before_resend: Arc::default(),
+        };
+        let before_resend = proxy.before_resend.clone();
         let (requests, is_dropping) = (proxy.requests.clone(), proxy.is_dropping.clone());
         let forward_request = move |mut connection: TcpStream| {
             let request = RecordedRequest::receive(&connection, &node_url)?;
             requests.lock().unwrap().push(request.clone());
             if is_dropping.load(Ordering::SeqCst) {
                 return Ok(());
+            }
+            if let Some(action) = before_resend.lock().unwrap().take_if(|_| request.method != "HEAD") {
+                request.send_to_node();
+                action();
             }
             let HttpResponse { status, headers, body } = request.send_to_node();
             write!(connection, "HTTP/1.1 {status} Status\r\nconnection: close\r\n")?;
@@ -120,7 +135,6 @@ fn keep_every_write_out_of_later_incarnations() {
         stream.trim(OffsetToken::parse("1").unwrap()).await.unwrap();
         stream.close(CloseReason::Failed).await.unwrap();
         stream.delete().await.unwrap();
-        assert_eq!(proxy.requests.lock().unwrap().len(), 3, "a handle looks its incarnation up only once");
         stream.purge().await.unwrap();
         requests.extend(proxy.take_requests());
 
@@ -172,7 +186,7 @@ fn store_no_append_of_a_failed_producer_after_a_read() {
         ] {
             let stream = open_stream(&proxy.url, name);
             create_stream(&stream, "one ").await;
-            let mut producer = stream.open_producer().await.unwrap();
+            let mut producer = create_producer(&stream);
             proxy.is_dropping.store(true, Ordering::SeqCst);
             producer.append_bytes("two ").await.unwrap_err();
             let late_append = proxy.take_requests().pop().unwrap();
@@ -184,7 +198,7 @@ fn store_no_append_of_a_failed_producer_after_a_read() {
             late_append.send_to_node();
             let mut successor = stream.open_producer().await.unwrap();
             successor.append_bytes(&"one two three"[content.len()..]).await.unwrap();
-            if let Some(mut producer) = kept_producer.filter(|_| reader_url == proxy.url) {
+            if let Some(mut producer) = kept_producer {
                 assert_eq!(producer.retry_append().await.unwrap().offset.0, 8);
             }
             assert_eq!(proxy.read_stream(name).1, "one two three", "{name}");
@@ -220,5 +234,19 @@ fn fence_earlier_epochs_with_a_flush() {
         let result = create_producer(&stream).append_bytes("late").await;
         assert!(matches!(result, Err(ClientError::Rejected { status: 403, .. })), "{result:?}");
         assert_eq!(successor.append_bytes("new").await.unwrap().offset.0, 3);
+    });
+}
+
+#[test]
+fn keep_later_stream_when_a_proxy_resends_a_deletion() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "resent");
+        create_stream(&stream, "old").await;
+        let url = proxy.cluster.get_stream_url(0, "resent");
+        *proxy.before_resend.lock().unwrap() =
+            Some(Box::new(move || _ = send_with_retries("PUT", &url, &[], b"new")));
+        stream.delete().await.unwrap();
+        assert_eq!(proxy.read_stream("resent").1, "new");
     });
 }
