@@ -40,7 +40,8 @@ async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String
         {
             return (connection, request);
         }
-        _ = connection.write_all(build_response(200, 0, "stream-incarnation: 7\r\n", "").as_bytes()).await;
+        let headers = "stream-incarnation: 7\r\nstream-cluster: 1\r\n";
+        _ = connection.write_all(build_response(200, 0, headers, "").as_bytes()).await;
     }
 }
 
@@ -309,4 +310,18 @@ async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied
     });
     let stream = get_stream(&[&url], ClientConfig::default());
     assert_eq!(stream.create(&CreateOptions::default()).await, Ok(build_token(0)));
+}
+
+#[tokio::test]
+async fn settle_through_the_producers_client_if_the_reader_may_not_write() {
+    let (writer_url, writer_server) = start_server(vec![DISCONNECT, build_response(200, 3, "", "")]).await;
+    let (reader_url, _) =
+        start_server(vec![build_response(401, 0, "", ""), build_response(200, 3, "", "")]).await;
+    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+    let [writer, reader] = [writer_url, reader_url]
+        .map(|url| Client::new([url], config).unwrap().get_stream(&StreamName::parse("settled").unwrap()));
+    let mut producer = Producer::new(writer, "text/plain".into(), "writer".into(), 0);
+    producer.append_bytes("abc").await.unwrap_err();
+    assert_eq!(reader.get_metadata().await.unwrap().tail, build_token(3));
+    assert!(writer_server.is_finished());
 }
