@@ -17,7 +17,7 @@ its unanswered appends again instead. An append that is known to be refused is n
 **Not covered.**
 
 - Another process can settle only a producer whose ID it knows: since 612bcf1, a flush before the first append fences the earlier epochs. After a failed `tailwater append`, close the stream.
-- A client without a common endpoint may belong to another cluster, so it fences only producers with a random ID.
+- At first, a client without a common endpoint [did not always settle the producer](rust-write-resent-to-later-stream.md).
 
 **Tests.** `store_no_append_of_a_failed_producer_after_a_read` in `crates/cli/tests/cluster/late_attempts.rs` fails without the fix, and
 `fence_an_epoch_without_using_the_next_one` in `incarnations.rs` against de4f570.

@@ -14,6 +14,8 @@ clients first did, moves a delayed first append to the later stream. `append --c
 **Cost.** One round trip for each creation, and for a handle's first other write. A deletion fails with `stream_recreated` if its cached incarnation turns out to be
 replaced after an attempt with an unknown outcome. `Producer::new` on a handle with an outdated incarnation fails once.
 
+The cache for those writes was [removed again](rust-write-resent-to-later-stream.md).
+
 **Tests.** These fail without the fix:
 
 - `keep_every_write_out_of_later_incarnations` in `crates/cli/tests/cluster/late_attempts.rs`, which replays each recorded request after a deletion and after a re-creation
