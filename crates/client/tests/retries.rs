@@ -40,7 +40,9 @@ async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String
         {
             return (connection, request);
         }
-        let headers = "stream-incarnation: 7\r\nstream-cluster: 1\r\n";
+        // The servers of different tests must not count as one cluster, because settlements are process-wide.
+        let cluster_header = if request.contains("/settled?") { "stream-cluster: 1\r\n" } else { "" };
+        let headers = &format!("stream-incarnation: 7\r\n{cluster_header}");
         _ = connection.write_all(build_response(200, 0, headers, "").as_bytes()).await;
     }
 }
