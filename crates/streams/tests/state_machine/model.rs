@@ -13,6 +13,8 @@ pub struct ModelStream {
     pub data: Vec<u8>,
     /// Each producer's epoch and the end offset of each of its sequence numbers.
     pub producers: BTreeMap<ShortString, (u64, Vec<StreamOffset>)>,
+    /// The end offset of each stored tuple, also of ended epochs.
+    tuple_ends: BTreeMap<(ShortString, u64, u64), StreamOffset>,
     stream_sequence: Option<Bytes>,
     last_append_time: UnixMillis,
     last_renewal_time: UnixMillis,
@@ -32,6 +34,16 @@ impl ModelStream {
                 time.get_timer_bounds().earliest >= self.last_renewal_time + seconds * 1100
             }
             Expiry::At(deadline) => time.wall.earliest >= deadline,
+        }
+    }
+
+    /// Renews `Stream-TTL` for a request that appends nothing, unless a whole TTL remains.
+    fn renew_ttl(&mut self, time: GroupTime) {
+        let latest_time = time.get_timer_bounds().get_latest();
+        if let Expiry::IdleSeconds(seconds) = self.info.expiry
+            && self.last_renewal_time + seconds * 100 < latest_time
+        {
+            self.last_renewal_time = latest_time;
         }
     }
 
@@ -56,6 +68,7 @@ impl ModelStream {
     fn apply_append(
         &mut self,
         append: &Append,
+        has_condition: bool,
         time: GroupTime,
         event: &mut Event,
     ) -> Result<Outcome, StreamError> {
@@ -64,7 +77,9 @@ impl ModelStream {
         if let Some(tuple) = &append.producer {
             sequence_error = match self.producers.get(&tuple.id) {
                 Some(&(current_epoch, _)) if tuple.epoch < current_epoch => {
-                    return Err(StreamError::StaleEpoch { current_epoch, original_end: None });
+                    let end = self.tuple_ends.get(&(tuple.id.clone(), tuple.epoch, tuple.sequence));
+                    let original_end = end.filter(|_| has_condition).map(|&end| self.build_token(end));
+                    return Err(StreamError::StaleEpoch { current_epoch, original_end });
                 }
                 Some((epoch, receipts)) if tuple.epoch == *epoch => {
                     if let Some(&end_offset) = receipts.get(tuple.sequence as usize) {
@@ -117,6 +132,7 @@ impl ModelStream {
             *epoch = tuple.epoch;
             receipts.truncate(tuple.sequence as usize);
             receipts.push(self.info.tail_offset);
+            self.tuple_ends.insert((tuple.id.clone(), tuple.epoch, tuple.sequence), self.info.tail_offset);
         }
     }
 }
@@ -196,6 +212,12 @@ impl Model {
         }
         *event = self.remove_if_expired(&command.name, time, None);
         let outcome = self.apply_operation(command, time, event).unwrap_or_else(Outcome::Rejected);
+        // Either all writes of a log have a condition, which selects the rules of version 3, or none has.
+        if command.condition.is_some()
+            && matches!(outcome, Outcome::Exists(_) | Outcome::Duplicate(_) | Outcome::Trimmed(_))
+        {
+            self.streams.get_mut(&command.name).unwrap().renew_ttl(time);
+        }
         self.outcomes.extend(command.session.map(|tag| ((tag.session_id, tag.sequence), outcome.clone())));
         outcome
     }
@@ -222,7 +244,9 @@ impl Model {
                     Err(StreamError::ConfigurationMismatch)
                 }
             }
-            Operation::Append(append) => stream.apply_append(append, time, event),
+            Operation::Append(append) => {
+                stream.apply_append(append, command.condition.is_some(), time, event)
+            }
             Operation::Trim(token) => {
                 stream.info.start_offset = stream.info.start_offset.max(stream.check_token(*token)?);
                 Ok(Outcome::Trimmed(stream.info.clone()))
@@ -257,6 +281,7 @@ impl Model {
             info: info.clone(),
             data: create.data.to_vec(),
             producers: BTreeMap::new(),
+            tuple_ends: BTreeMap::new(),
             stream_sequence: None,
             last_append_time: time.get_timer_bounds().get_latest(),
             last_renewal_time: time.get_timer_bounds().get_latest(),

@@ -25,6 +25,8 @@ struct Generator {
     log: Vec<LogRecord>,
     /// Probability of an entry that ends a stream. Streams need a low one to spill rows.
     removal_rate: f64,
+    /// The condition of every write.
+    condition: Option<IncarnationCondition>,
 }
 
 impl Generator {
@@ -111,7 +113,9 @@ impl Generator {
                 let operation = self.generate_operation(&name);
                 let (session_id, low_water) = (self.random.random_range(0..5), sequence.saturating_sub(30));
                 let tag = SessionTag { session_id, sequence, low_water, known_index: LogIndex::ZERO };
-                build_command(&name, operation.get_producer().is_none().then_some(tag), operation)
+                let (session, condition) =
+                    (operation.get_producer().is_none().then_some(tag), self.condition);
+                Command::Stream(StreamCommand { name: parse_name(&name), session, condition, operation })
             }
         }
     }
@@ -194,7 +198,7 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
     assert_eq!(saved.header.as_ref().unwrap().stream_count, model.streams.len() as u64);
 }
 
-fn run_seed(seed: u64) -> [(Replica, f64); 3] {
+fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f64); 3] {
     let mut replicas = [(Replica::new(0), 0.5), (Replica::new(3000), 0.05), (Replica::new(1 << 30), 0.0)];
     let mut random = StdRng::seed_from_u64(!seed);
     let mut generator = Generator {
@@ -203,6 +207,7 @@ fn run_seed(seed: u64) -> [(Replica, f64); 3] {
         time: replicas[0].0.time,
         log: Vec::new(),
         removal_rate: [0.0, 0.002, 0.05][seed as usize % 3],
+        condition,
     };
     let mut new_leader = Replica::new(3000);
     for index in 1..=ENTRY_COUNT {
@@ -237,13 +242,24 @@ fn run_seed(seed: u64) -> [(Replica, f64); 3] {
     replicas
 }
 
-#[test]
-fn match_model_and_save_identical_state_on_every_replica() {
+fn check_seeds(condition: Option<IncarnationCondition>) {
     let mut row_tags = BTreeSet::new();
     for seed in 0..SEED_COUNT {
-        let [(replica, _), ..] = run_seed(seed);
+        let [(replica, _), ..] = run_seed(seed, condition);
         assert!(replica.stored_read_count > 0 && replica.stored_receipt_count > 0, "seed {seed}");
         row_tags.extend(replica.saved.rows.0.keys().map(|key| char::from(key[0])));
     }
     assert_eq!(String::from_iter(row_tags), "degipqrst", "every kind of row but the manifest occurs");
+}
+
+/// Entries without a condition are those of earlier releases.
+#[test]
+fn match_model_and_save_identical_state_on_every_replica() {
+    check_seeds(None);
+}
+
+/// A leader gives each new write a condition. This one always holds.
+#[test]
+fn match_model_and_save_identical_state_with_version_3_rules() {
+    check_seeds(Some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX))));
 }

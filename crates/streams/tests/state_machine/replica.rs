@@ -212,7 +212,9 @@ impl Replica {
 
     fn find_receipt(&mut self, query: &ReceiptQuery) -> Outcome {
         self.stored_receipt_count += 1;
-        let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();
+        let Some(segment_id) = locate_receipt(&self.saved.rows, query).unwrap() else {
+            return query.build_refusal(None).expect("only a fenced tuple can lack a receipt");
+        };
         let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
         query.build_outcome(self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple])
     }

@@ -79,21 +79,14 @@ impl Shard {
 
     fn apply_write(&self, group: GroupId, name: StreamName, operation: Operation) -> WriteResult {
         let (position, time) = (self.allocate_position(), self.get_time().into());
-        let command = StreamCommand { name, session: None, condition: None, operation };
+        // A leader's first write has a condition, which selects the rules of version 3.
+        let condition = Some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
+        let command = StreamCommand { name, session: None, condition, operation };
         self.run_with_rows(|machines| machines.apply_write(group, position, time, &command)).result
     }
 
     pub fn apply_operation(&self, group: GroupId, operation: Operation) -> WriteResult {
         self.apply_write(group, get_name(), operation)
-    }
-
-    /// Applies an entry with a condition, as a leader does with a group's first write.
-    pub fn enable_version_3_rules(&self) {
-        let (position, time) = (self.allocate_position(), self.get_time().into());
-        let condition = Some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
-        let command =
-            StreamCommand { name: get_name(), session: None, condition, operation: Operation::CheckTimer };
-        self.run_with_rows(|machines| machines.apply_write(GROUP, position, time, &command));
     }
 
     pub fn apply_named_operation(&self, name: &str, operation: Operation) -> WriteResult {

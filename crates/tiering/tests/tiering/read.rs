@@ -277,7 +277,6 @@ async fn run_large_receipt_searches_one_after_another() {
 async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
     const SEQUENCE_COUNT: u64 = 20;
     let mut node = TestNode::start(1, build_config());
-    node.shard.enable_version_3_rules();
     let build_append = |epoch, sequence| {
         let producer = Some(ProducerTuple { id: "writer".into(), epoch, sequence });
         Operation::Append(Append {
