@@ -1,5 +1,6 @@
 import asyncio
 import ssl
+from collections import Counter
 
 import httpx
 import pytest
@@ -118,15 +119,15 @@ async def test_store_each_item_once_after_faulty_batch_response(endpoints, fault
 
 @pytest.mark.parametrize("operation", ["create", "append"])
 async def test_bound_concurrent_requests(operation):
-    request_count = max_request_count = 0
+    request_counts, max_request_counts = Counter(), Counter()
 
     async def count_request(request):
-        nonlocal request_count, max_request_count
-        if request.method in (("HEAD", "PUT") if operation == "create" else ("POST",)):
-            request_count += 1
-            max_request_count = max(max_request_count, request_count)
+        if request.method != "GET":
+            pool = "append" if request.method == "POST" else "other"
+            request_counts[pool] += 1
+            max_request_counts[pool] = max(max_request_counts[pool], request_counts[pool])
             await asyncio.sleep(0.01)
-            request_count -= 1
+            request_counts[pool] -= 1
         return httpx.Response(200, headers={"Stream-Next-Offset": "1_1"})
 
     async def get_token(name):
@@ -138,7 +139,7 @@ async def test_bound_concurrent_requests(operation):
             await create_streams(client, "pool", 200)
         else:
             await append_names([client.get_stream(str(index)) for index in range(200)])
-    assert max_request_count == POOL_SIZE
+    assert max_request_counts == Counter(other=POOL_SIZE, append=POOL_SIZE if operation == "append" else 0)
 
 
 async def test_fail_waiting_appends_when_client_closes(endpoints):

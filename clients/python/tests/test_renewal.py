@@ -77,9 +77,12 @@ async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
         long_stream = client.get_stream("long")
         await long_stream.create(writer_timeout_seconds=3600)
         await client.get_stream("short").create(writer_timeout_seconds=8)
+        creation_lookup_count = len(proxy.get_requests("HEAD"))
         async with long_stream.create_producer(), client.get_stream("short").create_producer():
             assert [await renewed_paths.get() for _ in range(3)] == ["/v1/stream/short"] * 3
-        assert sum("incarnation" not in request.query for request in proxy.get_requests("HEAD")) == 1
+        # The producer whose handle has not created its stream needs the incarnation and the timeout.
+        requests = proxy.get_requests("HEAD")[creation_lookup_count:]
+        assert sorted("incarnation" in request.query for request in requests) == [False, True]
 
 
 async def test_renew_writer_timeout_of_replacement(endpoints):
