@@ -94,7 +94,7 @@ impl RouterHandle {
 
     /// Reports that the link from or to `node` is moving bytes that hold up other messages.
     pub fn handle_link_backlog(&self, node: NodeId, now: Duration) {
-        self.0.borrow_mut().requests.peers.record_backlog(node, now.as_millis() as u64);
+        self.0.borrow_mut().handle_link_backlog(node, now);
     }
 
     /// Sets the wall-clock time, from which the router tells when a tailed stream is due to expire.

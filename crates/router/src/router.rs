@@ -108,6 +108,11 @@ impl Router {
         self.handle_node_failure(node);
     }
 
+    pub fn handle_link_backlog(&mut self, node: NodeId, now: Duration) {
+        self.advance_clock(now);
+        self.requests.peers.record_backlog(node, self.requests.now);
+    }
+
     pub fn handle_tick(&mut self, now: Duration) {
         self.advance_clock(now);
         let requests = &mut self.requests;

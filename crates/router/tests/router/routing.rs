@@ -233,6 +233,23 @@ fn ignore_pause_of_own_process() {
 }
 
 #[test]
+fn restart_silence_at_backlog_after_pause_of_own_process() {
+    let mut harness = Harness::new();
+    harness.responsive_nodes.clear();
+    harness.now += Duration::from_secs(60);
+    harness.advance_time(20);
+    let _write = start_write(&harness, None);
+    let node = harness.take_request().node;
+    harness.advance_time(600);
+    harness.router.handle_link_backlog(node, harness.now);
+    harness.advance_time(600);
+    assert!(harness.take_requests().is_empty());
+    harness.advance_time(100);
+    harness.answer_probes(NODES[2]);
+    assert_eq!(harness.take_request().node, NODES[2]);
+}
+
+#[test]
 fn refuse_over_budget_and_release_on_drop() {
     let harness = Harness::with_config(1, 1 << 20, 1);
     let start_large_write =
