@@ -111,7 +111,8 @@ class StreamChecker:
     def check_original_offsets(self) -> Results:
         ends = {append.producer: end for _, end, append in self.stored}
         for append in self.appends:
-            if append.producer and append.is_success and not self.stream.ttl_seconds:
+            has_offset = append.is_success or (append.status == 403 and append.next_offset is not None)
+            if append.producer and has_offset and not self.stream.ttl_seconds:
                 yield append.next_offset == ends.get(append.producer), append
             elif append.producer and append.status == 409:
                 name, epoch, _ = append.producer

@@ -146,7 +146,8 @@ impl<'a> StreamModel<'a> {
         let write =
             self.writes.entry(payload.id).or_insert(Write { payload, producer, attempts: Vec::new() });
         write.attempts.push(operation);
-        if let Some(offset) = operation.response.next_offset.filter(|_| operation.response.is_success()) {
+        let is_stored = operation.response.is_success() || is_duplicate(operation);
+        if let Some(offset) = operation.response.next_offset.filter(|_| is_stored) {
             self.incarnations.entry(offset.incarnation).or_default().acknowledgements.push(Acknowledgement {
                 operation,
                 payload,
@@ -187,8 +188,10 @@ impl Content {
     }
 }
 
+/// Whether an offset in the response is that of the original append. A fenced retry gets it with 403.
 fn is_duplicate(operation: &Operation) -> bool {
-    matches!(operation.request, Request::Append { producer: Some(_), .. }) && operation.response.status == 204
+    matches!(operation.request, Request::Append { producer: Some(_), .. })
+        && matches!(operation.response.status, 204 | 403)
 }
 
 pub fn list_observations(operation: &Operation) -> Vec<Observation<'_>> {

@@ -370,6 +370,18 @@ fn detect_one_request_in_two_incarnations() {
 }
 
 #[test]
+fn detect_wrong_offset_of_fenced_retry() {
+    let build_history = |end: u64| {
+        let history = History::create_with_two_appends().add_append(2, Some((1, 0)), 200, 3);
+        let next_offset = Some(Offset { incarnation: 1, position: end * LENGTH });
+        let history = history.add_append(0, Some((0, 0)), 403, 0);
+        history.change_last(|retry| retry.response.next_offset = next_offset).finish(&[0, 1, 2])
+    };
+    build_history(1).assert_valid();
+    build_history(3).assert_violates(Promise::ExactlyOnce);
+}
+
+#[test]
 fn detect_undocumented_response() {
     let history = History::create_with_two_appends().add_append(2, None, 500, 0);
     history.finish(&[0, 1]).assert_violates(Promise::DocumentedResponses);
