@@ -10,3 +10,5 @@ outdated map, it would lose the only working address.
 **Cost.** Up to two calls every 2 s for each differing address.
 
 **Test.** `return_to_the_address_in_the_map_after_a_duplicate_has_exited` in `crates/node/tests/lifecycle/identity.rs` fails without the fix.
+The tester's script left no stale address in 50 attempts. In an earlier run, on cores that a 48-node cluster and builds also used, neither process exited within
+its 30 s in one attempt; the cause is unknown.
