@@ -210,15 +210,10 @@ impl Transition<'_> {
         {
             origin.fork_offset = begin.range.end;
             extension.lineage = begin.lineage.clone();
-            self.store_hidden_bytes(stream, &[]);
         }
-        match self.complete_fork(stream, data, close)? {
-            Outcome::Created(_) => {
-                self.trim_stream(stream, stream.build_token(begin.range.start.min(stream.tail_offset)))?;
-                Ok(Outcome::Created(stream.get_info()))
-            }
-            progress => Ok(progress),
-        }
+        self.trim_stream(stream, stream.build_token(begin.range.start.min(stream.tail_offset)))?;
+        self.store_hidden_bytes(stream, &[]);
+        self.complete_fork(stream, data, close)
     }
 
     fn complete_fork(

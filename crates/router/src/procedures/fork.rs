@@ -232,9 +232,11 @@ impl Attempt<'_> {
             Ok(_) | Err(ProcedureError::Rejected(StreamError::SoftDeleted)) => return Ok(None),
             Err(error) => return Err(clear_ambiguity(error)),
         };
-        let mut pages = None;
+        let (mut pages, mut is_first_step) = (None, true);
         while let Outcome::Fork(ForkOutcome::Copying { remaining, .. }) = outcome {
-            let result = if remaining.is_empty() {
+            // An earlier request may still be copying, and must not publish its own range first.
+            let has_joined = std::mem::take(&mut is_first_step) && remaining != begin.range;
+            let result = if remaining.is_empty() || has_joined {
                 let (begin, data, close) = (begin.clone(), self.data.clone(), self.request.close);
                 self.execute_step(ForkStep::Publish { fork_id, begin, data, close }).await
             } else {

@@ -87,3 +87,25 @@ fn repeat_fenced_pin_without_aborting_the_copy() {
         reply
     });
 }
+
+#[test]
+fn announce_range_before_copying_when_another_request_has_begun() {
+    let mut steps = Vec::new();
+    assert_fork_succeeds(Harness::with_config(1, 400_000, 1), |request| {
+        let mut reply = answer_request(request);
+        if let Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) = request
+            && let Reply::Applied { outcome, .. } = &mut reply
+        {
+            if matches!(**step, ForkStep::Begin(_)) {
+                let remaining = StreamOffset(10)..StreamOffset(20);
+                *outcome = Outcome::Fork(ForkOutcome::Copying { fork_id: StreamId(2), remaining });
+            }
+            steps.push(step.clone());
+        }
+        reply
+    });
+    assert!(
+        matches!(&*steps[2], ForkStep::Publish { begin, .. } if begin.range.end.0 == SOURCE_BYTES),
+        "{steps:?}"
+    );
+}

@@ -30,7 +30,7 @@ fn execute_step(replica: &mut Replica, step: ForkStep) -> Outcome {
 }
 
 #[test]
-fn extend_and_trim_joined_copy_to_the_range_of_the_publishing_request() {
+fn extend_and_trim_joined_copy_to_the_range_of_the_later_request() {
     let mut replica = Replica::new(0);
     let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..4)));
     let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
@@ -41,9 +41,13 @@ fn extend_and_trim_joined_copy_to_the_range_of_the_publishing_request() {
     execute_step(&mut replica, ForkStep::Begin(begin.clone()));
     let publish = ForkStep::Publish { fork_id, begin: begin.clone(), data: Bytes::new(), close: None };
     let remaining = StreamOffset(4)..StreamOffset(6);
-    let outcome = execute_step(&mut replica, publish.clone());
+    let outcome = execute_step(&mut replica, publish);
     assert_eq!(outcome, Outcome::Fork(ForkOutcome::Copying { fork_id, remaining }));
     execute_step(&mut replica, build_copy(4, Bytes::from_static(b"ef")));
-    let Outcome::Created(info) = execute_step(&mut replica, publish) else { panic!("the fork is hidden") };
+    let earlier_publish =
+        ForkStep::Publish { fork_id, begin: build_begin(0..4), data: Bytes::new(), close: None };
+    let Outcome::Created(info) = execute_step(&mut replica, earlier_publish) else {
+        panic!("the fork is hidden")
+    };
     assert_eq!((info.start_offset..info.tail_offset, info.lineage), (begin.range, begin.lineage));
 }
