@@ -11,7 +11,12 @@ range of the first request.
 visible. Changing `Begin` was rejected, because the logs of earlier releases must apply as they did. Discarding the copy would let two requests abort
 each other for ever.
 
+That first version sent `Publish` only after the copy. The request of a command that had been interrupted was still running and published first, in 5 of
+5 runs. Since 2adf125, a request that joins a copy sends `Publish` at once, which extends and trims the hidden fork for all requests. A request that arrives
+after another has published gets 200 for that fork, like any repeated `PUT`.
+
 **Cost.** One more log entry type, and a copy of the first step in a fork's last entry.
 
 **Tests.** `inherit_current_range_when_continuing_interrupted_copy` in `crates/cli` and
-`extend_and_trim_joined_copy_to_the_range_of_the_publishing_request` in `crates/streams` fail without it.
+`extend_and_trim_joined_copy_to_the_range_of_the_later_request` in `crates/streams`, and
+`announce_range_before_copying_when_another_request_has_begun` in `crates/router`, fail without it.
