@@ -273,8 +273,9 @@ impl StopClaims {
 
     /// A successor that could not reach the bucket has left the stop unclaimed. Its later positions reveal it.
     async fn check_positions(&self, history: &RunHistory, stopped_run_id: RunId) -> Result<(), ClaimError> {
-        let listing =
-            retry_request(|| self.position_records.list_published_positions(self.node.config.node_id));
+        let listing = retry_request(|| {
+            self.position_records.list_published_positions(self.node.config.node_id, CLAIM_TIMEOUT)
+        });
         let records = (timeout(CLAIM_TIMEOUT, listing).await)
             .map_err(|_| ClaimError::Unavailable(format!("cannot list `positions/` in {CLAIM_TIMEOUT:?}")))?;
         match records.iter().any(|record| history.lacks_position(stopped_run_id, record.position)) {

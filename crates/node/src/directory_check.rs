@@ -3,13 +3,14 @@
 //! Other voters fence an old directory. Where they are absent, as with one replica or around a forced recovery,
 //! or are old copies themselves, only the bucket can. [`DirectoryState`] and [`VoteRestriction`] list the consequences.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_replication::{DirectoryState, VoteRestriction};
-use tailwater_tiering::{OwnerRecords, TieringContext};
+use tailwater_tiering::{OwnerRecords, TieringContext, get_transfer_timeout};
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
@@ -21,8 +22,9 @@ use crate::worker_request::WorkerRequest;
 
 /// Verified sole voters wait this long for the bucket, and then campaign without its answer.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-const LATER_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Elections wait for a claim, so a superseded cluster looks for one more often.
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct DirectoryCheck {
     node: Arc<LocalNode>,
@@ -34,7 +36,7 @@ pub(crate) struct DirectoryCheck {
     /// The state, and whether it keeps sole voters from campaigning.
     progress: Mutex<(DirectoryState, bool)>,
     /// Whether a coordinator has announced in this run that the cluster is superseded. It then refuses all
-    /// requests until `cluster claim-bucket` accepts its disks, which needs leaders.
+    /// requests until `cluster claim-bucket` accepts its disks.
     was_superseded: AtomicBool,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
     is_check_waived: AtomicBool,
@@ -62,23 +64,22 @@ impl DirectoryCheck {
     /// Returns once the directory is current, or no replica depends on that.
     pub(crate) async fn check_directory(&self) {
         let (mut state, mut restriction) = (DirectoryState::Unchecked, VoteRestriction::All);
+        // A check continues across polls, so that a slow store only delays it.
+        let mut check = pin!(self.run_check(Duration::ZERO));
         while self.set_state(state, &restriction).await > 0 {
-            let max_duration =
-                if state == DirectoryState::Unchecked { FIRST_ANSWER_TIMEOUT } else { LATER_ANSWER_TIMEOUT };
             let previous_state = state;
-            let check = async {
-                let records;
-                (state, records) = self.find_state().await;
-                let generations = self.position_records.load_generations(&records).await;
-                restriction =
-                    generations.map_or(VoteRestriction::All, |all| VoteRestriction::UpTo(all.into()));
+            let max_duration = match state {
+                DirectoryState::Unchecked => FIRST_ANSWER_TIMEOUT,
+                _ if self.was_superseded.load(Ordering::Relaxed) => CLAIM_POLL_INTERVAL,
+                _ => POLL_INTERVAL,
             };
-            if timeout(max_duration, check).await.is_err() && state == DirectoryState::Unchecked {
+            if let Ok(result) = timeout(max_duration, &mut check).await {
+                (state, restriction) = result;
+                check.set(self.run_check(POLL_INTERVAL));
+            } else if state == DirectoryState::Unchecked {
                 state = if self.is_outdated() { DirectoryState::Outdated } else { DirectoryState::Unknown };
             }
-            if state == previous_state {
-                sleep(POLL_INTERVAL).await;
-            } else if state == DirectoryState::Outdated {
+            if state == DirectoryState::Outdated && state != previous_state {
                 tracing::warn!("this node has served from a later data directory");
                 self.run_history.save_outdated(&self.node, true).await;
             }
@@ -86,11 +87,24 @@ impl DirectoryCheck {
         self.run_history.save_outdated(&self.node, false).await;
     }
 
+    /// Starts after `delay`, and waits until the bucket answers.
+    async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction) {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        let (state, records) = self.find_state().await;
+        let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
+        let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
+        (
+            state,
+            generations.ok().flatten().map_or(VoteRestriction::All, |all| VoteRestriction::UpTo(all.into())),
+        )
+    }
+
     /// Returns the number of replicas that `state` applies to.
     async fn set_state(&self, state: DirectoryState, restriction: &VoteRestriction) -> usize {
         let is_waived = state == DirectoryState::Unknown && self.is_check_waived.load(Ordering::Relaxed);
-        let restriction =
-            if self.was_superseded() || is_waived { &VoteRestriction::None } else { restriction };
+        let restriction = if self.is_claimed() || is_waived { &VoteRestriction::None } else { restriction };
         let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
         let counts = self.node.workers.call_all(build_request).await;
         let replica_count = counts.iter().map(|counts| counts.replica_count).sum();
@@ -109,9 +123,11 @@ impl DirectoryCheck {
         self.run_history.is_outdated()
     }
 
-    fn was_superseded(&self) -> bool {
-        let is_superseded = self.ownership.get_serving_permit() == ServingPermit::Denied;
-        self.was_superseded.fetch_or(is_superseded, Ordering::Relaxed) || is_superseded
+    /// Returns whether the cluster was superseded in this run, and serves now.
+    fn is_claimed(&self) -> bool {
+        let permit = self.ownership.get_serving_permit();
+        self.was_superseded.fetch_or(permit == ServingPermit::Denied, Ordering::Relaxed)
+            && permit == ServingPermit::Granted
     }
 
     /// Waits until the bucket answers. Also returns the positions that the directory lacks.
@@ -120,12 +136,12 @@ impl DirectoryCheck {
     /// heartbeat that lacks their branch, which a superseded cluster does only after `cluster claim-bucket`.
     async fn find_state(&self) -> (DirectoryState, Vec<PositionRecord>) {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
-        let mut records = retry_request(|| self.position_records.list_published_positions(node)).await;
+        let mut records =
+            retry_request(|| self.position_records.list_published_positions(node, get_transfer_timeout(0)))
+                .await;
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
         // The winner of a lost claim may have published nothing. Only the end of its whole copy then discards it.
-        let is_claimed =
-            self.was_superseded() && self.ownership.get_serving_permit() == ServingPermit::Granted;
-        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !is_claimed;
+        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !self.is_claimed();
         if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
@@ -178,9 +194,9 @@ impl DirectoryCheck {
             )),
             (DirectoryState::Unknown, false) if !self.is_check_waived.load(Ordering::Relaxed) => {
                 Some(format!(
-                    "Only the bucket can show whether the directory of node {id} is outdated, so groups with a majority of \
-                 such nodes wait for it. If the object store stays unavailable, and all nodes run on their latest data, \
-                 run `tailwater cluster resume`."
+                    "Only the bucket can show whether the directory of node {id} is outdated, so groups with a \
+                     majority of such nodes wait for it. If the object store stays unavailable, and all nodes run on \
+                     their latest data, run `tailwater cluster resume`."
                 ))
             }
             _ => None,

@@ -47,7 +47,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const LAST_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the data directory records about its earlier runs.
@@ -265,12 +264,17 @@ impl PositionRecords {
     }
 
     /// Returns the positions that `node` has published, or why the bucket cannot tell.
-    pub(crate) async fn list_published_positions(&self, node: NodeId) -> Result<Vec<PositionRecord>, String> {
-        if self.binding.read_catalog(READ_TIMEOUT).await != Some(true) {
+    pub(crate) async fn list_published_positions(
+        &self,
+        node: NodeId,
+        request_timeout: Duration,
+    ) -> Result<Vec<PositionRecord>, String> {
+        if self.binding.read_catalog(request_timeout).await != Some(true) {
             return Err("cannot read cluster.json".into());
         }
-        let result =
-            timeout(READ_TIMEOUT, self.list_position_records()).await.map_err(|error| error.to_string())?;
+        let result = timeout(request_timeout, self.list_position_records())
+            .await
+            .map_err(|error| error.to_string())?;
         let records = result.map_err(|error| error.to_string())?;
         // A removal does not concern a node that has joined with its ID since.
         let member_version = self.cluster.get_map().members.get(&node).map_or(0, |member| member.version);

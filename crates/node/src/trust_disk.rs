@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::GroupPlacement;
@@ -17,6 +18,8 @@ use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
 use crate::{JoinedNode, NodeStatus};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a disk was not trusted.
 #[derive(Debug, thiserror::Error)]
@@ -71,10 +74,11 @@ impl TrustRequester {
         let Some(address) = self.node.addresses.find_address(node) else {
             return Err(TrustDiskError::UnknownNode(node));
         };
-        let published_positions = match self.position_records.list_published_positions(node).await {
-            Err(_) if skips_bucket_check => Vec::new(),
-            result => result.map_err(TrustDiskError::StoreUnavailable)?,
-        };
+        let published_positions =
+            match self.position_records.list_published_positions(node, READ_TIMEOUT).await {
+                Err(_) if skips_bucket_check => Vec::new(),
+                result => result.map_err(TrustDiskError::StoreUnavailable)?,
+            };
         let (cluster_id, peers) =
             (self.cluster.descriptor.cluster_id, self.node.addresses.list_peer_addresses(node));
         let answers = self

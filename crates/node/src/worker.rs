@@ -143,6 +143,8 @@ pub struct Worker {
     wal: WorkerWal,
     pending_tasks: PendingTaskRunner,
     start_time: Instant,
+    /// Whether the shard's condition says that the cluster is superseded.
+    is_superseded: bool,
 }
 
 impl Worker {
@@ -202,6 +204,7 @@ impl Worker {
             wal,
             pending_tasks: PendingTaskRunner::default(),
             start_time: Instant::now(),
+            is_superseded: false,
         };
         worker.update_condition();
         worker
@@ -228,6 +231,10 @@ impl Worker {
                 self.node.workers.mailboxes.take_events(self.index, &mut events, task.waker());
             let turn_time = Instant::now();
             let now = turn_time - self.start_time;
+            // No request may be refused once a claim of the bucket has succeeded.
+            if self.is_superseded {
+                self.update_condition();
+            }
             self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
@@ -254,10 +261,11 @@ impl Worker {
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
         let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
         let permit = self.ownership.get_serving_permit();
+        self.is_superseded = permit == ServingPermit::Denied;
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
-            is_cluster_superseded: permit == ServingPermit::Denied,
+            is_cluster_superseded: self.is_superseded,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),

@@ -11,6 +11,7 @@ use tailwater_types::{Generation, GroupId, Trust};
 
 use crate::Shard;
 use crate::group::{Context, Group};
+use crate::leadership::Timers;
 
 /// What the bucket shows about the data directory that this run started from.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -130,6 +131,16 @@ impl Shard {
         vote_restriction: VoteRestriction,
     ) -> DependentCounts {
         let context = &mut self.context;
+        let is_lifted = matches!(vote_restriction, VoteRestriction::None)
+            && !matches!(context.directory.vote_restriction, VoteRestriction::None);
+        // The failed campaigns have reached their longest backoff.
+        for &id in context.directory.groups.iter().filter(|_| is_lifted) {
+            if let Some(group) =
+                self.groups.mark_ready(id).filter(|group| group.replica.get_leader().is_none())
+            {
+                group.timers = Timers::new(context.now);
+            }
+        }
         (context.directory.state, context.directory.vote_restriction) = (state, vote_restriction);
         let is_dependent = |group: &&Group| group.get_directory_state(context) != DirectoryState::Current;
         let ids: Vec<_> = self.groups.iter().filter(is_dependent).map(|group| group.id).collect();

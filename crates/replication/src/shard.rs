@@ -152,11 +152,12 @@ impl Shard {
             _ if self.context.condition.awaits_permit => {
                 self.context.send_reply(requester, group.build_not_leader_reply());
             }
-            Request::Write(command) => self.admit_write(id, requester, command),
-            // The other copy of the cluster may have acknowledged later appends.
+            Request::Write(command) if group.replica.is_leader() => self.admit_write(id, requester, command),
+            // The other copy of the cluster may have acknowledged later appends. Outdated disks elect no leader.
             _ if self.context.condition.is_cluster_superseded => {
                 self.context.send_reply(requester, Reply::Refused(Unavailability::ClusterSuperseded));
             }
+            Request::Write(command) => self.admit_write(id, requester, command),
             Request::Query(query) => group.handle_query(requester, query, &mut self.context),
             Request::Read(request) => group.handle_read(requester, request, &mut self.context),
         }

@@ -224,13 +224,14 @@ impl Reporter {
         let lagging_count: usize = summaries.iter().map(|summary| summary.initially_lagging_count).sum();
         self.has_caught_up.fetch_or(missing_voter_count + lagging_count == 0, Ordering::Relaxed);
         let is_catching_up = !self.has_caught_up.load(Ordering::Relaxed);
+        let impairment = self.health.get_impairment();
         match map.get_member_state(self.node.config.node_id) {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
             _ if self.health.is_stopping() => Some("the node is shutting down".into()),
-            // Without the bucket, unverified replicas wait for the same cause as the permit.
-            _ if self.health.get_impairment() == Some(Impairment::AwaitingPermit) => {
-                Some(Impairment::AwaitingPermit.to_string())
+            // Unverified replicas wait for the same cause as the permit.
+            _ if matches!(impairment, Some(Impairment::AwaitingPermit | Impairment::Superseded)) => {
+                impairment.map(|cause| cause.to_string())
             }
             MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
                 .then(|| format!("{missing_voter_count} replicas are not verified yet"))

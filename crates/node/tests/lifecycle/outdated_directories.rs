@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tailwater_node::MemberChange;
+use tailwater_tiering::Ownership;
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::{assert_no_quorum, copy_to_new_machine};
 use crate::membership::grow_cluster;
-use crate::ownership::{copy_machines, disconnect_store};
+use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
 use crate::{build_name, check_streams, create_streams};
 
 /// The third voter stops at the time of the backups, so no voter has the later entries. The metadata group is intact.
@@ -43,6 +44,49 @@ fn elect_no_leader_with_majority_of_outdated_directories() {
             assert!(status.remedies.concat().contains(expected_remedy), "{status:?}");
         });
     }
+}
+
+async fn count_stream_leaders(processes: &[Process]) -> usize {
+    let statuses =
+        futures::future::join_all(processes.iter().map(|process| process.node.list_group_statuses())).await;
+    statuses.iter().flatten().filter(|status| status.is_available && status.group.0 < 8).count()
+}
+
+/// An election would give the backups new generations on the disk of node 3, and so supersede the current disks.
+#[test]
+fn elect_no_leader_in_superseded_cluster_until_claim() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        processes.pop();
+        let backups = copy_machines(&machines);
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(processes);
+
+        let processes = launcher.start_nodes(&backups);
+        wait_for_ownership(&processes, Ownership::Superseded).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(count_stream_leaders(&processes).await, 0);
+        assert!(processes[0].node.claim_bucket());
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        create_streams(&processes[0], 20..40).await;
+    });
+}
+
+#[test]
+fn elect_leaders_after_power_loss_with_slow_store() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        drop(processes);
+        let (store, latency) = (disconnect_store(&mut launcher), Duration::from_secs(8));
+        {
+            let mut state = store.state.lock();
+            (state.is_down, state.latency, state.list_latency) = (false, latency, latency);
+        }
+        let processes = launcher.start_nodes(&copy_machines(&machines));
+        wait_until(async || count_stream_leaders(&processes).await == 8).await;
+    });
 }
 
 /// Node 2 lags, and still counts the drained node 4 as a voter. That one returns on a backup, and node 1 loses its disk.
