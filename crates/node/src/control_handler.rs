@@ -73,10 +73,9 @@ impl Node {
                     None => None,
                 })
             }
-            ControlRequest::CheckOutdated(cluster_id) => codec::encode(&match find_running(cluster_id) {
-                Some(running) => running.ownership_service.is_outdated_copy().await,
-                None => false,
-            }),
+            ControlRequest::CheckOutdated(cluster_id) => codec::encode(
+                &find_running(cluster_id).and_then(|running| running.ownership_service.get_directory_age()),
+            ),
             ControlRequest::GetRetention(cluster_id) => {
                 codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))
             }

@@ -151,6 +151,11 @@ impl DirectoryCheck {
         (if is_current { DirectoryState::Current } else { DirectoryState::Outdated }, records)
     }
 
+    /// Returns whether there is evidence that the directory is outdated. Waits until the bucket answers.
+    pub(crate) async fn find_outdated(&self) -> bool {
+        self.find_state().await.0 == DirectoryState::Outdated
+    }
+
     /// Returns whether this node has no serving permit, and there is evidence that its directory is outdated.
     pub(crate) async fn is_outdated_without_permit(&self) -> bool {
         self.ownership.get_serving_permit() != ServingPermit::Granted

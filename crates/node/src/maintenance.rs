@@ -60,6 +60,7 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared) -> Result<(), NodeErro
             result => result.map_err(NodeError::wrap_io_error("prepare WAL files"))?,
         };
         let is_full = available_bytes < reserved_bytes;
+        shared.tiering.set_disk_full(is_full);
         if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(
                 is_full,

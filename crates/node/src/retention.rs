@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tailwater_placement::MemberState;
 use tailwater_storage::FileFormat;
 use tailwater_types::Priority;
 use tokio::time::sleep;
@@ -73,7 +74,7 @@ impl RetentionAgreement {
     }
 
     /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
-    /// longest that is in effect on the others.
+    /// longest that the others have, once a majority of the live members has answered.
     async fn find_longest_retention(&self) -> Option<u64> {
         let request = ControlRequest::GetRetention(self.cluster.descriptor.cluster_id);
         let results = self.node.call_nodes(&self.cluster.list_other_member_addresses(), &request).await;
@@ -82,8 +83,11 @@ impl RetentionAgreement {
         if reports.len() == member_count {
             return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
         }
-        let longest_ms = reports.iter().filter_map(|report| report.effective_ms).max();
-        longest_ms.filter(|_| self.effective_ms.lock().is_none())
+        let map = self.cluster.get_map();
+        let live_count = map.iter_members().filter(|(_, member)| member.state != MemberState::Dead).count();
+        let values = reports.iter().map(|report| report.effective_ms.unwrap_or(report.configured_ms));
+        (self.effective_ms.lock().is_none() && 2 * (reports.len() + 1) > live_count)
+            .then(|| values.fold(0, u64::max))
     }
 
     async fn set_effective_ms(&self, retention_ms: u64) {

@@ -56,8 +56,9 @@ impl StoreMonitor {
             let metrics = shared.tiering.get_metrics();
             let counters = [&metrics.upload_failures, &metrics.get_failures, &metrics.missing_objects];
             let failure_count = counters.iter().map(|counter| counter.get_value()).sum();
-            let has_failed =
-                failure_count != checked_failure_count || shared.tiering.get_failed_put_bytes() > 0;
+            let has_failed = failure_count != checked_failure_count
+                || shared.tiering.get_failed_put_bytes() > 0
+                || shared.tiering.has_failed_get();
             if (self.binding.is_catalog_verified() && !has_failed) || self.probe_store().await {
                 (checked_failure_count, failed_probe_count) = (failure_count, 0);
             } else if self.probe_store_on_peers().await {
@@ -84,13 +85,15 @@ impl StoreMonitor {
         }
     }
 
-    /// The PUT is as large as the largest failed one, because a proxy or a wrong MTU can pass only small requests.
+    /// The GET and the PUT are as large as the largest failed ones, because a proxy or a wrong MTU can pass only small requests.
     async fn probe_store(&self) -> bool {
         let shared = &self.shared;
         // A store that is slow for every node must not keep them from their first upload.
         let catalog_timeout =
             if self.binding.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
-        if self.binding.read_catalog(catalog_timeout).await != Some(true) {
+        if self.binding.read_catalog(catalog_timeout).await != Some(true)
+            || !shared.tiering.probe_download(OWN_PROBE_TIMEOUT).await
+        {
             return false;
         }
         let byte_count = shared.tiering.get_failed_put_bytes();
@@ -101,11 +104,12 @@ impl StoreMonitor {
         byte_count == 0 || shared.tiering.probe_upload(byte_count, timeout).await
     }
 
-    /// Answers [`ControlRequest::ProbeStore`]. A node whose own uploads fail does not invite more of them.
+    /// Answers [`ControlRequest::ProbeStore`]. A node whose own requests fail does not invite more of them.
     pub(crate) async fn probe_store_for_peer(&self) -> bool {
         let tiering = &self.shared.tiering;
         let probe = async {
             tiering.get_failed_put_bytes() == 0
+                && !tiering.has_failed_get()
                 && self.binding.read_catalog(OWN_PROBE_TIMEOUT).await == Some(true)
                 && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await
         };

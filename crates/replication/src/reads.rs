@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
+use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{
     Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, StreamOffset, TailEvent, Unavailability,
 };
@@ -20,8 +21,6 @@ const REPLAN_DELAY_STEP: Duration = Duration::from_millis(100);
 /// How long one attempt waits for memory. It ends before the router would abandon it and send a duplicate.
 const MAX_BUDGET_WAIT: Duration = Duration::from_millis(1500);
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// Counts against the read budget for each stored read, beyond its page: one decompressed block.
-const STORED_READ_OVERHEAD_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(crate) struct PendingRead {

@@ -12,7 +12,7 @@ use tailwater_node::{Environment, Node, NodeConfig, StoreConfig, Tuning};
 use tailwater_storage::{
     FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
 };
-use tailwater_tiering::{ObjectStore, build_object_store};
+use tailwater_tiering::{ObjectStore, build_store_with_resolver};
 use tailwater_types::{RunId, UnixMillis};
 
 use crate::Settings;
@@ -103,7 +103,7 @@ fn open_object_store(settings: &Settings, data_directory: &Path) -> anyhow::Resu
         let url = url::Url::from_directory_path(data_directory.join("objects"));
         config.url = url.map_err(|()| anyhow!("node.data_dir {data_directory:?} has no file URL"))?.into();
     }
-    Ok(build_object_store(&config)?)
+    Ok(build_store_with_resolver(&config, Arc::new(crate::transport::StoreResolver))?)
 }
 
 fn read_wall_clock() -> UnixMillis {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
+use object_store::client::DnsResolver;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -17,6 +18,8 @@ use crate::local_directory::LocalDirectory;
 
 /// Callers set shorter deadlines for each request. This one also covers credential requests.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// Below the timeout of a read's first GET, so that its retry finds no connection that a NAT has forgotten since.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `object_store.*` settings.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -80,6 +83,21 @@ pub enum BackendError {
 /// Returns a client whose successful PUTs are durable and which never retries by itself.
 /// Sends no request.
 pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>, BackendError> {
+    build_store_with_options(config, ClientOptions::new())
+}
+
+/// Like [`build_object_store`], with `resolver` for host names.
+pub fn build_store_with_resolver(
+    config: &ObjectStoreConfig,
+    resolver: Arc<dyn DnsResolver>,
+) -> Result<Arc<dyn ObjectStore>, BackendError> {
+    build_store_with_options(config, ClientOptions::new().with_dns_resolver(resolver))
+}
+
+fn build_store_with_options(
+    config: &ObjectStoreConfig,
+    options: ClientOptions,
+) -> Result<Arc<dyn ObjectStore>, BackendError> {
     let invalid_url = || BackendError::Url(config.url.clone());
     let url = Url::parse(&config.url).map_err(|_| invalid_url())?;
     if url.fragment().or(url.query()).is_some() {
@@ -92,9 +110,9 @@ pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectSt
     let prefix = Path::from_url_path(url.path()).map_err(|_| invalid_url())?;
     install_tls_provider();
     let store = match url.scheme() {
-        "s3" => build_s3(config, bucket)?,
-        "gs" => build_gcs(config, bucket)?,
-        "az" => build_azure(config, bucket)?,
+        "s3" => build_s3(config, bucket, options)?,
+        "gs" => build_gcs(config, bucket, options)?,
+        "az" => build_azure(config, bucket, options)?,
         _ => return Err(invalid_url()),
     };
     Ok(Arc::new(PrefixStore::new(store, prefix)))
@@ -127,7 +145,11 @@ fn apply_setting<B>(builder: B, value: &Option<String>, setter: impl FnOnce(B, S
     }
 }
 
-fn build_s3(config: &ObjectStoreConfig, bucket: &str) -> Result<Box<dyn ObjectStore>, BackendError> {
+fn build_s3(
+    config: &ObjectStoreConfig,
+    bucket: &str,
+    options: ClientOptions,
+) -> Result<Box<dyn ObjectStore>, BackendError> {
     require_credential(config, "access_key_id", &config.access_key_id)?;
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
     let mut builder =
@@ -139,21 +161,31 @@ fn build_s3(config: &ObjectStoreConfig, bucket: &str) -> Result<Box<dyn ObjectSt
     builder = apply_setting(builder, &config.region, AmazonS3Builder::with_region);
     builder = apply_setting(builder, &config.access_key_id, AmazonS3Builder::with_access_key_id);
     builder = apply_setting(builder, &config.secret_access_key, AmazonS3Builder::with_secret_access_key);
-    builder = builder.with_client_options(build_client_options(config)?).with_retry(build_retry_config());
+    builder =
+        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
 
-fn build_gcs(config: &ObjectStoreConfig, bucket: &str) -> Result<Box<dyn ObjectStore>, BackendError> {
+fn build_gcs(
+    config: &ObjectStoreConfig,
+    bucket: &str,
+    options: ClientOptions,
+) -> Result<Box<dyn ObjectStore>, BackendError> {
     type Builder = GoogleCloudStorageBuilder;
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
     let mut builder = if config.use_ambient_credentials { Builder::from_env() } else { Builder::new() };
     builder = apply_setting(builder, &config.endpoint, |builder, endpoint| builder.with_base_url(&endpoint));
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_service_account_key);
-    builder = builder.with_client_options(build_client_options(config)?).with_retry(build_retry_config());
+    builder =
+        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
 
-fn build_azure(config: &ObjectStoreConfig, container: &str) -> Result<Box<dyn ObjectStore>, BackendError> {
+fn build_azure(
+    config: &ObjectStoreConfig,
+    container: &str,
+    options: ClientOptions,
+) -> Result<Box<dyn ObjectStore>, BackendError> {
     type Builder = MicrosoftAzureBuilder;
     require_credential(config, "access_key_id", &config.access_key_id)?;
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
@@ -161,7 +193,8 @@ fn build_azure(config: &ObjectStoreConfig, container: &str) -> Result<Box<dyn Ob
     builder = apply_setting(builder, &config.endpoint, Builder::with_endpoint);
     builder = apply_setting(builder, &config.access_key_id, Builder::with_account);
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_access_key);
-    builder = builder.with_client_options(build_client_options(config)?).with_retry(build_retry_config());
+    builder =
+        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
     Ok(Box::new(builder.with_container_name(container).build()?))
 }
 
@@ -178,8 +211,11 @@ fn require_credential(
     }
 }
 
-fn build_client_options(config: &ObjectStoreConfig) -> Result<ClientOptions, BackendError> {
-    let options = ClientOptions::new().with_timeout(CLIENT_TIMEOUT);
+fn build_client_options(
+    config: &ObjectStoreConfig,
+    options: ClientOptions,
+) -> Result<ClientOptions, BackendError> {
+    let options = options.with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
     let Some(endpoint) = &config.endpoint else { return Ok(options) };
     match Url::parse(endpoint).as_ref().map(Url::scheme) {
         Ok("https") => Ok(options),

@@ -22,6 +22,7 @@ pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 /// S3's limit for one LIST response, and for one batch DELETE.
 pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
+const MAX_PROBED_GET_BYTES: u64 = 256 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -120,6 +121,8 @@ pub(crate) struct Bucket {
     attempts: Mutex<Attempts>,
     /// The size of the largest failed PUT, or zero once one of at least that size has succeeded.
     failed_put_bytes: AtomicU64,
+    /// The start of the largest failed range, until one of at least that size has been answered.
+    failed_get: Mutex<Option<(Path, Range<u64>)>>,
 }
 
 impl Bucket {
@@ -134,6 +137,7 @@ impl Bucket {
             first_attempt,
             attempts,
             failed_put_bytes: AtomicU64::new(0),
+            failed_get: Mutex::default(),
         }
     }
 
@@ -242,8 +246,44 @@ impl Bucket {
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
         let path = format_object_path(self.cluster_id, group, key);
-        measure_request(&self.durations.get, send_request(timeout, self.store.get_range(&path, byte_range)))
-            .await
+        self.get_path_range(path, byte_range, timeout).await
+    }
+
+    async fn get_path_range(
+        &self,
+        path: Path,
+        range: Range<u64>,
+        timeout: Duration,
+    ) -> Result<Bytes, RequestError> {
+        let request = send_request(timeout, self.store.get_range(&path, range.clone()));
+        let result = measure_request(&self.durations.get, request).await;
+        let (byte_count, mut failed_get) =
+            (MAX_PROBED_GET_BYTES.min(range.end - range.start), self.failed_get.lock());
+        if failed_get.as_ref().is_none_or(|(_, failed)| byte_count >= failed.end - failed.start) {
+            let has_failed = result.as_ref().is_err_and(|error| !error.is_not_found());
+            *failed_get = has_failed.then_some((path, range.start..range.start + byte_count));
+        }
+        result
+    }
+
+    pub fn has_failed_get(&self) -> bool {
+        self.failed_get.lock().is_some()
+    }
+
+    /// Returns whether the store now answers the failed GET, if any.
+    pub async fn repeat_failed_get(&self, timeout: Duration) -> bool {
+        let Some((path, range)) = self.failed_get.lock().clone() else { return true };
+        let start = range.start;
+        match self.get_path_range(path.clone(), range, timeout).await {
+            // A range beyond the end of a truncated object fails on every node.
+            Err(error) if !error.is_not_found() => {
+                let is_truncated =
+                    send_request(timeout, self.store.head(&path)).await.is_ok_and(|meta| meta.size <= start);
+                self.failed_get.lock().take_if(|_| is_truncated);
+                is_truncated
+            }
+            _ => true,
+        }
     }
 
     /// Succeeds only if none of `keys` exists afterwards.

@@ -23,6 +23,39 @@ impl ConcurrencyLimit {
     }
 }
 
+/// Limits the PUTs in flight to what the link carries within their timeouts.
+pub(crate) struct UploadWindow {
+    slots: Semaphore,
+    max_slot_count: usize,
+    slot_count: Mutex<usize>,
+}
+
+impl UploadWindow {
+    /// So many PUTs that hang do not yet block all others.
+    const MIN_SLOT_COUNT: usize = 4;
+
+    pub fn new(max_slot_count: usize) -> Self {
+        let max_slot_count = max_slot_count.max(Self::MIN_SLOT_COUNT);
+        Self { slots: Semaphore::new(max_slot_count), max_slot_count, slot_count: Mutex::new(max_slot_count) }
+    }
+
+    pub async fn acquire_slot(&self) -> SemaphorePermit<'_> {
+        self.slots.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Ends a PUT that took `duration`. Its `timeout` removes the slot, and an answer in a third of that adds one.
+    pub fn release_slot(&self, slot: SemaphorePermit<'_>, duration: Duration, timeout: Duration) {
+        let mut slot_count = self.slot_count.lock();
+        if duration >= timeout && *slot_count > Self::MIN_SLOT_COUNT {
+            *slot_count -= 1;
+            slot.forget();
+        } else if duration < timeout / 3 && *slot_count < self.max_slot_count {
+            *slot_count += 1;
+            self.slots.add_permits(1);
+        }
+    }
+}
+
 /// Paces work to a number of bytes per second. Idle time earns no burst.
 pub(crate) struct RateLimit {
     bytes_per_second: u64,
@@ -36,12 +69,14 @@ impl RateLimit {
 
     /// Waits until the earlier callers' bytes have passed.
     pub async fn wait_for_bytes(&self, byte_count: u64) {
-        let start = {
-            let mut next_start = self.next_start.lock();
-            let start = Instant::now().max(*next_start);
-            *next_start = start + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
-            start
-        };
-        sleep_until(start).await;
+        sleep_until(self.add_bytes(byte_count)).await;
+    }
+
+    /// Delays later callers by `byte_count`. Returns when the earlier callers' bytes have passed.
+    pub fn add_bytes(&self, byte_count: u64) -> Instant {
+        let mut next_start = self.next_start.lock();
+        let start = Instant::now().max(*next_start);
+        *next_start = start + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        start
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, RestoreSource, codec};
 
 use crate::BranchId;
-use crate::bucket::{Bucket, RequestError, send_request};
+use crate::bucket::{Bucket, RequestError, retry_with_limit, send_request};
 use crate::history::{load_branch, select_branch};
 
 const FORMAT_VERSION: u32 = 3;
@@ -229,13 +229,15 @@ pub async fn find_restore_source(
 }
 
 /// Returns each cluster in `store` that a restore has created, with the number of epochs that it has inherited.
-/// Omits a cluster whose catalog is missing or invalid.
+/// Omits a cluster whose catalog is missing.
 pub async fn list_restored_clusters(store: &dyn ObjectStore) -> Result<Vec<(ClusterId, u32)>, CatalogError> {
     let mut clusters = Vec::new();
     for cluster_id in list_directories(store, None, |name| name.parse().ok()).await? {
-        match load_catalog(store, cluster_id).await {
-            Ok(CatalogEntry { inherited_epoch_count: 0, .. }) | Err(CatalogError::Invalid { .. }) => {}
-            entry => clusters.push((cluster_id, entry?.inherited_epoch_count)),
+        if find_catalog(store, cluster_id, REQUEST_TIMEOUT).await != Some(false)
+            && let count @ 1.. =
+                retry_with_limit(|| load_catalog(store, cluster_id)).await?.inherited_epoch_count
+        {
+            clusters.push((cluster_id, count));
         }
     }
     Ok(clusters)

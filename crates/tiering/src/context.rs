@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::bucket::Bucket;
-use crate::budget::RateLimit;
+use crate::budget::{RateLimit, UploadWindow};
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
 use crate::metrics::RequestDurations;
 use crate::missing_objects::MissingObjects;
@@ -48,8 +48,10 @@ pub struct TieringConfig {
     pub footer_cache_bytes: usize,
     /// Memory for cached, compressed blocks of objects, and for cached receipts.
     pub block_cache_bytes: usize,
-    /// Cold reads wait in their shard while their pages total this size, of which scans get half. Keeping it
-    /// below the shards' budget for stored reads leaves capacity for local reads while the store is slow.
+    /// The number of shards, each of which has its own `cold_read_bytes`.
+    pub worker_count: usize,
+    /// Cold reads wait in their shard while it has charged them this much, of which scans get half. Keeping it
+    /// below the shard's budget for stored reads leaves capacity for local reads while the store is slow.
     pub cold_read_bytes: usize,
     /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
     pub scan_bytes_per_second: u64,
@@ -78,6 +80,7 @@ impl Default for TieringConfig {
             max_merged_bytes: 32 << 20,
             footer_cache_bytes: 16 << 20,
             block_cache_bytes: 32 << 20,
+            worker_count: 1,
             cold_read_bytes: 64 << 20,
             scan_bytes_per_second: 128 << 20,
             hedges_gets: true,
@@ -112,6 +115,8 @@ pub struct TieringContext {
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
     pub(crate) next_warning: Mutex<Option<Instant>>,
+    pub(crate) upload_window: UploadWindow,
+    pub(crate) is_disk_full: AtomicBool,
     accepted_epoch: AtomicU32,
 }
 
@@ -128,6 +133,8 @@ impl TieringContext {
         let backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed);
         let (metrics, restore_errors, sweep_requested, next_warning) = Default::default();
         Arc::new(Self {
+            upload_window: UploadWindow::new(config.max_concurrent_uploads),
+            is_disk_full: AtomicBool::new(false),
             config,
             bucket,
             replicas,
@@ -146,6 +153,21 @@ impl TieringContext {
     /// Returns the size of the largest PUT that has failed since one of that size succeeded, or zero.
     pub fn get_failed_put_bytes(&self) -> u64 {
         self.bucket.get_failed_put_bytes()
+    }
+
+    /// Returns whether a GET has failed, and none of its size has succeeded since.
+    pub fn has_failed_get(&self) -> bool {
+        self.bucket.has_failed_get()
+    }
+
+    /// Repeats that GET, if any. Returns whether the store answers within `timeout`.
+    pub async fn probe_download(&self, timeout: Duration) -> bool {
+        self.bucket.repeat_failed_get(timeout).await
+    }
+
+    /// Suspends merges, whose outputs stay beside their inputs for a while. The bucket may be on the same disk.
+    pub fn set_disk_full(&self, is_full: bool) {
+        self.is_disk_full.store(is_full, Ordering::Relaxed);
     }
 
     /// Returns whether a PUT of `byte_count` bytes succeeds within `timeout`.

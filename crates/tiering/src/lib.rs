@@ -30,7 +30,7 @@ mod read;
 mod scheduler;
 mod transfer;
 
-pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
+pub use backend::{BackendError, ObjectStoreConfig, build_object_store, build_store_with_resolver};
 pub use bucket::{
     RequestError, format_object_path, get_transfer_timeout, parse_object_path, retry_with_limit,
 };
@@ -45,6 +45,7 @@ pub use maintenance::{GroupEpochs, LifecycleConfig, MISSING_SEGMENTS_MESSAGE, ac
 pub use metrics::{Counter, TieringMetrics};
 pub use missing_objects::ManifestPage;
 pub use object_store::ObjectStore;
+pub use object_store::client::{DnsFuture, DnsResolver};
 pub use ownership::{
     Arbiter, Continuity, DISCARDING_CHALLENGE_DURATION, Heartbeat, Lineage, OwnerListing, OwnerRecords,
     OwnerSessionId, Ownership, OwnershipAction, create_initial_heartbeat, find_last_heartbeat,

@@ -6,7 +6,7 @@ use tailwater_segment::{EncodedSegment, Footer, SegmentError, SegmentIdentity};
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{Instant, sleep};
 
-use crate::bucket::{LiveKey, RequestError};
+use crate::bucket::{LiveKey, RequestError, get_transfer_timeout};
 use crate::{LedGroup, TieringContext};
 
 /// After this many failures an upload releases its permits, so that it cannot starve other groups.
@@ -31,10 +31,18 @@ impl TieringContext {
         let LedGroup { group, term, status } = led_group;
         let mut attempt = 1;
         let live_key = loop {
+            let slot = self.upload_window.acquire_slot().await;
             if is_cancelled() {
                 return Err(RequestError::Cancelled);
             }
-            match self.bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await {
+            let start_time = Instant::now();
+            let result = self.bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await;
+            self.upload_window.release_slot(
+                slot,
+                start_time.elapsed(),
+                get_transfer_timeout(segment.byte_count),
+            );
+            match result {
                 Ok(live_key) => break live_key,
                 Err(error) => {
                     self.metrics.upload_failures.add(1);

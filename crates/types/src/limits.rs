@@ -20,3 +20,5 @@ pub const MAX_WORKER_COUNT: usize = 64;
 pub const MAX_BATCH_ITEM_COUNT: usize = 1000;
 /// A larger write or response is bulk work, which yields to the others.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// Counts against the budgets for each read of checkpointed bytes, beyond its page: one decompressed block.
+pub const STORED_READ_OVERHEAD_BYTES: usize = 16 << 10;

@@ -58,6 +58,8 @@ pub fn take_fault(count: &mut usize) -> bool {
 pub struct FaultInjector {
     state: Arc<Mutex<StoreState>>,
     random: Arc<Mutex<dyn RngCore + Send>>,
+    /// Each PUT on the shared link holds a reference to the inner value.
+    link_users: Arc<Mutex<Arc<()>>>,
     /// How often a paused request checks [`StoreState::is_paused`].
     pause_poll_interval: Duration,
 }
@@ -77,7 +79,12 @@ impl Default for FaultInjector {
 impl FaultInjector {
     /// Creates an injector without faults that draws from `random`.
     pub fn new(random: impl RngCore + Send + 'static, pause_poll_interval: Duration) -> Self {
-        Self { state: Arc::default(), random: Arc::new(Mutex::new(random)), pause_poll_interval }
+        Self {
+            state: Arc::default(),
+            link_users: Arc::default(),
+            random: Arc::new(Mutex::new(random)),
+            pause_poll_interval,
+        }
     }
 
     /// Locks the active faults.
@@ -129,6 +136,18 @@ impl FaultInjector {
         };
         content[index] ^= 1 << bit;
         true
+    }
+
+    /// Waits until `byte_count` bytes have passed the link of [`StoreState::put_bytes_per_second`].
+    pub(crate) async fn wait_for_link(&self, mut byte_count: usize) {
+        const STEPS_PER_SECOND: u32 = 20;
+        let Some(rate) = self.lock().put_bytes_per_second else { return };
+        let user = self.link_users.lock().clone();
+        while byte_count > 0 {
+            sleep(Duration::from_secs(1) / STEPS_PER_SECOND).await;
+            byte_count =
+                byte_count.saturating_sub(rate / STEPS_PER_SECOND as usize / (Arc::strong_count(&user) - 1));
+        }
     }
 
     /// Omits the record of PUTs, which can be long.

@@ -30,6 +30,10 @@ pub struct StoreState {
     pub is_down: bool,
     /// Larger PUTs fail without effect.
     pub max_put_bytes: Option<usize>,
+    /// Larger ranges fail.
+    pub max_get_bytes: Option<u64>,
+    /// The rate of a link that concurrent PUTs share equally.
+    pub put_bytes_per_second: Option<usize>,
     /// The share of requests that fail without effect.
     pub error_probability: f64,
     /// The share of requests that fail, and take effect seconds later.

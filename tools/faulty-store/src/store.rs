@@ -100,6 +100,7 @@ impl ObjectStore for FaultyStore {
             return scratch_store.put_opts(path, payload, options).await;
         }
         let (path, byte_count) = (path.clone(), payload.content_length());
+        self.state.wait_for_link(byte_count).await;
         self.state.lock().puts.push((path.clone(), byte_count));
         let is_too_large = self.state.lock().max_put_bytes.is_some_and(|max_bytes| byte_count > max_bytes);
         let finish_put = self.observer.as_ref().map(|observer| observer.begin_put(&path, &payload, &options));
@@ -117,9 +118,13 @@ impl ObjectStore for FaultyStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.state.lock().get_count += usize::from(!options.head);
         self.observer.as_ref().inspect(|observer| observer.record_get(path));
-        let path = path.clone();
+        let (path, is_head) = (path.clone(), options.head);
         let get = |store: Self| async move { store.objects.get_opts(&path, options).await };
         let mut result = self.send_request(RequestKind::Get, get).await?;
+        let max_bytes = self.state.lock().max_get_bytes.filter(|_| !is_head);
+        if max_bytes.is_some_and(|max_bytes| result.range.end - result.range.start > max_bytes) {
+            return Err(self.convert_fault(Fault::Failed));
+        }
         if self.state.may_corrupt_content()
             && let GetResultPayload::Stream(chunks) = &mut result.payload
         {

@@ -439,6 +439,15 @@ fn assign_distinct_stream_ids_in_two_restores_of_one_source() {
             stream_ids.push(get_stream_info(&processes[0], STREAM_COUNT).await.stream_id);
         }
         assert!(stream_ids[0] < stream_ids[1], "{stream_ids:?}");
+
+        let listing = launcher.object_store.list_with_delimiter(None).await.unwrap();
+        let mut prefixes = listing.common_prefixes.into_iter();
+        let path =
+            prefixes.find(|prefix| prefix.as_ref() != source_id.to_string()).unwrap().join("cluster.json");
+        launcher.object_store.put(&path, "corrupt".into()).await.unwrap();
+        let options = RestoreOptions { cluster_id: Some(source_id), ..Default::default() };
+        let result = run_restore(&mut launcher, options).await.map(drop);
+        assert!(result.as_ref().is_err_and(|message| message.contains(path.as_ref())), "{result:?}");
     });
 }
 

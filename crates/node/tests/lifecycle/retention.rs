@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailwater_storage::Disk;
 use tokio::time::sleep;
 
 use crate::cluster::{Machine, run_test};
@@ -39,6 +40,21 @@ fn shorten_retention_only_once_stopped_member_has_the_value() {
 
         let _last_process = launcher.start_node(3, &machines[2]).unwrap();
         sleep(2 * SHORT_RETENTION).await;
+        check_streams_absent(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn expire_streams_after_upgrade_beside_dead_member() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.retention = SHORT_RETENTION;
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(2)).await;
+        drop(processes);
+        machines.iter().for_each(|machine| machine.disk.remove_file("retention").unwrap());
+        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(4 * SHORT_RETENTION).await;
         check_streams_absent(&processes[0], STREAM_COUNT).await;
     });
 }

@@ -9,11 +9,12 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::InitError;
 use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
+use tailwater_types::{ReadRequest, ReadStart};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::restore::enable_frequent_erasure;
-use crate::{check_streams, create_streams};
+use crate::restore::{copy_objects, enable_frequent_erasure};
+use crate::{build_name, check_streams, create_streams};
 
 const STREAM_COUNT: usize = 40;
 
@@ -327,5 +328,56 @@ fn keep_nodes_from_starting_on_outdated_copy_at_new_url() {
         }
         copy_bucket(&source, &launcher.object_store).await;
         check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn yield_leadership_while_only_large_gets_fail() {
+    run_test(async |mut launcher| {
+        let objects = InMemory::clone(&launcher.object_store);
+        let store = connect_store(&mut launcher, 3, objects);
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        // The catalog is smaller.
+        store.state.lock().max_get_bytes = Some(90);
+        let router = processes[0].wait_for_router().await;
+        let reads = (0..STREAM_COUNT).map(build_name).map(|name| {
+            let start = ReadStart::Beginning;
+            router.submit_read(ReadRequest {
+                name,
+                start,
+                max_bytes: 100,
+                renews_ttl: false,
+                subscribes: false,
+            })
+        });
+        futures::future::join_all(reads).await;
+        sleep(Duration::from_secs(10)).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+        store.state.lock().max_get_bytes = None;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+    });
+}
+
+#[test]
+fn merge_nothing_while_disk_is_below_its_reserve() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        for indexes in [0..STREAM_COUNT, STREAM_COUNT..2 * STREAM_COUNT] {
+            create_streams(&processes[0], indexes).await;
+            wait_until_trimmed(&processes).await;
+        }
+        drop(processes);
+        let objects = copy_objects(&launcher, 0).await;
+        enable_frequent_erasure(&mut launcher);
+        let _processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(2)).await;
+        machines.iter().for_each(|machine| machine.disk.set_capacity(64 << 20));
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(copy_objects(&launcher, 0).await, objects);
+        machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
+        wait_until(async || copy_objects(&launcher, 0).await.len() < objects.len()).await;
     });
 }

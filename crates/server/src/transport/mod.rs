@@ -25,6 +25,7 @@ pub(crate) use inbound::{InboundConnection, receive_connections};
 pub(crate) use link_table::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
 pub(crate) use outbound::TcpPeerSender;
+pub(crate) use resolver::StoreResolver;
 use socket2::{SockRef, TcpKeepalive};
 pub(crate) use stream::PeerSecurity;
 use tokio::net::TcpStream;

@@ -1,4 +1,4 @@
-//! Resolves peer addresses, so that a slow or failing DNS server does not separate the nodes.
+//! Resolves the addresses of peers and of the object store, so that a slow or failing DNS server cuts no node off.
 //!
 //! A look-up outlives the connection attempt that started it, and its result serves the later attempts.
 
@@ -8,7 +8,9 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
+use tailwater_tiering::{DnsFuture, DnsResolver};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -73,6 +75,22 @@ impl Resolver {
     }
 }
 
+/// Gives the object store's client the [`SYSTEM_RESOLVER`].
+#[derive(Debug)]
+pub(crate) struct StoreResolver;
+
+impl DnsResolver for StoreResolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let address = format!("{host}:0");
+        Box::pin(async move {
+            let mut addresses = SYSTEM_RESOLVER.resolve_address(&address).await?;
+            // Spreads the connections over the store's servers, as the client's own resolver does.
+            addresses.shuffle(&mut rand::rng());
+            Ok(addresses.iter().map(SocketAddr::ip).collect())
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
@@ -81,6 +99,15 @@ mod tests {
 
     /// Each look-up blocks until the test sends its result.
     static RESULTS: Mutex<Option<mpsc::Receiver<io::Result<Vec<SocketAddr>>>>> = Mutex::new(None);
+
+    #[tokio::test]
+    async fn resolve_store_host_to_last_result_after_failed_look_up() {
+        let address = SocketAddr::from(([127, 0, 0, 9], 0));
+        // The look-up of a name with a NUL fails without a query.
+        let resolution = Resolution { addresses: vec![address], ..Resolution::default() };
+        SYSTEM_RESOLVER.resolutions.lock().insert("store\0:0".into(), watch::Sender::new(resolution));
+        assert_eq!(StoreResolver.resolve("store\0").await.unwrap(), [address.ip()]);
+    }
 
     #[tokio::test]
     async fn use_result_of_abandoned_look_up_while_later_ones_hang_or_fail() {

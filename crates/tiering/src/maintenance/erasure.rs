@@ -57,19 +57,13 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         }
     }
 
-    /// Returns whether the oldest uploaded tombstone calls for a round. Reports a missed deadline.
+    /// Returns whether the oldest uploaded tombstone calls for a round.
     async fn check_round_due(&self, header: &GroupHeader) -> Result<bool> {
         let segments = header.erasure.segments.start..header.first_uncommitted_segment;
         let tombstones = self.task.read_view(|view, _| Ok(list_tombstones(view, segments, None, 1)?)).await?;
         let Some(oldest) = tombstones.first() else { return Ok(false) };
         let (config, group) = (self.task.get_config(), self.task.led_group.group);
         let age = self.task.host.get_time().earliest.abs_diff(oldest.time);
-        if age > config.erasure_deadline {
-            self.task.context.metrics.overdue_erasures.add(1);
-            if self.task.context.take_warning_permit() {
-                tracing::warn!(%group, ?age, "removed bytes are still stored after streams.erasure_deadline");
-            }
-        }
         let garbage_bytes = header.removed_bytes - header.erasure.erased_bytes;
         let live_bytes = header.written_bytes.saturating_sub(header.removed_bytes);
         Ok(age >= get_phase_delay(group, config.get_erasure_period(), oldest.time.to_duration())
@@ -149,11 +143,35 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Reports a tombstone that has missed its deadline, also one that is not uploaded.
+    pub(super) async fn check_erasure_deadline(&self) -> Result<()> {
+        let header = self.get_header();
+        if header.erasure.segments.is_empty() && header.removed_bytes == header.erasure.erased_bytes {
+            return Ok(());
+        }
+        let segments = header.erasure.segments.start..SegmentId(header.open_segment.0 + 1);
+        let tombstones = self.read_view(|view, _| Ok(list_tombstones(view, segments, None, 1)?)).await?;
+        let age = tombstones.first().map(|oldest| self.host.get_time().earliest.abs_diff(oldest.time));
+        if let Some(age) = age.filter(|&age| age > self.get_config().erasure_deadline) {
+            self.context.metrics.overdue_erasures.add(1);
+            if self.context.take_warning_permit() {
+                let group = self.led_group.group;
+                tracing::warn!(%group, ?age, "removed bytes are still stored after streams.erasure_deadline");
+            }
+        }
+        Ok(())
+    }
+
     async fn prepare_erasure(
         &self,
         inputs: &[ObjectDescriptor],
         erasures: Arc<Vec<Erasure>>,
     ) -> Result<PreparedRewrite<'_>> {
+        let input_bytes = inputs.iter().map(|input| input.byte_count).sum();
+        let _permit = self.limits.rewrites.acquire_slot().await;
+        self.limits.erasure_bandwidth.wait_for_bytes(input_bytes).await;
+        // Merges get only the rest of the rate.
+        self.limits.bandwidth.add_bytes(input_bytes);
         if inputs.len() == 1 {
             let create_eraser = |mut segments: Vec<StoredSegment>| Eraser::new(segments.remove(0), erasures);
             self.prepare_rewrite(inputs, create_eraser).await

@@ -44,7 +44,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         cursors.pass_count += 1;
-        if cursors.pass_count == PASSES_PER_FULL_PASS {
+        let config = self.get_config();
+        // Such a row must not wait longer than a short erasure deadline allows.
+        let wait_time = config.get_expiry_interval() * cursors.pass_count as u32;
+        if cursors.pass_count == PASSES_PER_FULL_PASS || wait_time > config.limit_wait(Duration::MAX) {
             *cursors = ExpiryCursors::default();
         }
         let group_time =

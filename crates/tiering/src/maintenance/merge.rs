@@ -5,14 +5,17 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tailwater_segment::{Merger, WriterOptions};
 use tailwater_streams::list_objects;
 use tailwater_types::{ObjectDescriptor, SegmentId};
+use tokio::time::{Instant, timeout_at};
 
 use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor};
-use super::{MaintenanceError, Result};
+use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 
 const MAX_INPUT_COUNT: usize = 64;
@@ -41,7 +44,8 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         if header.object_count < 2 || state == cursor.planned_state || self.task.is_deletion_blocked.get() {
             return Ok(());
         }
-        let max_bytes = self.task.limits.max_object_bytes;
+        let (max_bytes, config) = (self.task.limits.max_object_bytes, self.task.get_config());
+        let deadline = Instant::now() + config.limit_wait(Duration::MAX);
         let mut start = cursor.first_segment;
         let mut is_settled = true;
         loop {
@@ -54,7 +58,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 cursor.first_segment = object.first_segment;
             }
             is_settled &= merges.is_empty();
-            self.merge_ranges(&objects, merges).await?;
+            self.merge_ranges(&objects, merges, deadline).await?;
             match objects.get(OBJECTS_PER_SCAN - 1) {
                 Some(last_object) => start = last_object.first_segment,
                 None => break,
@@ -64,13 +68,29 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         Ok(())
     }
 
-    /// A corrupt or missing object is reported, and does not stop the group's other merges.
-    async fn merge_ranges(&mut self, objects: &[ObjectDescriptor], merges: Vec<Range<usize>>) -> Result<()> {
+    /// A corrupt or missing object is reported, and does not stop the group's other merges. No merge starts
+    /// after `deadline`, so that the group's erasure has its turn.
+    async fn merge_ranges(
+        &mut self,
+        objects: &[ObjectDescriptor],
+        merges: Vec<Range<usize>>,
+        deadline: Instant,
+    ) -> Result<()> {
         let task = self.task;
         let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS);
         let rewrites = stream::iter(merges).map(async |indexes| {
             let inputs = &objects[indexes];
-            (inputs, task.prepare_rewrite(inputs, create_merger).await)
+            let prepare_merge = async {
+                timeout_at(deadline, task.wait_for_merge_rate(inputs))
+                    .await
+                    .map_err(|_| MaintenanceError::DeletionSuspended)?;
+                let _permit = task.limits.rewrites.acquire_slot().await;
+                if task.context.is_disk_full.load(Ordering::Relaxed) {
+                    return Err(MaintenanceError::DeletionSuspended);
+                }
+                task.prepare_rewrite(inputs, create_merger).await
+            };
+            (inputs, prepare_merge.await)
         });
         let mut rewrites = pin!(rewrites.buffered(MAX_REWRITES_PER_GROUP));
         while let Some((inputs, result)) = rewrites.next().await {
@@ -80,10 +100,20 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                     task.context.metrics.merges.add(1);
                 }
                 Err(MaintenanceError::Request(error)) if !error.is_not_found() => return Err(error.into()),
+                Err(error @ MaintenanceError::DeletionSuspended) => return Err(error),
                 Err(error) => task.report_result("merge", Err(error)),
             }
         }
         Ok(())
+    }
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Reserves nothing until it returns, so it can be cancelled.
+    async fn wait_for_merge_rate(&self, inputs: &[ObjectDescriptor]) {
+        let _turn = self.limits.merge_turns.acquire_slot().await;
+        self.limits.bandwidth.wait_for_bytes(0).await;
+        self.limits.bandwidth.add_bytes(inputs.iter().map(|input| input.byte_count).sum());
     }
 }
 

@@ -96,6 +96,10 @@ pub(crate) struct Maintenance {
     rewrite_memory: RewriteMemory,
     plan_memory: Budget,
     bandwidth: RateLimit,
+    /// The same rate, without the merges.
+    erasure_bandwidth: RateLimit,
+    /// One merge at a time waits for `bandwidth`.
+    merge_turns: ConcurrencyLimit,
     max_object_bytes: u64,
     max_plan_bytes: usize,
     /// For the cluster that is being restored.
@@ -116,6 +120,8 @@ impl Maintenance {
             rewrite_memory: RewriteMemory::new(rewrite_bytes, upload_memory),
             plan_memory: Budget::new(plan_bytes),
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
+            erasure_bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
+            merge_turns: ConcurrencyLimit::new(1),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,
             source_attribution: OnceCell::new(),
@@ -137,7 +143,12 @@ impl Maintenance {
         if let Some(source) = self.context.config.restore_source {
             Box::pin(task.run_restore(source)).await;
         }
-        futures::join!(task.run_expiry(), task.run_compaction(), task.run_collection());
+        futures::join!(
+            task.run_expiry(),
+            task.run_compaction(),
+            task.watch_erasure_deadline(),
+            task.run_collection()
+        );
     }
 }
 
@@ -178,6 +189,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 cursor = MergeCursor::default();
             }
             self.report_result("merge", Box::pin(editor.merge_objects(&mut cursor)).await);
+        }
+    }
+
+    /// Has its own loop, because a pass of erasure can be blocked.
+    async fn watch_erasure_deadline(&self) {
+        let config = self.get_config();
+        let mut timer = self.start_timer(config.limit_interval(config.compaction_interval));
+        loop {
+            timer.tick().await;
+            self.report_result("erasure", Box::pin(self.check_erasure_deadline()).await);
         }
     }
 

@@ -111,7 +111,8 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
-    /// Downloads and rewrites `inputs`, and uploads the output. The result holds no permit and no memory budget.
+    /// Downloads and rewrites `inputs`, and uploads the output. The result holds no memory budget.
+    /// The caller has waited for its rate, so that a low one holds no memory that is borrowed from uploads.
     pub async fn prepare_rewrite<R: Rewriter + Send + 'static>(
         &self,
         inputs: &[ObjectDescriptor],
@@ -121,9 +122,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let input_bytes: u64 = inputs.iter().map(|input| input.byte_count).sum();
         let decoded_bytes: u64 =
             inputs.iter().map(|input| MAX_DECODED_BYTES.min(DECODED_BYTES_FACTOR * input.byte_count)).sum();
-        let _permit = limits.rewrites.acquire_slot().await;
-        // A low rate must not hold memory that is borrowed from uploads.
-        limits.bandwidth.wait_for_bytes(input_bytes).await;
         let input_reservation = limits.rewrite_memory.reserve_input(input_bytes as usize).await;
         let downloads = stream::iter(inputs).map(|&input| self.download_object(&context.bucket, input));
         let segments = downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?;

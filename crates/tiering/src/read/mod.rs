@@ -14,6 +14,7 @@ use futures::stream::{FuturesOrdered, TryStreamExt};
 use parking_lot::Mutex;
 use tailwater_budget::Budget;
 use tailwater_streams::{ReceiptQuery, StoredRead};
+use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
 
 use self::cold::ColdReader;
@@ -55,21 +56,22 @@ pub struct StoredReader {
     cold: Arc<ColdReader>,
     receipts: Arc<Mutex<ReceiptCache>>,
     local_receipt_searches: Arc<tokio::sync::Semaphore>,
-    cold_memory: Arc<Budget>,
-    scan_memory: Arc<Budget>,
+    /// For each worker, the memory of small cold reads and that of scans.
+    cold_memory: Arc<[[Budget; 2]]>,
     scan_rate: Arc<RateLimit>,
 }
 
 impl StoredReader {
     /// Creates the node's reader.
     pub fn new(context: Arc<TieringContext>) -> Self {
-        let create_budget = || Arc::new(Budget::new(context.config.cold_read_bytes / 2));
+        let create_budget = |_| Budget::new(context.config.cold_read_bytes / 2);
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
             receipts: Arc::new(Mutex::new(ReceiptCache::new(context.config.get_receipt_cache_bytes()))),
             local_receipt_searches: Arc::new(tokio::sync::Semaphore::new(MAX_LOCAL_SEARCH_COUNT)),
-            cold_memory: create_budget(),
-            scan_memory: create_budget(),
+            cold_memory: (0..context.config.worker_count)
+                .map(|_| std::array::from_fn(create_budget))
+                .collect(),
             scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
             context,
         }
@@ -111,9 +113,14 @@ impl StoredReader {
         let parts = self.read_local(group, move |local| local.read_range(&name, stream_id, range)).await?;
         let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
         let is_cold = cold_byte_count > 0;
-        let page_bytes = if is_cold { (read.range.end - read.range.start) as usize } else { 0 };
+        let page_bytes = if is_cold {
+            (read.range.end - read.range.start) as usize + STORED_READ_OVERHEAD_BYTES
+        } else {
+            0
+        };
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
-        let memory = if is_scan { &self.scan_memory } else { &self.cold_memory };
+        let memory =
+            &self.cold_memory[usize::from(group.get_worker(self.cold_memory.len()))][usize::from(is_scan)];
         let _reservation = memory
             .try_reserve_bytes(page_bytes.min(memory.get_capacity_bytes()))
             .ok_or(StoredReadError::Overloaded)?;

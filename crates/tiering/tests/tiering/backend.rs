@@ -9,6 +9,7 @@ use tailwater_tiering::{
     BackendError, ObjectStoreConfig, build_object_store, create_catalog, format_object_path,
 };
 use tailwater_types::{ClusterId, GroupId, ObjectKey};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn build_config(url: &str) -> ObjectStoreConfig {
     ObjectStoreConfig { url: url.into(), endpoint: Some("http://127.0.0.1:1".into()), ..Default::default() }
@@ -146,4 +147,26 @@ fn prefer_configured_endpoint_to_ambient_one() {
     };
     let description = format!("{:?}", build_object_store(&config).unwrap());
     assert!(description.contains("http://127.0.0.1:1/bucket"), "{description}");
+}
+
+/// A NAT that has forgotten an idle connection drops its packets, so a retry must not find another one.
+#[tokio::test]
+async fn close_idle_connection_before_a_read_would_be_retried() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (endpoint, key) = (format!("http://{}", listener.local_addr().unwrap()), Some("test".to_owned()));
+    let config = ObjectStoreConfig { endpoint: Some(endpoint), ..build_config("s3://bucket") };
+    let config = ObjectStoreConfig { access_key_id: key.clone(), secret_access_key: key, ..config };
+    let store = build_object_store(&config).unwrap();
+    let serve_request = async {
+        let (mut connection, _) = listener.accept().await.unwrap();
+        assert!(connection.read(&mut [0; 4096]).await.unwrap() > 0);
+        connection.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        connection
+    };
+    let path = "object".into();
+    let (mut connection, result) = tokio::join!(serve_request, store.head(&path));
+    result.unwrap_err();
+    let mut remaining_bytes = Vec::new();
+    let closure = tokio::time::timeout(Duration::from_secs(30), connection.read_to_end(&mut remaining_bytes));
+    closure.await.unwrap().unwrap();
 }

@@ -6,4 +6,5 @@ mod lifecycle;
 mod mass_expiry;
 mod node;
 mod read;
+mod slow_store;
 mod upload;

@@ -172,14 +172,14 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        let action = if continuity != Continuity::Running
+        let may_be_outdated = continuity != Continuity::Running
             && self.arbiter.may_continue_copy(&lineage)
-            && service.cluster.has_other_replicas()
-            && service.is_majority_outdated().await
-        {
-            OwnershipAction::Announce(Ownership::Superseded)
-        } else {
-            self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress)
+            && service.cluster.has_other_replicas();
+        let is_outdated = if may_be_outdated { service.are_all_voters_outdated().await } else { Some(false) };
+        let action = match is_outdated {
+            Some(true) => OwnershipAction::Announce(Ownership::Superseded),
+            Some(false) => self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress),
+            None => OwnershipAction::Wait,
         };
         match action {
             OwnershipAction::Wait => {}

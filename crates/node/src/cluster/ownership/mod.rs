@@ -74,6 +74,7 @@ struct OwnershipKnowledge {
     claim_time: Option<Instant>,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
+    directory_age: Option<permit::DirectoryAge>,
 }
 
 impl OwnershipKnowledge {
@@ -242,6 +243,7 @@ impl OwnershipService {
             self.check_announced_heartbeats(),
             self.run_arbitration(),
             self.request_permits(),
+            self.check_own_positions(),
             self.check_permit_in_bucket()
         );
     }

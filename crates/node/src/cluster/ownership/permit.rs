@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
@@ -38,6 +39,16 @@ pub(crate) enum ServingPermit {
     Granted,
     /// The coordinator has announced that the cluster is superseded. Requests are refused.
     Denied,
+}
+
+/// What the published WAL positions show about a node's data directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DirectoryAge {
+    /// It has them all, or this run has had a permit.
+    Current,
+    Outdated,
+    /// It lacks one, but has saved no heartbeat. So does an empty replacement, also after its catch-up.
+    OutdatedOrReplaced,
 }
 
 /// Repeats a request to the bucket until it succeeds, so that one error does not count as an outage.
@@ -75,6 +86,9 @@ impl BucketOwnership {
             tracing::info!(?permit, "the serving permit has changed");
         }
         let has_permit = permit == ServingPermit::Granted;
+        if has_permit {
+            knowledge.directory_age = Some(DirectoryAge::Current);
+        }
         if std::mem::replace(&mut knowledge.local.has_permit, has_permit) != has_permit {
             self.local_session_changed.notify_one();
         }
@@ -112,34 +126,46 @@ impl OwnershipService {
         }
         // This node may have been down while a later copy of the others ran.
         let addresses = self.cluster.list_other_member_addresses();
+        let is_outdated = |age: &Option<DirectoryAge>| age.is_some_and(|age| age != DirectoryAge::Current);
         !(self.ownership.get_serving_permit() == ServingPermit::Pending
-            && self.count_outdated_nodes(&addresses).await > 0)
+            && self.query_directory_ages(&addresses).await.iter().any(is_outdated))
             && self.ownership.grant_permit()
     }
 
-    /// Returns whether the bucket shows later WAL positions for a majority of the metadata group's voters. Positions
-    /// are published more often than heartbeats, and so reveal younger snapshots of all disks.
-    pub(super) async fn is_majority_outdated(&self) -> bool {
+    /// Returns whether the bucket shows later WAL positions for every reachable voter of the metadata group, or
+    /// `None` while one may still prove to be current. Positions are published more often than heartbeats, and so
+    /// reveal younger snapshots of all disks.
+    pub(super) async fn are_all_voters_outdated(&self) -> Option<bool> {
+        if self.get_directory_age()? != DirectoryAge::Outdated {
+            return Some(false);
+        }
         let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
-        let voters = &map.get_group(map.get_metadata_group()).voters;
-        let peers = voters.iter().filter(|&&node| node != own_node);
+        let peers = map.get_group(map.get_metadata_group()).voters.iter().filter(|&&node| node != own_node);
         let addresses: Vec<_> = peers.filter_map(|&node| self.node.addresses.find_address(node)).collect();
-        let (is_outdated, peer_count) =
-            futures::join!(self.is_outdated_copy(), self.count_outdated_nodes(&addresses));
-        2 * (usize::from(is_outdated) + peer_count) > voters.len()
+        let ages = self.query_directory_ages(&addresses).await;
+        let may_be_current = ages.iter().flatten().any(|&age| age != DirectoryAge::Outdated);
+        (may_be_current || !ages.contains(&None)).then_some(!may_be_current)
     }
 
-    /// Returns whether this node has no permit, and runs on an earlier state of a directory. An empty replacement
-    /// lacks its node's positions too, and keeps lacking them after its catch-up until it has a permit.
-    pub(crate) async fn is_outdated_copy(&self) -> bool {
-        self.binding.has_saved_heartbeat().await && self.directory_check.is_outdated_without_permit().await
+    /// Returns `None` until this run has had a permit, or an answer of the bucket.
+    pub(crate) fn get_directory_age(&self) -> Option<DirectoryAge> {
+        self.ownership.knowledge.lock().directory_age
     }
 
-    /// Counts the nodes at `addresses` for which [`Self::is_outdated_copy`] holds.
-    async fn count_outdated_nodes(&self, addresses: &[String]) -> usize {
+    pub(super) async fn check_own_positions(&self) {
+        let age = match (self.binding.has_saved_heartbeat().await, self.directory_check.find_outdated().await)
+        {
+            (_, false) => DirectoryAge::Current,
+            (true, true) => DirectoryAge::Outdated,
+            (false, true) => DirectoryAge::OutdatedOrReplaced,
+        };
+        self.ownership.knowledge.lock().directory_age.get_or_insert(age);
+    }
+
+    /// Returns [`Self::get_directory_age`] of each node at `addresses` that answers.
+    async fn query_directory_ages(&self, addresses: &[String]) -> Vec<Option<DirectoryAge>> {
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes(addresses, &request).await;
-        results.iter().filter(|result| matches!(result, Ok(true))).count()
+        self.node.call_nodes(addresses, &request).await.into_iter().flatten().collect()
     }
 
     /// The random member carries a permit between nodes that share no group.

@@ -89,9 +89,7 @@ fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
 #[test]
 fn refuse_resume_through_node_that_later_copy_did_not_use() {
     run_test(async |mut launcher| {
-        let (machines, processes) = launcher.create_cluster().await;
-        wait_for_ownership(&processes, Ownership::Owner).await;
-        drop(processes);
+        let (machines, _) = launcher.create_cluster().await;
         let snapshots = copy_machines(&machines);
         let later_processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&later_processes[0], 0..STREAM_COUNT).await;
@@ -116,9 +114,18 @@ fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
         sleep(Duration::from_secs(20)).await;
         drop(originals);
 
-        let copies = launcher.start_nodes(&snapshots);
+        let store = connect_faulty_store(&mut launcher);
+        store.state.lock().list_latency = Duration::from_millis(2500);
+        let mut copies = launcher.start_nodes(&snapshots);
         assert_no_answer(&copies[0]).await;
         wait_for_ownership(&copies, Ownership::Superseded).await;
+        // A voter that does not answer is no evidence that the snapshots are current.
+        store.state.lock().list_latency = Duration::ZERO;
+        copies.pop();
+        sleep(Duration::from_secs(10)).await;
+        copies.push(launcher.start_node(3, &snapshots[2]).unwrap());
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
         copies[0].node.claim_intact_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         check_streams(&copies[0], STREAM_COUNT).await;
@@ -157,5 +164,20 @@ fn own_bucket_after_two_disks_were_replaced_without_permit() {
         processes.remove(0);
         store.state.lock().is_down = false;
         check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn own_bucket_after_power_loss_if_one_voter_is_current() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
+        let mut snapshots = copy_machines(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(processes);
+        snapshots[0] = copy_machines(&machines)[0].clone();
+        wait_for_ownership(&launcher.start_nodes(&snapshots), Ownership::Waiting).await;
     });
 }
