@@ -9,7 +9,7 @@ bytes at a used offset.
 
 **Fix** (37d78af). It asks every reachable member, and refuses if one is outdated.
 
-**Cost.** An outdated node must be stopped or emptied before the command can succeed.
+**Cost.** An outdated or newly emptied node must be stopped before the command can succeed.
 
 **Tests.** `refuse_resume_through_node_that_later_copy_did_not_use` in `crates/node/tests/lifecycle/ownership/copies.rs` fails on d012c53.
 The script passes.
