@@ -65,7 +65,6 @@ impl Entry {
         match rejection {
             _ if !self.is_ambiguous => true,
             StreamError::SessionExpired => false,
-            StreamError::StaleEpoch { original_end: Some(_), .. } => true,
             _ => has_session,
         }
     }

@@ -122,10 +122,13 @@ fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
 #[test]
 fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
     let fenced = Outcome::Rejected(StreamError::StaleEpoch { current_epoch: 1, original_end: None });
+    let original_end = Some(build_token(1, StreamOffset(3)));
+    let stored_and_fenced = Outcome::Rejected(StreamError::StaleEpoch { current_epoch: 1, original_end });
     let expired = Outcome::Rejected(StreamError::SessionExpired);
     for (producer_sequence, reply) in [
         (Some(0), Reply::Refused(Unavailability::HotBudgetExhausted)),
         (Some(0), build_applied(fenced, LogIndex(1))),
+        (Some(0), build_applied(stored_and_fenced, LogIndex(1))),
         (None, build_applied(expired, LogIndex(1))),
     ] {
         let mut harness = Harness::new();
