@@ -131,7 +131,8 @@ async fn download_next_merge_during_upload() {
     }
     node.shard.write_access.set(WriteAccess::Delete);
     node.store.state.lock().latency = Duration::from_secs(1);
-    node.run_with_checkpoints(16).await;
+    // A rewrite that keeps its input memory during its upload needs 15 s.
+    node.run_with_checkpoints(14).await;
     assert_eq!(node.get_metrics().merges.get_value(), 12);
     node.verify_streams().await;
 }
