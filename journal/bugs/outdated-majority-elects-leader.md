@@ -21,8 +21,8 @@ Both seeds have one cause. A flag for the whole directory, written after the fac
 comparison is exact and needs no file: an unverified replica votes as lost if its directory lacks a position that lists the same or a later generation. It also
 does until the bucket has answered, which the first attempt left open. `cluster resume` ends that wait.
 
-The metadata group is exempt. If it is outdated too, the cluster is superseded and refuses all requests. The rule then ends for the run, because
-`cluster claim-bucket` needs leaders to check their objects.
+The metadata group is exempt. If it is outdated too, the cluster is superseded and refuses all requests. The rule ends once
+[`cluster claim-bucket` has accepted its disks](refused-backups-supersede-current-disks.md).
 
 **Cost.** A group whose majority has rebooted uncleanly waits for the bucket. A position has a few bytes for each replica, and an outdated directory
 GETs it once a second. Positions of earlier releases are empty, and count against every replica.

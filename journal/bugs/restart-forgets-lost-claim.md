@@ -10,7 +10,7 @@ restart, status advised the command, it succeeded, and 24 of 24 streams lost an 
 **Fix** (3e21e09). The loser renames `clean-stop` to `outdated`, which works on a full disk. A later position in the bucket creates that file too. It is
 removed once no replica depends on the directory, or `cluster claim-bucket` has discarded the other copy.
 
-**Cost.** The removal follows the last rejoin by up to a second, or 11 s while the bucket is silent. After a reboot in that interval, beside a dead voter, the
+**Cost.** The removal follows the last rejoin by up to two seconds. After a reboot in that interval, beside a dead voter, the
 command refuses a good directory.
 
 **Tests.** `refuse_to_trust_loser_of_claim_after_restart` fails without the fix. `refuse_to_trust_copy_from_before_clean_stop` covers the saved verdict. The

@@ -52,25 +52,47 @@ async fn count_stream_leaders(processes: &[Process]) -> usize {
     statuses.iter().flatten().filter(|status| status.is_available && status.group.0 < 8).count()
 }
 
+/// Returns the current machines, and a superseded cluster on backups from the time at which node 3 stopped.
+async fn start_backups(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    let (machines, mut processes) = launcher.create_cluster().await;
+    sleep(Duration::from_secs(5)).await;
+    processes.pop();
+    let [first, second, _] = copy_machines(&machines);
+    create_streams(&processes[0], 0..20).await;
+    sleep(Duration::from_secs(20)).await;
+    drop(processes);
+
+    machines.iter().for_each(|machine| machine.marker.clear_position());
+    let processes = launcher.start_nodes(&[first, second, machines[2].clone()]);
+    wait_for_ownership(&processes, Ownership::Superseded).await;
+    sleep(Duration::from_secs(10)).await;
+    (machines, processes)
+}
+
 /// An election would give the backups new generations on the disk of node 3, and so supersede the current disks.
 #[test]
 fn elect_no_leader_in_superseded_cluster_until_claim() {
     run_test(async |mut launcher| {
-        let (machines, mut processes) = launcher.create_cluster().await;
-        sleep(Duration::from_secs(5)).await;
-        processes.pop();
-        let backups = copy_machines(&machines);
-        create_streams(&processes[0], 0..20).await;
-        sleep(Duration::from_secs(20)).await;
-        drop(processes);
-
-        let processes = launcher.start_nodes(&backups);
-        wait_for_ownership(&processes, Ownership::Superseded).await;
-        sleep(Duration::from_secs(10)).await;
+        let (_machines, processes) = start_backups(&mut launcher).await;
         assert_eq!(count_stream_leaders(&processes).await, 0);
         assert!(processes[0].node.claim_bucket());
         wait_for_ownership(&processes, Ownership::Owner).await;
         create_streams(&processes[0], 20..40).await;
+    });
+}
+
+/// Expected to fail. See journal/bugs/refused-backups-supersede-current-disks.md.
+#[test]
+#[should_panic(expected = "the metadata group has no leader")]
+fn elect_coordinator_on_current_disks_after_start_on_backups() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = start_backups(&mut launcher).await;
+        drop(processes);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(count_stream_leaders(&processes).await, 8);
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator;
+        assert!(coordinator.is_some(), "the metadata group has no leader");
     });
 }
 
