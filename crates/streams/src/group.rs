@@ -24,6 +24,8 @@ use crate::{keys, sessions};
 
 /// A segment ends without a `Seal` at this size, so it never exceeds this plus one append.
 const MAX_OPEN_SEGMENT_BYTES: u64 = 8 << 20;
+/// A dirty row's key is pinned in the cache, and its checkpoint copies it for the capture, the table and the change log.
+const KEY_COPY_COUNT: usize = 4;
 
 /// The cache entries that a [`StreamCommand`] reads.
 struct CommandSlots {
@@ -72,6 +74,8 @@ pub(crate) struct Group {
     pub buffers: GroupBuffers,
     writes: RowWrites,
     dirty_slots: Vec<Slot>,
+    /// The total length of the keys of `dirty_slots`.
+    dirty_key_bytes: usize,
     /// Whether a command that changes no cached row was accepted since the last capture.
     is_header_changed: bool,
     capture: Option<Capture>,
@@ -88,6 +92,7 @@ impl Group {
             buffers: GroupBuffers::new(),
             writes: RowWrites::default(),
             dirty_slots: Vec::new(),
+            dirty_key_bytes: 0,
             is_header_changed: false,
             capture: None,
             entry_index: LogIndex::ZERO,
@@ -106,6 +111,7 @@ impl Group {
         self.buffers.open_byte_count
             + self.writes.get_byte_count()
             + self.dirty_slots.len() * ENTRY_BYTES
+            + self.dirty_key_bytes * KEY_COPY_COUNT
             + self.capture.as_ref().map_or(0, |capture| capture.byte_count)
     }
 
@@ -269,6 +275,7 @@ impl Group {
         }
         let byte_count = self.get_unsaved_bytes();
         let slots = mem::take(&mut self.dirty_slots);
+        self.dirty_key_bytes = 0;
         let mut writes = mem::take(&mut self.writes);
         let mut task_writes = RowWrites::default();
         task_writes.copy_matching_rows(&writes, |key| [keys::TIMER_TAG, keys::RELEASE_TAG].contains(&key[0]));
@@ -509,6 +516,7 @@ impl Group {
     fn mark_dirty(&mut self, cache: &mut RowCache, slot: Slot) {
         if cache.mark_dirty(slot) {
             self.dirty_slots.push(slot);
+            self.dirty_key_bytes += cache.get_key(slot).len();
         }
     }
 

@@ -41,3 +41,17 @@ fn count_each_name_and_producer_id_once_except_in_entries_of_earlier_releases() 
     assert_eq!(count_added_bytes(None, build_appends(100)), 100 * 9);
     assert_eq!(count_added_bytes(None, build_creates()), 100 * 8);
 }
+
+#[test]
+fn count_copies_of_long_names_as_unsaved() {
+    let count_unsaved_bytes = |name_length: usize| {
+        let mut replica = Replica::new(0);
+        for index in 0..100 {
+            replica.execute_command(build_create(&format!("{index:0name_length$}"), Expiry::Retention));
+        }
+        let unsaved_bytes = replica.machines.get_unsaved_bytes();
+        replica.write_checkpoint();
+        unsaved_bytes
+    };
+    assert!(count_unsaved_bytes(1000) - count_unsaved_bytes(10) >= 100 * 990 * 4);
+}
