@@ -306,3 +306,23 @@ fn report_corruption_as_corruption() {
     }
     compare_snapshots(&*open_store(directory.path()).unwrap().snapshot(), &*model.snapshot(), 0).unwrap();
 }
+
+#[test]
+fn report_unreadable_table_as_corruption() {
+    let reads: [fn(&dyn RowSnapshot) -> io::Result<()>; 2] =
+        [|rows| rows.get(b"key").map(drop), |rows| rows.scan(&b"a"[..]..&b"z"[..], 1).map(drop)];
+    for read in reads {
+        let directory = tempfile::tempdir().unwrap();
+        open_store(directory.path()).unwrap().commit(vec![("key".into(), Some("value".into()))]).unwrap();
+        let store = open_store(directory.path()).unwrap();
+        for entry in fs::read_dir(directory.path().join("tables")).unwrap() {
+            // Reading an unmapped address fails with EIO, like a bad sector.
+            let path = entry.unwrap().path();
+            fs::remove_file(&path).unwrap();
+            std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        }
+        let error = read(&*store.snapshot()).unwrap_err();
+        assert!(is_corruption(&error) && error.to_string().contains("os error 5"), "{error}");
+        assert!(store.check_corruption().is_err());
+    }
+}

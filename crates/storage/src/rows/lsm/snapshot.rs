@@ -3,15 +3,19 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{SeqNo, Slice};
 
 use super::run::Run;
-use super::table::{convert_error, merge_rows, skip_tables_before};
-use crate::RowSnapshot;
+use super::table::{convert_error, is_device_error, merge_rows, skip_tables_before};
 use crate::descriptors::retry_descriptor_shortage;
+use crate::{CorruptionError, RowSnapshot};
+
+/// A read that still fails with EIO after these delays has met a bad sector.
+const DEVICE_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(300)];
 
 /// Holding a run keeps its files on disk after compaction has replaced them.
 pub struct LsmSnapshot {
@@ -22,6 +26,25 @@ pub struct LsmSnapshot {
 }
 
 impl LsmSnapshot {
+    /// Runs `read`, and records any corruption that it finds.
+    fn run_read<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let mut delays = DEVICE_RETRY_DELAYS.into_iter();
+        loop {
+            match retry_descriptor_shortage(&read) {
+                Err(error) if is_device_error(&error) => match delays.next() {
+                    #[allow(clippy::disallowed_methods, reason = "simulated nodes read no tables")]
+                    Some(delay) => std::thread::sleep(delay),
+                    None => {
+                        return Err(
+                            self.record_error(CorruptionError::build_io_error(format!("row store: {error}")))
+                        );
+                    }
+                },
+                result => return result.map_err(|error| self.record_error(error)),
+            }
+        }
+    }
+
     fn record_error(&self, error: io::Error) -> io::Error {
         if crate::is_corruption(&error) {
             self.corruption.get_or_init(|| error.to_string());
@@ -38,10 +61,9 @@ impl RowSnapshot for LsmSnapshot {
             .filter(|(_, start_key)| *start_key <= key)
             .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
         for file in files.filter(|file| !file.excludes_hash(key_hash) && file.get_first_key() <= key) {
-            let result = retry_descriptor_shortage(|| {
-                file.table.get(key, SeqNo::MAX, key_hash).map_err(convert_error)
-            });
-            if let Some(row) = result.map_err(|error| self.record_error(error))? {
+            if let Some(row) =
+                self.run_read(|| file.table.get(key, SeqNo::MAX, key_hash).map_err(convert_error))?
+            {
                 // Copying prevents a cached row from retaining its whole block.
                 return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
             }
@@ -50,7 +72,7 @@ impl RowSnapshot for LsmSnapshot {
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
-        retry_descriptor_shortage(|| {
+        self.run_read(|| {
             let sources = self.runs.iter().flat_map(|run| run.list_sources());
             let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
             let readers =
@@ -64,7 +86,7 @@ impl RowSnapshot for LsmSnapshot {
                 .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
                 .take(limit)
                 .map(|row| {
-                    let row = row.map_err(|error| self.record_error(error))?;
+                    let row = row?;
                     Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
                 })
                 .collect()

@@ -185,10 +185,14 @@ pub fn build_row((key, value): crate::RowChange) -> InternalValue {
     }
 }
 
+pub fn is_device_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
+}
+
 /// Reports failed verification and missing or truncated files as corruption.
 pub fn convert_error(error: lsm_tree::Error) -> io::Error {
     match error {
-        lsm_tree::Error::Io(error) if is_descriptor_shortage(&error) => error,
+        lsm_tree::Error::Io(error) if is_descriptor_shortage(&error) || is_device_error(&error) => error,
         lsm_tree::Error::Io(error) => match error.kind() {
             // `InvalidInput` results from seeking before the start of a truncated file.
             ErrorKind::NotFound
