@@ -44,6 +44,10 @@ impl MemoryPressure {
         self.is_backlogged
     }
 
+    pub(crate) fn has_stored_reads(&self) -> bool {
+        self.stored_read_bytes > 0
+    }
+
     pub(crate) fn is_apply_paused(&self) -> bool {
         self.is_apply_paused
     }

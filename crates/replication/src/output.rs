@@ -6,6 +6,9 @@ use tailwater_types::{GroupId, Membership, Message, NodeId, Outbox, RaftMessage,
 use crate::Job;
 use crate::group::Context;
 
+/// The queues keep memory for this many messages after a burst.
+const RETAINED_MESSAGE_COUNT: usize = 8192;
+
 /// The router that waits for a reply.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Requester {
@@ -47,6 +50,7 @@ impl Output {
 
     pub(crate) fn flush_messages(&mut self, outbox: &mut impl Outbox) {
         self.messages.drain(..).for_each(|(destination, message)| outbox.send(destination, message));
+        self.messages.shrink_to(RETAINED_MESSAGE_COUNT);
     }
 
     pub(crate) fn start_job(&mut self, job: Job) {
@@ -73,6 +77,7 @@ impl Context {
         messages
             .drain(..)
             .for_each(|(group, destination, message)| release(self, group, destination, message));
+        messages.shrink_to(RETAINED_MESSAGE_COUNT);
         self.output.raft_messages = messages;
     }
 

@@ -22,6 +22,10 @@ impl Shard {
         context.catch_up_budget.handle_tick(context.condition.limits.catch_up_bytes_per_second);
         context.parking_budget.handle_tick();
         context.admission.handle_tick();
+        // The duration of a stored read proves nothing, because it may wait for the object store.
+        if context.memory.has_stored_reads() {
+            self.wal.probe_disk(now);
+        }
         let wait_starts = [self.wal.get_oldest_submit_time(), self.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         self.check_health(elapsed, disk_wait);

@@ -11,6 +11,10 @@ use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage
 pub(crate) const FORMAT_VERSION: u8 = 3;
 /// A batch is submitted early once it reaches this size.
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// Further messages are dropped while this many actions wait, as on a hung disk. Raft repeats what is lost.
+const MAX_DEFERRED_ACTION_COUNT: usize = 1 << 15;
+/// A shard whose stored reads are pending writes to its disk at least this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The node's write-ahead log, shared by its shards.
 pub trait WalSink {
@@ -64,6 +68,8 @@ pub(crate) struct WalWriter {
     /// The number of leading `actions` whose batch is durable.
     ready_action_count: usize,
     last_sequence: u64,
+    /// The earliest time of the next [`Self::probe_disk`].
+    next_probe_at: Duration,
 }
 
 impl WalWriter {
@@ -77,6 +83,7 @@ impl WalWriter {
             actions: VecDeque::new(),
             ready_action_count: 0,
             last_sequence,
+            next_probe_at: Duration::ZERO,
         }
     }
 
@@ -106,6 +113,13 @@ impl WalWriter {
         self.open_batch
     }
 
+    /// Adds a batch without records if none was submitted recently, so that a hung disk shows in its sync.
+    pub(crate) fn probe_disk(&mut self, now: Duration) {
+        if now >= self.next_probe_at && self.buffer.is_empty() && self.unsynced_batches.is_empty() {
+            self.buffer.push(FORMAT_VERSION);
+        }
+    }
+
     fn push_record(&mut self, record: &WalRecord<&Entry>) {
         if self.buffer.is_empty() {
             self.buffer.push(FORMAT_VERSION);
@@ -126,6 +140,7 @@ impl WalWriter {
             action_count: std::mem::take(&mut self.open_action_count),
         });
         self.open_batch += 1;
+        self.next_probe_at = now + PROBE_INTERVAL;
         self.buffer.clear();
         self.buffer.shrink_to(1 << 20);
     }
@@ -136,6 +151,9 @@ impl WalWriter {
 
     /// Queues `action` until everything recorded so far is durable. Something must be undurable.
     pub(crate) fn defer_action(&mut self, action: AfterSync) {
+        if self.actions.len() >= MAX_DEFERRED_ACTION_COUNT && matches!(action, AfterSync::Send { .. }) {
+            return;
+        }
         self.actions.push_back(action);
         match self.unsynced_batches.back_mut() {
             Some(batch) if self.buffer.is_empty() => batch.action_count += 1,

@@ -27,6 +27,20 @@ fn transfer_leadership_when_row_load_hangs_without_writes() {
     assert!(cluster.wait_until(|cluster| cluster.find_leader(&[2, 3]).is_some()) < Duration::from_secs(4));
 }
 
+#[test]
+fn transfer_leadership_when_stored_read_hangs_with_the_disk_of_an_idle_leader() {
+    let mut cluster = TestCluster::create();
+    cluster.append_bytes(1, 0, 10);
+    cluster[1].run_checkpoint();
+    cluster.advance_time(Duration::from_secs(60));
+    cluster.send_request(1, 1, build_read("stream", false));
+    // On a working disk, the read is waiting for the object store.
+    cluster.advance_time(Duration::from_secs(5));
+    assert_eq!(cluster.find_leader(&[1]), Some(1));
+    cluster[1].is_wal_hung = true;
+    assert!(cluster.wait_until(|cluster| cluster.find_leader(&[2, 3]).is_some()) < Duration::from_secs(4));
+}
+
 /// "A write pause of one second after a kill" in journal/bugs-found-by-fault-tests.md.
 #[test]
 fn accept_next_append_before_new_leader_has_applied_previous_term() {

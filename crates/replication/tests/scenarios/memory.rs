@@ -1,11 +1,13 @@
 //! Memory and disk budgets.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tailwater_replication::{Job, NodeCondition, TICK_INTERVAL};
 use tailwater_types::*;
 
-use crate::cluster::{NODES, TestCluster, build_append, build_name, build_write};
+use crate::cluster::{NODES, TestCluster, build_append, build_name, build_read, build_write};
 
 /// Bug 4.
 #[test]
@@ -117,4 +119,24 @@ fn leave_half_of_the_read_budget_beside_receipt_lookups() {
     (0..40).for_each(|_| _ = cluster.send_request(1, 1, build_append(0, 1)));
     assert!(cluster[1].jobs.iter().any(|job| matches!(job, Job::FindReceipt { .. })));
     assert!(start_query(&mut cluster, Query::build_inspection(build_name("stream"), 0)));
+}
+
+#[test]
+fn bound_responses_that_wait_for_a_hung_wal() {
+    let mut cluster = TestCluster::create();
+    cluster[3].is_wal_hung = true;
+    cluster.append_bytes(1, 0, 10);
+    for _ in 0..50_000 {
+        cluster.send_request(1, 1, build_read("stream", false));
+    }
+    let response_count = Rc::new(Cell::new(0));
+    let counter = response_count.clone();
+    cluster.drop_packets(move |packet| {
+        counter.set(counter.get() + usize::from(packet.source == 3));
+        packet.source == 2
+    });
+    cluster[3].is_wal_hung = false;
+    cluster.advance_time(TICK_INTERVAL);
+    assert!((1..40_000).contains(&response_count.get()), "{} responses", response_count.get());
+    cluster.append_bytes(1, 1, 10);
 }
