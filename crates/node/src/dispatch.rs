@@ -111,7 +111,8 @@ impl Dispatcher {
     fn add_event(&mut self, worker: WorkerIndex, event: Event, byte_count: usize) {
         let batch = &mut self.batches[usize::from(worker)];
         batch.events.push(event);
-        batch.byte_count += byte_count;
+        // A small message is far larger once decoded. Local events have no encoded size, and do not count.
+        batch.byte_count += if byte_count > 0 { byte_count + size_of::<Event>() } else { 0 };
         self.pending_workers.insert(worker);
     }
 
@@ -141,5 +142,31 @@ impl Dispatcher {
         let mut workers = WorkerSet::default();
         workers.insert(worker);
         WorkerSet(workers.0 & all_workers.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn count_decoded_size_of_small_messages_and_release_memory_of_their_burst() {
+        const MESSAGE_COUNT: usize = 100_000;
+        let (mailboxes, mut events) = (Mailboxes::new(1), Vec::new());
+        let mut dispatcher = Dispatcher::new(mailboxes.clone(), 0);
+        // The first batch is swapped with the queue, and the second is appended to it.
+        for _ in 0..2 {
+            (0..MESSAGE_COUNT)
+                .for_each(|_| dispatcher.dispatch_message(NodeId(2), Message::Ping { worker: 0 }, 2));
+            assert_eq!(dispatcher.flush_batches().iter().count(), 1);
+        }
+        assert!(dispatcher.batches[0].events.capacity() < MESSAGE_COUNT / 10);
+        for _ in 0..3 {
+            events.clear();
+            mailboxes.take_events(0, &mut events, Waker::noop());
+        }
+        assert!(events.capacity() < MESSAGE_COUNT / 10);
     }
 }

@@ -10,6 +10,9 @@ use tokio::time::Instant;
 use crate::jobs::JobResult;
 use crate::worker_request::WorkerRequest;
 
+/// The vectors that senders, queues and workers swap keep memory for this many events after a burst.
+const RETAINED_EVENT_COUNT: usize = 8192;
+
 /// One input of a worker.
 pub enum Event {
     /// A message from a worker of the given node.
@@ -38,7 +41,7 @@ pub enum Event {
 #[derive(Default)]
 struct Queue {
     events: Vec<Event>,
-    /// Encoded size of the queued messages from other nodes. Local senders have their own budgets.
+    /// Encoded and decoded size of the queued messages from other nodes. Local senders have their own budgets.
     byte_count: usize,
     /// When the first of `events` was queued.
     first_event_time: Option<Instant>,
@@ -80,6 +83,7 @@ impl Mailboxes {
         waker: &Waker,
     ) -> Option<Instant> {
         debug_assert!(events.is_empty());
+        events.shrink_to(RETAINED_EVENT_COUNT);
         let mut queue = self.0[usize::from(worker)].0.lock();
         std::mem::swap(&mut queue.events, events);
         queue.byte_count = 0;
@@ -103,6 +107,7 @@ impl Mailboxes {
                 std::mem::swap(&mut queue.events, events);
             } else {
                 queue.events.append(events);
+                events.shrink_to(RETAINED_EVENT_COUNT);
             }
             queue.byte_count += byte_count;
             queue.byte_count
