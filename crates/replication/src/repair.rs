@@ -158,9 +158,9 @@ impl Group {
 
     /// Returns whether this follower's disk is full and the other voters can commit without it.
     ///
-    /// Otherwise the leader refuses appends, and the follower must take the entries that drain the group.
+    /// Otherwise the follower must take the entries that drain the group, or that verify another voter.
     pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
-        let has_capacity = |node| context.health.is_up(node) && !context.health.is_full(node);
+        let has_capacity = |node| context.health.can_acknowledge(node);
         context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_capacity)
     }
 

@@ -122,6 +122,11 @@ impl Shard {
             load_count: group.target.get_load_count(),
             healthy_followers: (group.replica.iter_followers())
                 .filter(|follower| follower.is_replicating && self.context.health.is_up(follower.node))
+                // A follower with a full disk answers, but drops the entries.
+                .filter(|follower| {
+                    !self.context.health.is_full(follower.node)
+                        || follower.match_index >= group.replica.get_commit_index()
+                })
                 .map(|follower| follower.node)
                 .collect(),
             commit_index: group.replica.get_commit_index(),

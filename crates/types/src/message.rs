@@ -151,6 +151,8 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Whether the hot-storage budget is exhausted.
     pub is_full: bool,
+    /// Whether the sender has a voter that is not verified. Reported only while one of its peers is full.
+    pub has_unverified_voter: bool,
     /// The sender's fitness.
     pub fitness: Fitness,
     /// Which groups the sender accepts while it is fit.

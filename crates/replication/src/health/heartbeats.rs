@@ -45,6 +45,7 @@ impl Context {
             wall_time,
             is_disk_stalled: self.health.is_disk_stalled(),
             is_full: self.condition.is_full,
+            has_unverified_voter: false,
             fitness: self.get_fitness(),
             leader_capacity: self.condition.limits.leader_capacity,
             disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
@@ -169,7 +170,13 @@ impl Shard {
         context
             .wall_clocks
             .retain_reports(|node| node == context.config.node_id || context.health.is_known(node));
-        let heartbeat = context.build_heartbeat(wall_time);
+        let has_unverified_voter = context.health.is_any_full()
+            && self.groups.iter().any(|group| {
+                !group.replica.is_verified()
+                    && !group.is_removed()
+                    && is_voter(group.replica.get_log().get_membership(), context.config.node_id)
+            });
+        let heartbeat = Heartbeat { has_unverified_voter, ..context.build_heartbeat(wall_time) };
         context.health.finish_window(context.now);
         for &node in context.health.get_replication_peers() {
             let receiver_slowness = (context.health.find_slowness(node, context.config.node_id))

@@ -183,6 +183,14 @@ impl FailureDetector {
         self.peers.keys().filter_map(find_vote).collect()
     }
 
+    /// Returns whether `node` stores new entries, and its acknowledgements count toward their commit.
+    pub(crate) fn can_acknowledge(&self, node: NodeId) -> bool {
+        self.is_responsive(node)
+            && self
+                .find_live_heartbeat(node)
+                .is_none_or(|heartbeat| !heartbeat.is_full && !heartbeat.has_unverified_voter)
+    }
+
     pub(crate) fn is_any_full(&self) -> bool {
         self.is_any_full
     }

@@ -268,6 +268,15 @@ impl TestCluster {
         }
     }
 
+    /// Like [`Self::restart_node`], but the node cannot tell whether its disk has lost anything.
+    pub fn reboot_node(&mut self, id: u32) {
+        let wal = &mut self[id].wal;
+        wal.batches.truncate(wal.synced_count);
+        wal.batches.push(encode_distrust_batch(Trust::Unverified));
+        wal.synced_count += 1;
+        self.restart_node(id);
+    }
+
     /// Runs all nodes without advancing the clock, until no message can be delivered.
     fn deliver_packets(&mut self) {
         let now = self.now;

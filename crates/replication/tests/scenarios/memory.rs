@@ -140,3 +140,23 @@ fn bound_responses_that_wait_for_a_hung_wal() {
     assert!((1..40_000).contains(&response_count.get()), "{} responses", response_count.get());
     cluster.append_bytes(1, 1, 10);
 }
+
+#[test]
+fn verify_rebooted_follower_beside_one_with_a_full_disk() {
+    let mut cluster = TestCluster::create();
+    let full_disk = NodeCondition { is_full: true, is_disk_full: true, ..Default::default() };
+    cluster[3].shard.set_condition(full_disk);
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.append_bytes(1, 0, 10);
+    cluster.advance_time(Duration::from_secs(1));
+    assert!(cluster[3].get_status().commit_index < cluster[1].get_status().commit_index);
+
+    cluster.reboot_node(2);
+    assert_eq!(cluster[2].get_status().trust, Trust::Unverified);
+    cluster.wait_until(|cluster| cluster[2].get_status().trust == Trust::Verified);
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.append_bytes(1, 1, 10);
+    cluster.advance_time(Duration::from_secs(1));
+    assert!(cluster[3].get_status().commit_index < cluster[1].get_status().commit_index);
+    assert_eq!(cluster[1].get_status().healthy_followers[..], [NodeId(2)]);
+}
