@@ -12,7 +12,6 @@ use tailwater_types::{Bytes, LogIndex, UnixMillis, codec};
 use crate::StoreError;
 use crate::layout::{ChangeLink, MachineRecord, Table};
 use crate::maintenance::Timer;
-use crate::transaction::visit_rows_until;
 use crate::writer::Writer;
 
 /// The keys that one checkpoint changed in one group.
@@ -82,15 +81,17 @@ impl Writer {
         // Each checkpoint adds at most one record for each group, so the log shrinks under any load.
         let max_count = self.config.maintenance_row_count + self.groups.len();
         let end = positions.end.min(positions.start + max_count as u64);
-        visit_rows_until(&*rows, build_change_key(positions.start)..build_change_key(end), |key, value| {
-            let is_expired = self.build_expiry_timer(decode_save_time(&value)?).is_expired(now);
-            if is_expired {
-                self.transaction.delete_row(key);
-                self.metadata.change_log.start += 1;
-                self.metadata.change_log_bytes -= value.len() as u64;
+        // A record can have megabytes, so they are read one at a time.
+        for key in (positions.start..end).map(build_change_key) {
+            let Some(value) = rows.get(&key)? else { break };
+            if !self.build_expiry_timer(decode_save_time(&value)?).is_expired(now) {
+                break;
             }
-            Ok(!is_expired)
-        })
+            self.transaction.delete_row(key);
+            self.metadata.change_log.start += 1;
+            self.metadata.change_log_bytes -= value.len() as u64;
+        }
+        Ok(())
     }
 }
 

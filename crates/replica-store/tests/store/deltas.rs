@@ -1,6 +1,7 @@
 //! Snapshots that carry only the changed rows.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join;
@@ -219,4 +220,16 @@ async fn agree_after_random_absences_and_restarts() {
         }
     }
     assert!(delta_counts.iter().all(|count| *count > 20), "{delta_counts:?}");
+}
+
+/// A change record can have megabytes.
+#[test]
+fn load_no_page_of_change_records_in_a_checkpoint() {
+    let mut replicas = Replicas::new(1, StoreConfig { maintenance_row_count: 1000, ..build_delta_config() });
+    for number in 0..100 {
+        replicas.receiver_storage.scanned_row_count.store(0, Ordering::Relaxed);
+        replicas.change_rows(number..number + 1);
+        replicas.save_on_both(0);
+    }
+    assert!(replicas.receiver_storage.scanned_row_count.load(Ordering::Relaxed) < 10);
 }

@@ -1,6 +1,8 @@
 //! A store on simulated storage, and a network between snapshot services.
 
 use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -37,6 +39,20 @@ pub fn build_config() -> StoreConfig {
 pub struct Storage {
     pub disk: Arc<MemoryDisk>,
     pub rows: Arc<MemoryRowStore>,
+    /// The rows that the store's scans have returned.
+    pub scanned_row_count: Arc<AtomicUsize>,
+}
+
+struct CountingSnapshot(Arc<dyn RowSnapshot>, Arc<AtomicUsize>);
+
+impl RowSnapshot for CountingSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.0.get(key)
+    }
+
+    fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+        self.0.scan(range, limit).inspect(|rows| _ = self.1.fetch_add(rows.len(), Ordering::Relaxed))
+    }
 }
 
 /// Syncs the disk's root around each commit, so that injected errors strike before and after it too.
@@ -48,7 +64,7 @@ impl RowStore for Storage {
     }
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
-        self.rows.snapshot()
+        Arc::new(CountingSnapshot(self.rows.snapshot(), self.scanned_row_count.clone()))
     }
 
     fn compact(&self) -> io::Result<bool> {
