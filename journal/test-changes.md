@@ -290,3 +290,8 @@ The simulator still has no byte rate and no large records. The bursts at the lim
 Not yet checked by a model that did not make the change. The replicas of a directory that has lost its claim are now reported as `Lost`, not `Unverified`.
 `verify_only_first_successor_of_clean_stop` expects that stricter value. `verify_interrupted_stop_with_its_marker` requires that the copy is not `Verified`,
 because it is `Unverified` without a stop record and `Lost` with one.
+
+## The seeds that start an undetectable copy
+
+Not yet checked by a model that did not make the change. `fail_only_after_undetectable_copy_of_survivor` required one of 12 seeds to reach a path
+that 15 of 100 reach, so it failed without a violation after an unrelated commit. It still checks those 12 seeds, and then further ones until the path is reached.

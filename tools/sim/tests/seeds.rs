@@ -160,10 +160,18 @@ fn start_old_directory_of_survivor() {
 #[test]
 fn fail_only_after_undetectable_copy_of_survivor() {
     let scenario = find_scenario("undetectable-copy").unwrap();
-    let reports = (0..12).map(|seed| run_seed(scenario, seed));
-    let (with_copy, others): (Vec<_>, Vec<_>) =
-        reports.partition(|report| report.coverage.contains_key("undetectable copy started"));
-    assert!(!with_copy.is_empty() && others.iter().all(|report| report.violation.is_none()), "{others:?}");
+    let mut has_started_copy = false;
+    // About one seed in seven starts a copy, so further seeds run until one has.
+    for seed in 0..100 {
+        let report = run_seed(scenario, seed);
+        let starts_copy = report.coverage.contains_key("undetectable copy started");
+        assert!(starts_copy || report.violation.is_none(), "seed {seed}: {:?}", report.violation);
+        has_started_copy |= starts_copy;
+        if has_started_copy && seed >= 11 {
+            return;
+        }
+    }
+    panic!("no seed has started an undetectable copy");
 }
 
 #[test]
