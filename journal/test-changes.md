@@ -210,7 +210,7 @@ that names no planted bug or run comes from reading the diff.
 
 | Change | What was lost | Now |
 |---|---|---|
-| Rewrites borrow upload memory, and the erasure test was replaced | With a rewrite that keeps its input memory during its upload, every tiering test passed. Borrowing also hid that from `download_next_merge_during_upload`, and the unit test covers only the budgets | That test has the smallest upload budget and the same limit. It fails with the planted bug |
+| Rewrites borrow upload memory, and the erasure test was replaced | With a rewrite that keeps its input memory during its upload, every tiering test passed. Borrowing also hid that from `download_next_merge_during_upload`, and the unit test covers only the budgets | That test has the smallest upload budget. A [later check](#four-earlier-changes) found that it also needed a lower limit |
 | The `streams` tests apply writes through `apply_write` | No write went through `apply_record`, which followers and new leaders use. With its events dropped, the tests of `replication` passed | The property test compares those events with the model, and its follower uses that path. It fails with the planted bug |
 | `forced-recovery` accepts a loss if the survivor is the only missing voter | The product's own verdict that a directory is outdated excused the loss | The survivor's node must also have had a second disk. CI's 60 seeds pass |
 
@@ -232,11 +232,11 @@ It required a status with all 3,072 groups available after `dev` was ready, and 
 nothing promises that it lasts. In two starts with all processes on one core, 18 of 375 and 4 of 448 samples lacked a few groups. Both
 times the elections exceeded the transfers by exactly the 3,073 groups, so each gap was a leadership transfer. The test now requires
 3,072 won elections at once, and then waits for the status. A `dev` that does not wait for its nodes fails both versions, in 3 of 3 runs.
-The model that made this change also wrote this paragraph.
+The model that made this change also wrote this paragraph. The [independent verdict](#four-earlier-changes) is "slightly weaker".
 
 ## A survivor's old directory, and resumed claims
 
-Neither change has been checked by a model that did not write it.
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) both.
 
 | Change | Why it is as strict |
 |---|---|
@@ -245,7 +245,7 @@ Neither change has been checked by a model that did not write it.
 
 ## Restarts of all nodes without the bucket, and short files
 
-No model that did not write these changes has checked them.
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) these changes.
 
 | Change | Why |
 |---|---|
@@ -255,13 +255,14 @@ No model that did not write these changes has checked them.
 
 ## The backlog bound of an overload
 
-Not yet checked by a model that did not make the change. Reverting 499cbac returns `shed_whole_streams_in_turn_and_keep_leader_busy` to its
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) this change.
+Reverting 499cbac returns `shed_whole_streams_in_turn_and_keep_leader_busy` to its
 original bound of fewer than 2,000 queued writes. The row above that calls the higher bound as strict was wrong. The revert also removes the three tests
 of the time slices themselves.
 
 ## Large streams, reused names and exact limits
 
-These only add requests and checks. No model that did not write them has checked them.
+These only add requests and checks. An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) them.
 
 | Test | Change |
 |---|---|
@@ -287,7 +288,8 @@ The simulator still has no byte rate and no large records. The bursts at the lim
 
 ## The loser of a claim
 
-Not yet checked by a model that did not make the change. The replicas of a directory that has lost its claim are now reported as `Lost`, not `Unverified`.
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) this change.
+The replicas of a directory that has lost its claim are now reported as `Lost`, not `Unverified`.
 `verify_only_first_successor_of_clean_stop` expects that stricter value. `verify_interrupted_stop_with_its_marker` requires that the copy is not `Verified`,
 because it is `Unverified` without a stop record and `Lost` with one.
 
@@ -295,3 +297,64 @@ because it is `Unverified` without a stop record and `Lost` with one.
 
 Not yet checked by a model that did not make the change. `fail_only_after_undetectable_copy_of_survivor` required one of 12 seeds to reach a path
 that 15 of 100 reach, so it failed without a violation after an unrelated commit. It still checks those 12 seeds, and then further ones until the path is reached.
+
+## Independent check of the changes after de4f570
+
+An independent reviewer (a model) that wrote none of them read the changed and removed lines of all tests, checkers, simulator scenarios,
+harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to 4781cee. That includes later edits of test files that were added in this range.
+It did not judge new tests. The method is reading, unless a row names a run. Nobody else has checked the reviewer's own restorations:
+dd03145, 400a4c6 and c9e1f7e.
+
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| 88bca0c: the writes of the `streams` property test and of the tiering tests have no condition | Later fixes apply only after a group's first condition, so these tests covered only the rules for entries of earlier releases. Run with two planted bugs (no index page for a short ended epoch, and a TTL renewal that is not saved), the state machine's 17 tests passed | dd03145: the property test runs every seed with both rules, and fails with each planted bug. The tiering tests use the new rules. The `streams` scenarios still use the old ones |
+| 0f9b386: Python's `test_bound_concurrent_requests` and `test_fetch_writer_timeout_once_and_renew_only_when_due` ignore lookups | Nothing bounded a producer's `HEAD` requests | 400a4c6: the first requires the exact limit of both pools, and the second exactly one lookup. Both were run, without a planted bug |
+| c1affe3: `refuse_resume_through_node_that_later_copy_did_not_use` waits for a heartbeat before its snapshots | The product no longer counted a copy without `last-heartbeat` as outdated, and the new timing hid that | 0849437 fixed `cluster resume`, and the test has its original timing |
+
+### Slightly weaker
+
+| Change | Not tested |
+|---|---|
+| 3e21e09: `verify_interrupted_stop_with_its_marker` accepts any trust but `Verified` | Which of `Unverified` and `Lost` each interruption gives |
+| 1c9b1b0: the mutation for `answer_time` is a late answer | That the check detects a timeout. The check itself still refuses every timeout |
+| df927af: `keep_every_write_out_of_later_incarnations` no longer counts a handle's requests | The number of lookups. The cache that it tested was removed, because it let a write reach a later stream |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| 99f3bd3, 99370be: `survivor-copy` and `undetectable-copy` | As strict. The 60 seeds keep their checks, and the required path moved to 25 more. `fail_only_after_undetectable_copy_of_survivor` allows a violation after such a copy, but does not require one |
+| ddb06e9: "one successor" | As strict for the new protocol. The check runs before a worker starts, and a second recovery must be `Lost` |
+| 88bca0c: the simulator counts a record's copies | Stricter. A producer's copies in several incarnations had no bound |
+| 813e5e8, c4f5fa0: the harness, and its new CI run | Stricter. Every earlier stream kind and CI run remains. The excuse for an unreachable node is the same |
+| 1c9b1b0, c4f5fa0: the promise check and the soak | Stricter. The client's timeout of 40 s still fails the check, whatever is excused. The rollback fault has the same steps in the same order |
+| 04b86ff: the HTTP fuzz targets | Stricter. Input continues after an error. The pieces of an HTTP/2 input grow by one byte for each 4 KiB |
+| d51d0d2: the backlog bound of an overload | Stricter. The file equals its version before 499cbac, and the bound is that of release 0.1. The removed tests covered only the removed time slices |
+| 37d78af: two tests call `cluster resume`, and one more case of old machines | As strict. The documented behavior changed to prevent reused offsets, and the first test requires silence before the command |
+| 37d78af: the bit flip in a short file; the tiering tests wait for confirmed objects | As strict. Longer files get the same fault, and the wait is within the old deadline |
+| 3e21e09: the loser of a claim is `Lost` | As strict: one exact value |
+| d012c53: a restore with an empty object, and `claim_intact_bucket` | Stricter. The restore must first report the loss, and the offsets are the same |
+| c1affe3, 0849437, 2adf125: other workloads of `restore_from_two_merged_objects_that_survivor_did_not_know`, of the snapshots that only WAL positions reveal, and of the joined fork | As strict. Each still compares its exact result, and adds a condition |
+| 29ffed3: `refuse_snapshot_on_a_nearly_full_disk` doubles its setting | As strict. The limit is now half of the setting, so it is the same 50,000 bytes |
+| 7a39ffa: a fork's own tokens, in the lineage tests and the transcripts of releases | As strict. In the transcripts, only the expected ID in `Stream-Start-Offset` changes, to one exact value |
+| 0f1eb8c: the archive of de4f570 must be `waiting` | As strict. Release 0.1 must still be `unclaimed` |
+| d937f93: SSE framing before invalid text; 2be3ed4: `paged=true` | As strict. Both follow documented changes, and assert the new case too |
+| 88bca0c: the model's answer to a closing duplicate; the gateway's test leader answers a fenced retry | As strict. The outcomes are still compared exactly |
+| fb779ae, c3ba0a5: the transport and router tests skip reports of backlogs and delays | As strict. Those messages are new, and have their own tests |
+| 0f9b386, 33b8374, e0d3441: the clients' mocks answer lookups, and a producer of a replaced stream gets `stream_recreated` | As strict. The writes are checked as before |
+| 0f9b386, 20109cd: "does not abandon a slow deletion" is replaced by "a retried deletion" | As strict. The old test forbade a retry that could delete a later stream. The new one retries, and requires that stream to be intact |
+| 6460481 removes `admit_removed_id_at_another_address` | It went with the reverted b1bac30 |
+| d804dd5: the chat test's helpers moved, and a notice has another text | As strict |
+| d553dab: gateway tests with a paused clock connect in memory | As strict. Their limits are the same |
+| Tests of unknown versions use the next number | As strict |
+
+### Four earlier changes
+
+| Change | Verdict |
+|---|---|
+| 7b2c6fc: `run_main_job_with_default_group_count` | Slightly weaker than in release 0.1. A transfer also counts as an election, so a `dev` that is ready a few groups early can pass. The old assertion was wrong, because a transfer briefly makes a group unavailable. Not restored |
+| 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had no such scenario |
+| 8e09bb1: the property test applies writes as a follower | Restored. Run with a planted bug that drops the events of `apply_record`, it fails |
+| a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 400a4c6. That bug takes 15 s, and the limit was 16 s. c9e1f7e lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
