@@ -295,13 +295,14 @@ because it is `Unverified` without a stop record and `Lost` with one.
 
 ## The seeds that start an undetectable copy
 
-Not yet checked by a model that did not make the change. `fail_only_after_undetectable_copy_of_survivor` required one of 12 seeds to reach a path
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) this change.
+`fail_only_after_undetectable_copy_of_survivor` required one of 12 seeds to reach a path
 that 15 of 100 reach, so it failed without a violation after an unrelated commit. It still checks those 12 seeds, and then further ones until the path is reached.
 
 ## Independent check of the changes after de4f570
 
 An independent reviewer (a model) that wrote none of them read the changed and removed lines of all tests, checkers, simulator scenarios,
-harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to 4781cee. That includes later edits of test files that were added in this range.
+harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to a08b3a9. That includes later edits of test files that were added in this range.
 It did not judge new tests. The method is reading, unless a row names a run. Nobody else has checked the reviewer's own restorations:
 dd03145, 400a4c6 and c9e1f7e.
 
@@ -326,6 +327,8 @@ dd03145, 400a4c6 and c9e1f7e.
 | Change | Verdict |
 |---|---|
 | 99f3bd3, 99370be: `survivor-copy` and `undetectable-copy` | As strict. The 60 seeds keep their checks, and the required path moved to 25 more. `fail_only_after_undetectable_copy_of_survivor` allows a violation after such a copy, but does not require one |
+| a08b3a9: that test runs up to 100 seeds until one starts a copy | As strict. The first 12 always run with the same check, and the path is still required |
+| e5ad03a: `elect_no_leader_in_superseded_cluster_until_claim` starts node 3 on its own disk after a reboot, not on a copy | As strict. The content and the assertions are the same |
 | ddb06e9: "one successor" | As strict for the new protocol. The check runs before a worker starts, and a second recovery must be `Lost` |
 | 88bca0c: the simulator counts a record's copies | Stricter. A producer's copies in several incarnations had no bound |
 | 813e5e8, c4f5fa0: the harness, and its new CI run | Stricter. Every earlier stream kind and CI run remains. The excuse for an unreachable node is the same |
@@ -355,6 +358,6 @@ dd03145, 400a4c6 and c9e1f7e.
 | Change | Verdict |
 |---|---|
 | 7b2c6fc: `run_main_job_with_default_group_count` | Slightly weaker than in release 0.1. A transfer also counts as an election, so a `dev` that is ready a few groups early can pass. The old assertion was wrong, because a transfer briefly makes a group unavailable. Not restored |
-| 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had no such scenario |
+| 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had only the other two excuses |
 | 8e09bb1: the property test applies writes as a follower | Restored. Run with a planted bug that drops the events of `apply_record`, it fails |
 | a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 400a4c6. That bug takes 15 s, and the limit was 16 s. c9e1f7e lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
