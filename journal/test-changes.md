@@ -361,3 +361,8 @@ dd03145, 400a4c6 and c9e1f7e.
 | 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had only the other two excuses |
 | 8e09bb1: the property test applies writes as a follower | Restored. Run with a planted bug that drops the events of `apply_record`, it fails |
 | a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 400a4c6. That bug takes 15 s, and the limit was 16 s. c9e1f7e lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
+
+## The offset of a fenced retry in the checkers
+
+Not yet checked by a model that did not make the change. Since ea9a179 a 403 can have the stored append's original offset, which the harness took for a stale tail.
+c4f5fa0 checks it as it does a duplicate's offset, in the harness and in the promise check. A 403 had no offset before, so no earlier check is lost.
