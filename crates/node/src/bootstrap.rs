@@ -7,7 +7,7 @@
 //! starts verified replicas. Any other empty node is new or has lost data, and gets its replicas from
 //! the groups' leaders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -189,6 +189,10 @@ impl EmptyNode {
             descriptor.restore_source = Some(selection.source);
         }
         descriptor.validate()?;
+        let mut addresses = BTreeSet::new();
+        if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
+            return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
+        }
         self.create_shared_catalog(&descriptor, selection).await?;
 
         let build_request = |requires_initial_voter| ControlRequest::Join {

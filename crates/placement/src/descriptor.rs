@@ -65,6 +65,9 @@ pub enum DescriptorError {
     /// The node IDs are not strictly ascending.
     #[error("node.id {0} is used by more than one node")]
     DuplicateNode(NodeId),
+    /// Two nodes of a new cluster have the same address.
+    #[error("more than one node advertises {0:?}; give each its own peer.advertise")]
+    DuplicateAddress(String),
 }
 
 impl ClusterDescriptor {

@@ -218,3 +218,13 @@ fn acknowledge_overwritten_append_only_after_its_retry() {
         }
     });
 }
+
+#[test]
+fn refuse_to_initialize_nodes_with_one_address() {
+    run_test(async |mut launcher| {
+        let process = launcher.start_node_at(4, "a1", &Machine::default()).unwrap();
+        let _seeds = launcher.start_nodes(&Default::default());
+        let message = process.node.initialize_cluster(8, None).await.unwrap_err().to_string();
+        assert!(message.contains("more than one node advertises \"a1\""), "{message}");
+    });
+}
