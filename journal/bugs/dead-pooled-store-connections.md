@@ -11,3 +11,4 @@
 **Cost.** A node with little traffic opens more connections.
 
 **Tests.** `close_idle_connection_before_a_read_would_be_retried` in `crates/tiering/tests/tiering/backend.rs` fails without the fix.
+The tester's script now stops in its setup, because it finds only 2 idle connections.

@@ -17,3 +17,4 @@ whose source is deleted.
 **Tests.** `start_group_of_restored_cluster_empty_without_survivor` in `crates/node/tests/lifecycle/restore/recoveries.rs` fails before
 d012c53. `continue_restore_of_emptied_groups_after_recovery_of_metadata_group` and
 `refuse_recovery_from_survivor_whose_restore_has_lost_its_source` fail on it.
+The script for the last case still reports its bug, because it requires service. The command now refuses, and the advised restore succeeds.
