@@ -31,4 +31,4 @@ The earlier argument holds, but it was applied to cases in which something had r
 
 **Tests.** `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
 `lead_no_group_on_copy_from_after_last_publication` show the open case, and are expected to fail. The simulator's scenario `undetectable-copy` lets a survivor of
-`cluster recover` return to such a copy. Only its runs that do so may fail.
+`cluster recover` return to such a copy. Only its runs that do so may fail. Its first 40 seeds pass.
