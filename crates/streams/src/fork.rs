@@ -84,7 +84,11 @@ impl Transition<'_> {
                 self.complete_fork(find_incarnation(row, *fork_id)?, data, *close)
             }
             ForkStep::Publish { fork_id, begin, data, close } => {
-                self.publish_fork(find_incarnation(row, *fork_id)?, begin, data, *close)
+                let result = self.publish_fork(find_incarnation(row, *fork_id)?, begin, data, *close);
+                if matches!(result, Err(StreamError::OffsetTrimmed(_))) {
+                    self.remove_stream(row);
+                }
+                result
             }
             ForkStep::Abort(fork_id) => match find_incarnation(row, *fork_id)?.get_visibility() {
                 Visibility::Copying => Ok(self.remove_stream(row)),
@@ -205,13 +209,18 @@ impl Transition<'_> {
             (Visibility::Visible, false) => return Err(StreamError::ConfigurationMismatch),
             (Visibility::Visible, true) | (Visibility::SoftDeleted, _) => return describe_progress(stream),
         }
+        // The source has trimmed bytes that the copy lacks, so it must start again.
+        let start = stream.build_token(begin.range.start);
+        if start.offset > stream.tail_offset {
+            return Err(StreamError::OffsetTrimmed(start));
+        }
         let extension = stream.extension.as_mut().expect("a copying stream is a fork");
         if let Some(origin) = extension.origin.as_mut().filter(|origin| origin.fork_offset < begin.range.end)
         {
             origin.fork_offset = begin.range.end;
             extension.lineage = begin.lineage.clone();
         }
-        self.trim_stream(stream, stream.build_token(begin.range.start.min(stream.tail_offset)))?;
+        self.trim_stream(stream, start)?;
         self.store_hidden_bytes(stream, &[]);
         self.complete_fork(stream, data, close)
     }

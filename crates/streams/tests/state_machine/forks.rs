@@ -51,3 +51,16 @@ fn extend_and_trim_joined_copy_to_the_range_of_the_later_request() {
     };
     assert_eq!((info.start_offset..info.tail_offset, info.lineage), (begin.range, begin.lineage));
 }
+
+#[test]
+fn discard_joined_copy_that_ends_before_the_start_of_its_source() {
+    let mut replica = Replica::new(0);
+    let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..4)));
+    let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+    let build_copy = |offset| ForkStep::Copy { fork_id, offset: StreamOffset(offset), data: "ab".into() };
+    execute_step(&mut replica, build_copy(0));
+    let publish = ForkStep::Publish { fork_id, begin: build_begin(3..4), data: Bytes::new(), close: None };
+    let outcome = execute_step(&mut replica, publish);
+    assert!(matches!(outcome, Outcome::Rejected(StreamError::OffsetTrimmed(_))), "{outcome:?}");
+    assert_eq!(execute_step(&mut replica, build_copy(2)), Outcome::Rejected(StreamError::NotFound));
+}
