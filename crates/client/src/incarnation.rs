@@ -127,10 +127,10 @@ impl Stream {
                 return Err(refusal);
             }
             token_count += 1;
-            if name_state.incarnation.is_some() {
-                // The token of an occupied name creates nothing.
-                request.effective_attempt_count.store(earlier_attempt_count, Ordering::SeqCst);
-            }
+            // The token of an occupied name creates nothing. That of a free name may have created a stream
+            // despite the refusal, because a proxy may have sent an earlier copy of `request`.
+            let attempt_count = earlier_attempt_count + usize::from(name_state.incarnation.is_none());
+            request.effective_attempt_count.store(attempt_count, Ordering::SeqCst);
             name_state = self.fetch_name_state().await.map_err(|mut error| {
                 if let ClientError::Unavailable { is_outcome_unknown, .. } = &mut error {
                     *is_outcome_unknown = request.may_have_executed();

@@ -291,18 +291,10 @@ async fn report_corrupt_storage_without_retrying() {
     assert!(matches!(reader.read_page().await, Err(ClientError::Rejected { status: 500, .. })));
 }
 
-#[tokio::test]
-async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied_name() {
+/// Creates a stream through a server that answers every request, including lookups, with one of `responses`.
+async fn create_with_responses(responses: Vec<String>) -> Result<OffsetToken, ClientError> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let build_lookup = |headers| build_response(204, 0, headers, "");
-    let responses = [
-        build_lookup("stream-incarnation: 7\r\nstream-creation-token: 99\r\n"),
-        DISCONNECT,
-        build_response(412, 0, "", r#"{"code":"stale_creation_token","detail":""}"#),
-        build_lookup("stream-creation-token: 7\r\n"),
-        build_response(201, 0, "", ""),
-    ];
     tokio::spawn(async move {
         for response in responses {
             let mut connection = BufReader::new(listener.accept().await.unwrap().0);
@@ -310,8 +302,40 @@ async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied
             connection.write_all(response.as_bytes()).await.unwrap();
         }
     });
-    let stream = get_stream(&[&url], ClientConfig::default());
-    assert_eq!(stream.create(&CreateOptions::default()).await, Ok(build_token(0)));
+    get_stream(&[&url], ClientConfig::default()).create(&CreateOptions::default()).await
+}
+
+fn build_lookup(headers: &str) -> String {
+    build_response(204, 0, headers, "")
+}
+
+fn build_stale_token_refusal() -> String {
+    build_response(412, 0, "", r#"{"code":"stale_creation_token","detail":""}"#)
+}
+
+#[tokio::test]
+async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied_name() {
+    let responses = vec![
+        build_lookup("stream-incarnation: 7\r\nstream-creation-token: 99\r\n"),
+        DISCONNECT,
+        build_stale_token_refusal(),
+        build_lookup("stream-creation-token: 7\r\n"),
+        build_response(201, 0, "", ""),
+    ];
+    assert_eq!(create_with_responses(responses).await, Ok(build_token(0)));
+}
+
+/// The refusal answers a proxy's second copy of the `PUT`. The first has created stream 7, which was then deleted.
+#[tokio::test]
+async fn never_replace_the_refused_token_of_a_free_name() {
+    let responses = vec![
+        build_lookup("stream-creation-token: 6\r\n"),
+        build_stale_token_refusal(),
+        build_lookup("stream-creation-token: 7\r\n"),
+        build_response(201, 0, "", ""),
+    ];
+    let result = create_with_responses(responses).await;
+    assert!(matches!(result, Err(ClientError::Rejected { status: 412, .. })), "{result:?}");
 }
 
 #[tokio::test]
