@@ -39,7 +39,7 @@ struct CommandSlots {
 /// What an unfinished checkpoint keeps in memory, besides its buffers.
 struct Capture {
     slots: Vec<Slot>,
-    /// The changes of the timer index and of the release queue, for queries.
+    /// The changes of the timer index, the release queue and the extent pages, for queries.
     task_writes: RowWrites,
     byte_count: usize,
 }
@@ -278,7 +278,8 @@ impl Group {
         self.dirty_key_bytes = 0;
         let mut writes = mem::take(&mut self.writes);
         let mut task_writes = RowWrites::default();
-        task_writes.copy_matching_rows(&writes, |key| [keys::TIMER_TAG, keys::RELEASE_TAG].contains(&key[0]));
+        let queried_tags = [keys::TIMER_TAG, keys::RELEASE_TAG, keys::EXTENT_PAGE_TAG];
+        task_writes.copy_matching_rows(&writes, |key| queried_tags.contains(&key[0]));
         slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
         self.capture = Some(Capture { slots, task_writes, byte_count });
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })

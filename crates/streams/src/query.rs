@@ -17,7 +17,7 @@ use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, visit_pages};
 use crate::rows::{Producer, StreamRow, decode_value};
-use crate::segment_index::SegmentIndex;
+use crate::segment_index::{IndexPage, SegmentIndex};
 use crate::time::GroupTime;
 
 /// How to answer a [`Query`].
@@ -64,6 +64,8 @@ pub(crate) struct RowScan {
     key_range: Range<RowKey>,
     /// The rows in `key_range` that were in no finished checkpoint.
     pub(crate) unsaved_rows: RowWrites,
+    /// The extent pages of an inspected stream that were in no finished checkpoint.
+    pub(crate) unsaved_pages: RowWrites,
 }
 
 /// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
@@ -125,6 +127,7 @@ pub(crate) fn plan_query(
         last_regressed_id: header.get_last_regressed_id(),
         key_range,
         unsaved_rows: RowWrites::default(),
+        unsaved_pages: RowWrites::default(),
     };
     QueryPlan::Stored(Box::new(StoredQuery { kind, scan }))
 }
@@ -264,11 +267,16 @@ impl RowScan {
 
         let Range { start, end } = report.info.start_offset..report.info.tail_offset;
         let (mut hot_start, mut cold_end): (StreamOffset, StreamOffset) = (start, start);
+        let unsaved_pages = std::mem::take(&mut self.unsaved_pages).into_sorted_rows();
+        // A page can be both in `rows` and in `unsaved_pages`, so order and repetition must not matter.
         let mut add_extents = |index: &SegmentIndex, index_end| {
             for (segment_id, range) in index.iter_ranges(index_end) {
                 if segment_id < self.first_uncommitted_segment {
-                    cold_end = cold_end.max(StreamOffset(range.end).min(end));
-                    hot_start = if is_segment_local(segment_id) { hot_start } else { cold_end };
+                    let extent_end = StreamOffset(range.end).min(end);
+                    cold_end = cold_end.max(extent_end);
+                    if !is_segment_local(segment_id) {
+                        hot_start = hot_start.max(extent_end);
+                    }
                 }
             }
         };
@@ -276,6 +284,10 @@ impl RowScan {
             add_extents(&page.entries, page.end);
             true
         })?;
+        for value in unsaved_pages.into_iter().filter_map(|(_, value)| value) {
+            let page: IndexPage = decode_value(&value)?;
+            add_extents(&page.entries, page.end);
+        }
         add_extents(extents, end.0);
         (report.hot_range, report.cold_range) = (hot_start..end, start..cold_end);
         Ok(report)

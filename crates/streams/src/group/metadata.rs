@@ -7,6 +7,7 @@ use crate::cache::{Row, RowCache, RowMiss, Slot};
 use crate::changes::RowWrites;
 use crate::command::{Applied, WriteResult};
 use crate::fork::find_pin_key;
+use crate::keys;
 use crate::query::{QueryPlan, plan_query};
 use crate::time::GroupTime;
 
@@ -57,12 +58,12 @@ impl Group {
         let mut plan = plan_query(query, stream, &self.header, time);
         if let QueryPlan::Stored(stored) = &mut plan {
             if matches!(query, Query::ListPendingTasks { .. } | Query::ListReleases) {
-                let mut rows = RowWrites::default();
-                for writes in self.capture.iter().map(|capture| &capture.task_writes).chain([&self.writes]) {
-                    rows.copy_matching_rows(writes, |key| stored.scan.covers_key(key));
-                }
-                stored.scan.unsaved_rows = rows;
+                stored.scan.unsaved_rows = self.copy_unsaved_writes(|key| stored.scan.covers_key(key));
                 return Ok(plan);
+            }
+            if let Some(stream) = stream.filter(|stream| stream.has_extent_pages) {
+                let prefix = keys::build_extent_prefix(stream.stream_id);
+                stored.scan.unsaved_pages = self.copy_unsaved_writes(|key| key.starts_with(&prefix));
             }
             let captured_slots = self.capture.iter().flat_map(|capture| &capture.slots);
             for &slot in captured_slots.chain(&self.dirty_slots) {
@@ -72,5 +73,14 @@ impl Group {
             }
         }
         Ok(plan)
+    }
+
+    /// Returns the matching timers, pin releases and extent pages that are in no finished checkpoint.
+    fn copy_unsaved_writes(&self, is_match: impl Fn(&[u8]) -> bool) -> RowWrites {
+        let mut rows = RowWrites::default();
+        for writes in self.capture.iter().map(|capture| &capture.task_writes).chain([&self.writes]) {
+            rows.copy_matching_rows(writes, &is_match);
+        }
+        rows
     }
 }

@@ -323,3 +323,27 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
         assert_eq!(result == ApplyResult::Outcome(Outcome::Rejected(StreamError::NotFound)), is_aborted);
     }
 }
+
+#[test]
+fn inspect_ranges_in_every_checkpoint_phase_of_an_extent_page() {
+    let mut replica = Replica::new(1 << 20);
+    replica.execute_command(build_create("a", Expiry::Retention));
+    for _ in 0..16 {
+        append_bytes(&mut replica, "a", b"x", None);
+        replica.seal_segment();
+    }
+    assert_eq!(replica.execute_command(Command::CommitObject(build_object(TERM, 0, 0, 15))), ACCEPTED);
+    replica.write_checkpoint();
+    // This moves the 16 uploaded extents from the stream's row to a page.
+    append_bytes(&mut replica, "a", b"x", None);
+    let query = Query::Inspect { name: parse_name("a"), producer_limit: 1 };
+    for phase in ["unsaved", "captured", "written", "finished"] {
+        let plan = replica.machines.plan_query(GROUP, &query, replica.time).unwrap();
+        let QueryPlan::Stored(stored) = plan else { panic!("expected a stored query") };
+        let answer = stored.execute(&replica.saved.rows, |segment_id| segment_id >= SegmentId(10)).unwrap();
+        let Answer::Report(Some(report)) = answer else { panic!("expected a report, got {answer:?}") };
+        assert_eq!(report.cold_range, StreamOffset(0)..StreamOffset(16), "{phase}");
+        assert_eq!(report.hot_range, StreamOffset(10)..StreamOffset(17), "{phase}");
+        replica.advance_checkpoint();
+    }
+}
