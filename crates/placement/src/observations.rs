@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tailwater_types::{GroupId, NodeId};
+use tailwater_types::{GroupId, NodeId, RunId};
 
 use crate::{ClusterMap, GroupReport, MapVersion, MemberState, NodeReport, get_report_interval};
 
@@ -22,6 +22,8 @@ struct NodeObservation {
     report: Option<(NodeReport, Duration)>,
     /// The first and the last restart since a run last reported for `stable_run_duration`.
     restart_times: Option<(Duration, Duration)>,
+    /// The run that reported before the one in `report`.
+    replaced_run_id: Option<RunId>,
 }
 
 /// The latest report about a group.
@@ -56,8 +58,13 @@ impl Observations {
         let removed_members = map.members.iter().filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         for &node in map.members.keys() {
-            let unobserved =
-                NodeObservation { last_contact_at: now, up_since: None, report: None, restart_times: None };
+            let unobserved = NodeObservation {
+                last_contact_at: now,
+                up_since: None,
+                report: None,
+                restart_times: None,
+                replaced_run_id: None,
+            };
             let observation = self.nodes.entry(node).or_insert(unobserved);
             if now > observation.last_contact_at + self.silence_timeout {
                 observation.up_since = None;
@@ -85,9 +92,13 @@ impl Observations {
             self.add_group_report(leader, group, report.map_version);
         }
         if let Some(observation) = self.nodes.get_mut(&leader) {
-            if observation.report.as_ref().is_some_and(|(previous, _)| previous.run_id != report.run_id) {
-                observation.restart_times =
-                    Some((observation.restart_times.map_or(now, |(first, _)| first), now));
+            if let Some((previous, _)) = &observation.report
+                && previous.run_id != report.run_id
+            {
+                // A run that reports again has not crashed: a duplicate process has reported in between.
+                let has_resumed = observation.replaced_run_id.replace(previous.run_id) == Some(report.run_id);
+                let first_time = observation.restart_times.map_or(now, |(first, _)| first);
+                observation.restart_times = (!has_resumed).then_some((first_time, now));
             }
             observation.restart_times.take_if(|(_, last)| now - *last > stable_run_duration);
             observation.report = Some((report, now));

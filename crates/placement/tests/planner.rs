@@ -32,6 +32,8 @@ struct Model {
     faulty_nodes: BTreeSet<u32>,
     /// Nodes whose reports each come from a new process.
     restarting_nodes: BTreeSet<u32>,
+    /// The run in the reports of each other node. The default is zero.
+    run_ids: BTreeMap<u32, u64>,
     /// How long a copy of each listed group takes, and since when its move is in the map.
     slow_groups: BTreeMap<GroupId, (Duration, Duration)>,
     copied_replica_count: usize,
@@ -65,6 +67,7 @@ impl Model {
             hung_nodes: BTreeSet::new(),
             faulty_nodes: BTreeSet::new(),
             restarting_nodes: BTreeSet::new(),
+            run_ids: BTreeMap::new(),
             slow_groups: BTreeMap::new(),
             copied_replica_count: 0,
             transfer_count: 0,
@@ -126,7 +129,11 @@ impl Model {
                 address,
                 usage,
                 groups,
-                run_id: RunId(if self.restarting_nodes.contains(&node.0) { self.now.as_secs() } else { 0 }),
+                run_id: RunId(if self.restarting_nodes.contains(&node.0) {
+                    self.now.as_secs()
+                } else {
+                    self.run_ids.get(&node.0).copied().unwrap_or(0)
+                }),
                 ..NodeReport::default()
             };
             self.planner.add_report(node, report, self.now);
@@ -477,4 +484,19 @@ fn rebuild_replicas_of_node_in_a_crash_loop() {
     model.restarting_nodes.clear();
     model.run_for(30);
     assert!(model.count_replicas(3) > 0);
+}
+
+#[test]
+fn keep_node_whose_reports_alternate_with_those_of_duplicates() {
+    // Either one duplicate keeps running, or each report comes from a new one.
+    for run_id_step in [0, 1] {
+        let mut model = Model::create_cluster("aaaaa", 100, 3);
+        for index in 0..20 {
+            for run_id in [1 + index * run_id_step, 0] {
+                model.run_ids.insert(3, run_id);
+                model.run_for(1);
+                assert_eq!(model.map.get_member_state(NodeId(3)), MemberState::Active);
+            }
+        }
+    }
 }
