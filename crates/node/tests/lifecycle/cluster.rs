@@ -72,6 +72,8 @@ pub struct Network {
     /// The addresses of each name that has several. A call reaches the first.
     pub aliases: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
     pub resolved_names: Arc<Mutex<Vec<String>>>,
+    /// The source and destination of each message. A real node opens sockets for each such pair.
+    pub used_links: Arc<Mutex<BTreeSet<(u32, u32)>>>,
 }
 
 impl Network {
@@ -124,6 +126,7 @@ impl Outbox for MemorySender {
         {
             return;
         }
+        self.network.used_links.lock().insert((self.source.get_config().node_id.0, destination.0));
         let Some(address) = self.source.get_addresses().find_address(destination) else { return };
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
         if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {

@@ -6,7 +6,7 @@ use tailwater_node::Dispatcher;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
-use crate::cluster::{Machine, Process, run_test, wait_until};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::create_streams;
 
 async fn count_campaigns(processes: &[Process]) -> u64 {
@@ -60,4 +60,50 @@ fn move_leaderships_to_the_directly_connected_majority() {
             }
         });
     }
+}
+
+const LARGE_NODE_COUNT: u32 = 24;
+
+async fn create_large_cluster(launcher: &mut Launcher) -> Vec<Process> {
+    launcher.seed_count = LARGE_NODE_COUNT;
+    let processes: Vec<_> =
+        (1..=LARGE_NODE_COUNT).map(|id| launcher.start_node(id, &Machine::default()).unwrap()).collect();
+    processes[0].node.initialize_cluster(48, None).await.unwrap();
+    wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 48).await;
+    sleep(Duration::from_secs(3)).await;
+    launcher.network.used_links.lock().clear();
+    sleep(Duration::from_secs(2)).await;
+    processes
+}
+
+fn is_linked_to_all_nodes(launcher: &Launcher, id: u32) -> bool {
+    let links = launcher.network.used_links.lock();
+    (1..=LARGE_NODE_COUNT)
+        .all(|peer| peer == id || links.contains(&(id, peer)) || links.contains(&(peer, id)))
+}
+
+/// Expected to fail: see journal/bugs/sockets-grow-with-cluster.md.
+#[test]
+#[should_panic(expected = "the coordinator has a link to every node")]
+fn bound_links_of_idle_coordinator() {
+    run_test(async |mut launcher| {
+        let processes = create_large_cluster(&mut launcher).await;
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        assert!(!is_linked_to_all_nodes(&launcher, coordinator), "the coordinator has a link to every node");
+    });
+}
+
+/// Expected to fail: see journal/bugs/sockets-grow-with-cluster.md.
+#[test]
+#[should_panic(expected = "unrouted requests open a link to every node")]
+fn bound_links_of_node_with_unrouted_clients() {
+    run_test(async |mut launcher| {
+        let processes = create_large_cluster(&mut launcher).await;
+        assert!(!is_linked_to_all_nodes(&launcher, LARGE_NODE_COUNT), "an idle node has too many links");
+        create_streams(processes.last().unwrap(), 0..200).await;
+        assert!(
+            !is_linked_to_all_nodes(&launcher, LARGE_NODE_COUNT),
+            "unrouted requests open a link to every node"
+        );
+    });
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::StreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::{MemberChange, MemberChangeError, NodeError};
 use tailwater_types::NodeId;
 use tokio::time::sleep;
@@ -219,5 +221,21 @@ fn resolve_each_member_once_before_it_is_needed() {
     run_test(async |mut launcher| {
         let _cluster = grow_cluster(&mut launcher, 4).await;
         assert_eq!(launcher.network.resolved_names.lock().iter().filter(|name| *name == "a4").count(), 3);
+    });
+}
+
+#[test]
+fn delete_leftover_position_of_drained_node() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = grow_cluster(&mut launcher, 4).await;
+        processes[&1].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+        wait_until(async || processes[&4].node.list_group_statuses().await.is_empty()).await;
+        // The key of an earlier run, whose DELETE has failed.
+        let prefix = format!("{}/positions/4", processes[&1].node.get_descriptor().unwrap().cluster_id);
+        let path = format!("{prefix}/{:016x}-{:016x}-0-0", 99, 0);
+        launcher.object_store.put(&path.into(), "".into()).await.unwrap();
+        let count_keys = async || launcher.object_store.list(Some(&prefix.as_str().into())).count().await;
+        assert_eq!(count_keys().await, 2);
+        wait_until(async || count_keys().await == 1).await;
     });
 }

@@ -156,3 +156,23 @@ fn purge_removed_group_and_keep_its_raft_state() {
     // The metadata, the group and its new row.
     assert_eq!((storage.count_rows(), storage.list_hot_files()), (3, vec![]));
 }
+
+/// Expected to fail: see journal/bugs/detached-generations-unbounded.md. A removal detaches the group's
+/// generation, as the installation of a snapshot does.
+#[test]
+#[should_panic(expected = "detached rows accumulate")]
+fn bound_detached_generations_that_arrive_faster_than_the_purge() {
+    let storage = Storage::default();
+    let store = storage.open(build_config());
+    let count_rows_after_removals = |removal_count| {
+        for _ in 0..removal_count {
+            let mut model = GroupModel::default();
+            (0..100u8).for_each(|key| model.change_row(vec![key], Some("value".into())));
+            write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+            write_groups(&store, vec![build_removal(GROUP)], 0);
+        }
+        storage.count_rows()
+    };
+    let row_counts = [20, 60].map(count_rows_after_removals);
+    assert!(row_counts[1] < 2 * row_counts[0], "detached rows accumulate: {row_counts:?}");
+}

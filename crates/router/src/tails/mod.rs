@@ -151,3 +151,52 @@ impl Tails {
             || self.attachments.has_lost_lists()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{Bytes, Expiry, Lineage, NodeId, StreamInfo};
+
+    use super::*;
+
+    /// Expected to fail: see journal/bugs/tail-tables-never-shrink.md.
+    #[test]
+    #[should_panic(expected = "the tables keep their peak capacity")]
+    fn shrink_tables_after_a_burst_of_tails() {
+        const TAIL_COUNT: usize = 10_000;
+        let config = RouterConfig {
+            node_id: NodeId(1),
+            worker: 0,
+            group_count: 1,
+            seed: 1,
+            memory_budget_bytes: 64 << 20,
+        };
+        let (mut tails, mut requests) = (Tails::new(config), Requests::new(config));
+        let open_tail = |index| {
+            let info = StreamInfo {
+                writer_timeout_seconds: None,
+                lineage: Lineage::EMPTY,
+                stream_id: StreamId(index as u64),
+                content_type: "text/plain".into(),
+                start_offset: StreamOffset::ZERO,
+                tail_offset: StreamOffset::ZERO,
+                close_reason: None,
+                expiry: Expiry::Retention,
+            };
+            let name = StreamName::parse(&format!("s{index}")).unwrap();
+            let slot = tails.upsert_subscription(&requests, &name, GroupId(0), &info, NodeId(2));
+            tails.add_reader(slot, StreamOffset::ZERO, Bytes::new())
+        };
+        let reader_slots: Vec<_> = (1..=TAIL_COUNT).map(open_tail).collect();
+        reader_slots.into_iter().for_each(|slot| tails.remove_reader(slot));
+        for second in 1..=600 {
+            tails.set_time(1000 * second);
+            tails.advance_timers(&mut requests);
+        }
+        assert_eq!((tails.get_tail_count(), tails.get_subscription_count()), (0, 0));
+        let capacities = [tails.readers.capacity(), tails.subscriptions.capacity()];
+        assert!(
+            capacities.iter().all(|&capacity| capacity < TAIL_COUNT),
+            "the tables keep their peak capacity"
+        );
+    }
+}
