@@ -15,7 +15,7 @@ The same commit lets a creation continue after an unanswered attempt with the to
 response failed the creation of an expired name.
 
 **Cost.** One `HEAD` for each such call, and for each producer but the first after a creation. A browser's creation can fail with
-`stale_creation_token` if its group removes over 32 short-lived streams meanwhile. Other clients retry in that case, so a proxy that repeats a
+`stale_creation_token` if its group removes over 32 short-lived streams meanwhile. Python and Node.js retry in that case, so a proxy that repeats a
 received `PUT` can still make them revive a stream that was deleted between the copies.
 
 **Tests.** The cases with a hidden copy and "a creation succeeds after its predecessor's removal" in `clients/typescript/test/incarnations.test.js`,

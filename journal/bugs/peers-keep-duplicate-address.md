@@ -11,4 +11,4 @@ outdated map, it would lose the only working address.
 
 **Test.** `return_to_the_address_in_the_map_after_a_duplicate_has_exited` in `crates/node/tests/lifecycle/identity.rs` fails without the fix.
 The tester's script left no stale address in 50 attempts. In an earlier run, on cores that a 48-node cluster and builds also used, neither process exited within
-its 30 s in one attempt; the cause is unknown.
+its 30 s in one attempt; that was [another bug](duplicate-counts-as-crash-loop.md).
