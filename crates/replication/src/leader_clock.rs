@@ -243,7 +243,15 @@ impl Group {
         self.leader.clock.waiting_index =
             (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
         let has_silent_voter = self.has_silent_voter(context);
+        let has_congested_link = log.get_membership().voters.iter().any(|&node| {
+            context.health.has_backlog(node, now)
+                && context.health.get_silence(node, now) >= DELAYING_SILENCE.start
+        });
         let Some(clock) = &mut self.leader.clock.service else { return };
+        // Writes wait behind a backlog however long and often it occurs, and so would their router's report.
+        if has_congested_link {
+            clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
+        }
         clock.record_check(is_available, has_silent_voter, self.leader.clock.wall_time.earliest, now);
         let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =

@@ -111,7 +111,7 @@ type PacketFilter = Box<dyn Fn(&Packet) -> bool>;
 /// Indexed by node ID. Messages and syncs take no time.
 pub struct TestCluster {
     nodes: Vec<TestNode>,
-    now: Duration,
+    pub now: Duration,
     /// The messages that a router would have received.
     pub router_inbox: Vec<Packet>,
     replies: BTreeMap<u64, Reply>,

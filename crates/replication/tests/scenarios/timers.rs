@@ -295,3 +295,21 @@ fn fire_timer_while_one_voter_is_cut_off_repeatedly() {
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
+
+#[test]
+fn ignore_every_backlog_on_the_link_of_a_voter() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    for _ in 0..8 {
+        cluster.isolate_node(3);
+        for _ in 0..40 {
+            cluster.advance_time(Duration::from_millis(100));
+            let now = cluster.now;
+            cluster[1].shard.handle_link_backlog(tailwater_types::NodeId(3), true, now);
+        }
+        cluster.heal_network();
+        cluster.advance_time(Duration::from_millis(200));
+    }
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(TIMEOUT);
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
