@@ -286,3 +286,15 @@ fn list_recycled_file_once_for_old_checkpoint() {
     let run = machine.start_run();
     assert_eq!((run.replayed.len(), run.queue.get_live_bytes()), (3, 2 * FILE_BYTES as u64));
 }
+
+/// Expected to fail. See journal/bugs/bad-sector-in-wal.md.
+#[test]
+#[should_panic(expected = "the node cannot repair itself")]
+fn report_unreadable_file_as_corruption() {
+    let mut machine = Machine::default();
+    machine.start_run().commit_batch(b"a");
+    machine.disk.inject_error(DiskOperation::Read, 1);
+    if let Err(error) = machine.try_start_run() {
+        assert!(tailwater_storage::is_corruption(&error), "the node cannot repair itself after {error}");
+    }
+}
