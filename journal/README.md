@@ -96,6 +96,8 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
 | [Object-store server](object-server.md) | The S3 server for development and fault tests |
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
+| [Bugs](bugs) | One file for each bug that an independent tester found: its cause, fix, cost and test |
+| [Cost of the fixes](cost-of-fixes.md) | Latency before and after those fixes |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |

@@ -15,6 +15,9 @@ That first version sent `Publish` only after the copy. The request of a command 
 5 runs. Since 2adf125, a request that joins a copy sends `Publish` at once, which extends and trims the hidden fork for all requests. A request that arrives
 after another has published gets 200 for that fork, like any repeated `PUT`.
 
+That trim stopped at the copy's tail, a page boundary. Another independent tester (a model) got a JSON fork that started inside a message. Since 68a5506, a copy
+that ends before the source's start is discarded, which `discard_joined_copy_that_ends_before_the_start_of_its_source` tests.
+
 **Cost.** One more log entry type, and a copy of the first step in a fork's last entry.
 
 **Tests.** `inherit_current_range_when_continuing_interrupted_copy` in `crates/cli` and
