@@ -1,6 +1,6 @@
 # One 8 MiB append on a slow link deposed all leaders, again and again
 
-**Found by** two independent testers (models), on real processes.
+**Found by** two independent testers (models), on real processes. The delay of small appends on slow links is **open**.
 
 **How it showed.** On links of 100 Mbit/s, three such appends caused up to 112 elections in 12 groups. Appends to other streams waited for up to 20 s, and some got 504.
 
@@ -28,3 +28,4 @@ tester's script allows, and the promised 15 s hold.
 
 **Tests.** `report_backlog_while_a_frame_is_incomplete`, `keep_leaders_and_paths_while_a_large_message_arrives` and
 `find_node_slow_unless_its_own_large_message_is_the_cause` fail with their part of the fix disabled. The longer first attempt has no test of its own.
+`tests/known-bugs/large_append_delays_other_streams.py`, with the limit of 3 s at 50 Mbit/s, is expected to fail.

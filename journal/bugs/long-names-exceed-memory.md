@@ -1,6 +1,6 @@
 # With long stream names, an overload exceeded the memory budget
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Open**, after a partial fix.
 
 **How it showed.** With 300,000 names of about 980 bytes, nodes peaked at 136-140% of 512 MiB.
 
@@ -14,3 +14,4 @@ was not identified.
 **Cost.** Checkpoints begin sooner with long names.
 
 **Tests.** `count_copies_of_long_names_as_unsaved` in `crates/streams/tests/state_machine/segment_size.rs` fails without it.
+`tests/known-bugs/long_names_exceed_memory_budget.py` is expected to fail.

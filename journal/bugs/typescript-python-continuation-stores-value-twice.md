@@ -1,6 +1,6 @@
 # The documented continuation after a failed producer stored a value twice
 
-**Found by** independent testers (models), on real processes.
+**Found by** independent testers (models), on real processes. It is **open** for a process that dies with a random producer ID.
 
 **How it showed.** A producer failed during a network outage. As the READMEs say, the application read `one ` and continued with a new producer. The
 kernel then retransmitted the abandoned append: `one two three two `.
@@ -20,3 +20,4 @@ over by appending, which depends on the read. A process that dies with a random 
 
 **Tests.** The cases about fences in `clients/typescript/test/incarnations.test.js` and `clients/python/tests/test_incarnations.py` fail without the
 corresponding commit. The four testers' scripts pass.
+"a continuation after a killed producer stores no value twice" in `clients/typescript/test/dead-producers.test.js` is expected to fail.
