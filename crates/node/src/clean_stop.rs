@@ -7,6 +7,7 @@
 //! The object holds the ID of the freshness marker, so a later process with that marker resumes an interrupted
 //! start. Once a start has written to the WAL, the marker shows every other copy of the directory as rolled back.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -14,12 +15,15 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::select_ok;
+use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterDescriptor;
-use tailwater_replication::encode_empty_batch;
+use tailwater_replication::{ReplicaGenerations, encode_empty_batch};
 use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, WalWriter};
+use tailwater_tiering::get_transfer_timeout;
 use tailwater_types::{Bytes, Priority, RunId, Trust};
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +40,9 @@ const PATH: &str = "clean-stop";
 const ATTEMPTS_PATH: &str = "claim-attempts";
 /// The claim with which a stopping node checks the object store. Its content does not matter.
 const PROBE_NAME: &str = "probe";
-const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 2, corruption_message: "it is damaged" };
+/// Has an optional [`StopRecord`], and no generations.
+const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Startup waits this long for the object store, and then continues unverified if it can rejoin.
@@ -95,14 +101,30 @@ fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option
     (normalize(url), endpoint.map(normalize))
 }
 
-fn decode_stop_position(content: &[u8], url: &str, endpoint: Option<&str>) -> Result<WalPosition, String> {
-    let record: Option<StopRecord> =
-        FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?;
-    let StopRecord { position, store_address } = record.ok_or("the stop was interrupted")?;
+/// Returns the position of the stop, and the generations that the directory had then.
+fn decode_stop_record(
+    content: &[u8],
+    url: &str,
+    endpoint: Option<&str>,
+) -> Result<(WalPosition, ReplicaGenerations), String> {
+    let (StopRecord { position, store_address }, generations) =
+        match FORMAT_V1.decode::<Option<StopRecord>>(content) {
+            Ok(record) => (record.ok_or("the stop was interrupted")?, ReplicaGenerations::new()),
+            Err(_) => FORMAT
+                .decode(content)
+                .map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?,
+        };
     if store_address != normalize_store_address(url, endpoint) {
         return Err(format!("object_store.url and object_store.endpoint were {store_address:?} at the stop"));
     }
-    Ok(position)
+    Ok((position, generations))
+}
+
+/// Returns whether `published` is of a directory that the one with `own` generations has replaced by a rejoin.
+fn is_predecessor(published: &ReplicaGenerations, own: &ReplicaGenerations) -> bool {
+    let orderings: BTreeSet<_> =
+        published.iter().filter_map(|(group, generation)| Some(generation.cmp(own.get(group)?))).collect();
+    orderings.contains(&Ordering::Less) && !orderings.contains(&Ordering::Greater)
 }
 
 /// Call it once a WAL frame of this run has recorded the trust. A rename saves a lost `claim` even on a full disk.
@@ -123,15 +145,16 @@ fn save_stop_record(
     writer: &mut WalWriter,
     run_id: RunId,
     store_address: (String, Option<String>),
+    generations: &ReplicaGenerations,
 ) -> io::Result<()> {
     let mut record = StopRecord { position: WalPosition { sequence: 0, run_id }, store_address };
-    disk.replace_file(PATH, &FORMAT.encode(&Some(&record)))?;
+    disk.replace_file(PATH, &FORMAT.encode(&(&record, generations)))?;
     let sequence = queue.submit(&encode_empty_batch());
     while writer.get_synced_position().sequence < sequence {
         writer.write_pending()?;
     }
     record.position = writer.get_synced_position();
-    disk.replace_file(PATH, &FORMAT.encode(&Some(record)))
+    disk.replace_file(PATH, &FORMAT.encode(&(record, generations)))
 }
 
 /// Tells the token of another claimant from a damaged response. A token has its ID twice, and once in earlier releases.
@@ -166,6 +189,8 @@ pub(crate) struct StopClaims {
     position_records: Arc<PositionRecords>,
     /// Set by the first PUT of a claim or by [`Self::cancel_claim`], whichever is first.
     is_cancelled: OnceLock<bool>,
+    /// Why the last request to the object store has failed.
+    last_error: Mutex<Option<String>>,
 }
 
 impl StopClaims {
@@ -181,6 +206,7 @@ impl StopClaims {
             binding: binding.clone(),
             position_records: position_records.clone(),
             is_cancelled: OnceLock::new(),
+            last_error: Mutex::default(),
         }
     }
 
@@ -193,8 +219,13 @@ impl StopClaims {
     /// Returns whether the object store has answered.
     pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) -> bool {
         // The store refuses at least one of two concurrent PUTs, so even the first probe takes one round trip.
-        let probes = [(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, "", STOP_TIMEOUT)));
-        if let Err(cause) = select_ok(probes).await {
+        let probes = select_ok([(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, ""))));
+        let probe = timeout(STOP_TIMEOUT, probes);
+        // Without generations, every position that the directory lacks counts as a successor's.
+        let generations = timeout(STOP_TIMEOUT, self.position_records.list_own_generations());
+        let (result, generations) = futures::join!(probe, generations);
+        let generations = generations.unwrap_or_default();
+        if let Err(cause) = result.unwrap_or_else(|_| Err(self.build_timeout_error(STOP_TIMEOUT))) {
             tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
             return false;
         }
@@ -202,7 +233,7 @@ impl StopClaims {
         let (run_id, store_address) = (self.node.environment.run_id, normalize_store_address(url, endpoint));
         let (sender, receiver) = oneshot::channel();
         wal.close_writer(move |writer| {
-            match save_stop_record(&*disk, &queue, writer, run_id, store_address) {
+            match save_stop_record(&*disk, &queue, writer, run_id, store_address, &generations) {
                 Ok(()) => tracing::info!("recorded a clean stop"),
                 Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
             }
@@ -226,8 +257,8 @@ impl StopClaims {
         let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
             return Ok(StopClaim::Absent);
         };
-        let position = match decode_stop_position(&content, url, endpoint) {
-            Ok(position) => position,
+        let (position, generations) = match decode_stop_record(&content, url, endpoint) {
+            Ok(record) => record,
             Err(cause) => {
                 // The settings may be mistyped, and a run with the right ones could still claim the stop.
                 while !self.binding.verify_catalog(CLAIM_TIMEOUT).await && !self.can_reach_all_voters().await
@@ -252,14 +283,18 @@ impl StopClaims {
             .executor
             .run(Priority::Checkpoint, move || RunHistory::load_earlier_runs(&*disk));
         let history = history.await.map_err(NodeError::wrap_io_error("read the file `runs`"))?;
-        while let (Err(cause), _) | (_, Err(cause)) = futures::join!(
-            self.create_claim(&name, &token, CLAIM_TIMEOUT),
-            self.check_positions(&history, position.run_id)
-        ) {
-            if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
-                tracing::warn!(%cause, "{WAIT_MESSAGE}");
-                continue;
-            }
+        // The requests continue while the node looks for voters, so that a slow store only delays the claim.
+        // A lost claim takes precedence over the result of the position check.
+        let claim = futures::future::try_join(
+            self.create_claim(&name, &token),
+            self.check_positions(&history, position.run_id, &generations).map(Ok),
+        );
+        let result = tokio::select! {
+            biased;
+            result = claim => result.and_then(|((), check_result)| check_result),
+            cause = self.wait_for_claim_timeout() => Err(cause),
+        };
+        if let Err(cause) = result {
             tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
             return Ok(match cause {
                 ClaimError::Taken(_, content) if own_tokens.iter().all(|token| content != *token) => {
@@ -271,14 +306,48 @@ impl StopClaims {
         Ok(StopClaim::Won(position))
     }
 
+    fn build_timeout_error(&self, duration: Duration) -> ClaimError {
+        let describe_timeout = || format!("the object store did not answer in {duration:?}");
+        ClaimError::Unavailable(self.last_error.lock().take().unwrap_or_else(describe_timeout))
+    }
+
+    /// Returns after the first multiple of [`CLAIM_TIMEOUT`] at which the node can rejoin instead.
+    async fn wait_for_claim_timeout(&self) -> ClaimError {
+        loop {
+            sleep(CLAIM_TIMEOUT).await;
+            let cause = self.build_timeout_error(CLAIM_TIMEOUT);
+            if self.can_reach_all_voters().await {
+                return cause;
+            }
+            tracing::warn!(%cause, "{WAIT_MESSAGE}");
+        }
+    }
+
     /// A successor that could not reach the bucket has left the stop unclaimed. Its later positions reveal it.
-    async fn check_positions(&self, history: &RunHistory, stopped_run_id: RunId) -> Result<(), ClaimError> {
-        let listing = retry_request(|| {
-            self.position_records.list_published_positions(self.node.config.node_id, CLAIM_TIMEOUT)
-        });
-        let records = (timeout(CLAIM_TIMEOUT, listing).await)
-            .map_err(|_| ClaimError::Unavailable(format!("cannot list `positions/` in {CLAIM_TIMEOUT:?}")))?;
-        match records.iter().any(|record| history.lacks_position(stopped_run_id, record.position)) {
+    /// The bucket may also still have positions of a directory that this one has replaced. Waits until it answers.
+    async fn check_positions(
+        &self,
+        history: &RunHistory,
+        stopped_run_id: RunId,
+        generations: &ReplicaGenerations,
+    ) -> Result<(), ClaimError> {
+        let (node_id, request_timeout) = (self.node.config.node_id, get_transfer_timeout(0));
+        let find_successor = || async move {
+            for record in self.position_records.list_published_positions(node_id, request_timeout).await? {
+                if history.lacks_position(stopped_run_id, record.position) {
+                    let request = self.position_records.load_record_generations(&record);
+                    let published =
+                        timeout(request_timeout, request).await.map_err(|error| error.to_string())??;
+                    if !published.is_some_and(|published| is_predecessor(&published, generations)) {
+                        return Ok(true);
+                    }
+                }
+            }
+            Ok::<_, String>(false)
+        };
+        let save_error =
+            |error: &String| *self.last_error.lock() = Some(format!("cannot check `positions/`: {error}"));
+        match retry_request(|| find_successor().inspect_err(save_error)).await {
             true => Err(ClaimError::Outdated),
             false => Ok(()),
         }
@@ -296,42 +365,52 @@ impl StopClaims {
 
     /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.
     ///
-    /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs.
-    async fn create_claim(&self, name: &str, token: &str, max_duration: Duration) -> Result<(), ClaimError> {
+    /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs. Waits until it answers.
+    async fn create_claim(&self, name: &str, token: &str) -> Result<(), ClaimError> {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let (store, path) =
             (&self.node.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
-        let mut cause = format!("the object store did not answer in {max_duration:?}");
-        let create_and_read = async {
-            let mut is_created = false;
-            while !self.binding.verify_catalog(max_duration).await || *self.is_cancelled.get_or_init(|| false)
-            {
-                sleep(RETRY_INTERVAL).await;
-            }
-            loop {
-                let result =
-                    match store.put_opts(&path, token.to_owned().into(), PutMode::Create.into()).await {
-                        Ok(_) if std::mem::replace(&mut is_created, true) => {
-                            return Err(ClaimError::NotEnforced);
-                        }
-                        Ok(_) => continue,
-                        Err(object_store::Error::AlreadyExists { .. }) if name == PROBE_NAME => return Ok(()),
-                        Err(object_store::Error::AlreadyExists { .. }) => {
-                            async { store.get(&path).await?.bytes().await }.await
-                        }
-                        Err(error) => Err(error),
-                    };
-                match result {
-                    Ok(content) if content == token => return Ok(()),
-                    Ok(content) if is_other_token(&content, token) => {
-                        return Err(ClaimError::Taken(path, content));
-                    }
-                    Ok(_) => cause = format!("{path} is damaged"),
-                    Err(error) => cause = error.to_string(),
+        let (mut is_created, request_timeout) = (false, get_transfer_timeout(0));
+        while !self.binding.verify_catalog(request_timeout).await || *self.is_cancelled.get_or_init(|| false)
+        {
+            sleep(RETRY_INTERVAL).await;
+        }
+        loop {
+            let put = store.put_opts(&path, token.to_owned().into(), PutMode::Create.into());
+            let result = match timeout(request_timeout, put).await {
+                Ok(Ok(_)) if std::mem::replace(&mut is_created, true) => return Err(ClaimError::NotEnforced),
+                Ok(Ok(_)) | Err(_) => continue,
+                Ok(Err(object_store::Error::AlreadyExists { .. })) if name == PROBE_NAME => return Ok(()),
+                Ok(Err(object_store::Error::AlreadyExists { .. })) => {
+                    let get = async { store.get(&path).await?.bytes().await };
+                    let Ok(result) = timeout(request_timeout, get).await else { continue };
+                    result
                 }
-                sleep(RETRY_INTERVAL).await;
-            }
-        };
-        timeout(max_duration, create_and_read).await.unwrap_or(Err(ClaimError::Unavailable(cause)))
+                Ok(Err(error)) => Err(error),
+            };
+            let cause = match result {
+                Ok(content) if content == token => return Ok(()),
+                Ok(content) if is_other_token(&content, token) => {
+                    return Err(ClaimError::Taken(path, content));
+                }
+                Ok(_) => format!("{path} is damaged"),
+                Err(error) => error.to_string(),
+            };
+            *self.last_error.lock() = Some(cause);
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_stop_record_of_version_1() {
+        let position = WalPosition { sequence: 7, run_id: RunId(3) };
+        let record = StopRecord { position, store_address: ("s3://bucket".into(), None) };
+        let result = decode_stop_record(&FORMAT_V1.encode(&Some(record)), "s3://bucket", None);
+        assert_eq!(result, Ok((position, ReplicaGenerations::new())));
     }
 }

@@ -208,10 +208,12 @@ impl PositionRecords {
         Ok(path)
     }
 
+    pub(crate) async fn list_own_generations(&self) -> ReplicaGenerations {
+        self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await.into_iter().flatten().collect()
+    }
+
     async fn put_own_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<Path> {
-        let shards = self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await;
-        let content =
-            GENERATIONS_FORMAT.encode(&shards.into_iter().flatten().collect::<ReplicaGenerations>());
+        let content = GENERATIONS_FORMAT.encode(&self.list_own_generations().await);
         let position = WalPosition { run_id: self.node.environment.run_id, sequence };
         self.put_position(self.node.config.node_id, position, branch_id, content.into()).await
     }
@@ -246,15 +248,22 @@ impl PositionRecords {
     pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> Option<ReplicaGenerations> {
         let mut highest_generations = ReplicaGenerations::new();
         for record in records {
-            let response = self.node.environment.object_store.get(&record.path).await.ok()?;
-            let generations: ReplicaGenerations =
-                GENERATIONS_FORMAT.decode(&response.bytes().await.ok()?).ok()?;
-            for (group, generation) in generations {
+            for (group, generation) in self.load_record_generations(record).await.ok()?? {
                 let highest = highest_generations.entry(group).or_default();
                 *highest = generation.max(*highest);
             }
         }
         Some(highest_generations)
+    }
+
+    /// Returns `None` if the object of `record` is empty.
+    pub(crate) async fn load_record_generations(
+        &self,
+        record: &PositionRecord,
+    ) -> Result<Option<ReplicaGenerations>, String> {
+        let request = async { self.node.environment.object_store.get(&record.path).await?.bytes().await };
+        let content = request.await.map_err(|error| error.to_string())?;
+        (!content.is_empty()).then(|| GENERATIONS_FORMAT.decode(&content)).transpose()
     }
 
     async fn list_position_records(&self) -> object_store::Result<Vec<PositionRecord>> {

@@ -6,7 +6,7 @@ use tailwater_storage::{Disk, DiskOperation};
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
-use crate::cluster::{Launcher, Machine, run_test};
+use crate::cluster::{Launcher, Machine, run_test, wait_until};
 use crate::identity::{copy_to_new_machine, get_startup_trust};
 
 /// Returns the machine of node 2, which has stopped cleanly. The other nodes have crashed.
@@ -111,4 +111,45 @@ fn win_claim_despite_corrupt_responses() {
             process.node.record_clean_stop(launcher.store_url, None).await;
         }
     });
+}
+
+/// The other voters are down, and the requests of one claim take longer than 5 s in sum.
+#[test]
+fn win_claim_with_slow_store() {
+    run_test(async |mut launcher| {
+        let machine = copy_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
+        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        store.state.lock().latency = Duration::from_millis(2600);
+        let process = launcher.start_node(2, &machine).unwrap();
+        wait_until(async || !process.node.list_group_statuses().await.is_empty()).await;
+        store.state.lock().latency = Duration::ZERO;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(process.node.list_group_statuses().await[0].trust, Trust::Verified);
+    });
+}
+
+/// The new directory stops before it has deleted the position of its predecessor.
+#[test]
+fn win_claim_despite_position_of_replaced_disk() {
+    for is_backup in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            let replacement = if is_backup { copy_to_new_machine(&machines[1]) } else { Machine::default() };
+            crate::create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_secs(20)).await;
+            drop(processes.remove(1));
+            let store = crate::ownership::disconnect_store(&mut launcher);
+            let process = launcher.start_node(2, &replacement).unwrap();
+            wait_until(async || process.is_ready().await).await;
+            store.state.lock().is_down = false;
+            process.node.record_clean_stop(launcher.store_url, None).await;
+            drop((process, processes.pop()));
+
+            let process = launcher.start_node(2, &copy_to_new_machine(&replacement)).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let statuses = process.node.list_group_statuses().await;
+            assert!(statuses.iter().all(|status| status.trust == Trust::Verified), "{statuses:?}");
+            crate::check_streams(&process, 20).await;
+        });
+    }
 }
