@@ -27,7 +27,7 @@ The earlier argument holds, but it was applied to cases in which something had r
 | The original crashed before its next publication | Open, by the proof |
 | A sole voter's copy starts beside its original, and no peer hears both | Open, by the proof: the original has sent nothing that the copy can see. The copy stops only if it starts after the original's next publication |
 | The original crashed, and a node outside Q heard its later heartbeats and still runs | Open, and not covered by the proof. Heartbeats could carry the WAL position, and peers could answer with it. That is not built |
-| The old machine of a moved sole voter starts without a reboot while the bucket is silent | Open, and not covered by the proof. It could wait for the bucket, which would stop a sole voter after any crash in an outage |
+| The old machine of a moved sole voter starts without a reboot while the bucket is silent | [Open](moved-sole-voter-serves-without-bucket.md), and not covered by the proof. It could wait for the bucket, which would stop a sole voter after any crash in an outage |
 
 **Tests.** `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
 `lead_no_group_on_copy_from_after_last_publication` show the open case, and are expected to fail. The simulator's scenario `undetectable-copy` lets a survivor of

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_node::{MemberChange, RecoveryError};
 use tailwater_tiering::Ownership;
-use tailwater_types::{CloseReason, NodeId};
+use tailwater_types::{CloseReason, NodeId, Outcome};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -204,6 +204,36 @@ fn lead_no_group_on_copy_from_after_last_publication() {
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         assert_no_quorum(&[&processes[index]]).await;
+    });
+}
+
+/// Expected to fail. See journal/bugs/moved-sole-voter-serves-without-bucket.md.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let statuses = processes[index].node.list_group_statuses().await;
+        let name = (0..STREAM_COUNT)
+            .map(crate::build_name)
+            .find(|name| statuses.iter().any(|status| status.group == name.get_group(8)))
+            .unwrap();
+        let append_text = async |process: &Process, text| {
+            let router = process.wait_for_router().await;
+            match router.submit_write(name.clone(), crate::failover::build_append(text)).await {
+                Ok(Outcome::Appended(acknowledgement)) => Some(acknowledgement.end),
+                _ => None,
+            }
+        };
+        drop(processes.remove(index));
+        let moved = launcher.start_node(index as u32 + 1, &copy_to_new_machine(&machines[index])).unwrap();
+        let end = append_text(&moved, "new").await.unwrap();
+        sleep(PUBLICATION_DELAY).await;
+        drop(moved);
+
+        disconnect_store(&mut launcher);
+        let old = launcher.start_node(index as u32 + 1, &machines[index]).unwrap();
+        assert_ne!(append_text(&old, "old").await, Some(end), "an offset has two values");
     });
 }
 
