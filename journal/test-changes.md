@@ -302,7 +302,7 @@ that 15 of 100 reach, so it failed without a violation after an unrelated commit
 ## Independent check of the changes after de4f570
 
 An independent reviewer (a model) that wrote none of them read the changed and removed lines of all tests, checkers, simulator scenarios,
-harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to a08b3a9. That includes later edits of test files that were added in this range.
+harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to 3a72c51. That includes later edits of test files that were added in this range.
 It did not judge new tests. The method is reading, unless a row names a run. Nobody else has checked the reviewer's own restorations:
 dd03145, 400a4c6 and c9e1f7e.
 
@@ -351,6 +351,7 @@ dd03145, 400a4c6 and c9e1f7e.
 | 6460481 removes `admit_removed_id_at_another_address` | It went with the reverted b1bac30 |
 | d804dd5: the chat test's helpers moved, and a notice has another text | As strict |
 | d553dab: gateway tests with a paused clock connect in memory | As strict. Their limits are the same |
+| 3a72c51: CI's `known-bugs` suite; 104526f, 4f9dc21, bd61f18, d6bd2e1: test helpers | As strict. Every earlier CI step, scripted response and assertion remains |
 | Tests of unknown versions use the next number | As strict |
 
 ### Four earlier changes
@@ -364,5 +365,6 @@ dd03145, 400a4c6 and c9e1f7e.
 
 ## The offset of a fenced retry in the checkers
 
-Not yet checked by a model that did not make the change. Since ea9a179 a 403 can have the stored append's original offset, which the harness took for a stale tail.
+An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) this change.
+Since ea9a179 a 403 can have the stored append's original offset, which the harness took for a stale tail.
 c4f5fa0 checks it as it does a duplicate's offset, in the harness and in the promise check. A 403 had no offset before, so no earlier check is lost.
