@@ -243,6 +243,22 @@ async def test_change_one_incarnation_after_closed_connection(endpoints, handles
     assert await read_state(other_stream) == (None if method == "PUT" else ("new text", None))
 
 
+async def test_revive_no_stream_when_a_proxy_repeats_a_creation(endpoints, handles):
+    other_stream = handles[1]
+    await other_stream.delete()
+
+    async def repeat_first_creation(request, forward_request):
+        if request.method == "PUT" and len(proxy.get_requests("PUT")) == 1:
+            await forward_request()
+            await other_stream.delete()
+        return await forward_request()
+
+    async with HttpProxy(endpoints[0], repeat_first_creation) as proxy, AsyncClient([proxy.url]) as client:
+        with pytest.raises(TailwaterError, match="stale_creation_token"):
+            await client.get_stream(other_stream.name).create()
+    assert await read_state(other_stream) is None
+
+
 async def test_create_after_removal_of_predecessor(transport, handles):
     stream, other_stream = handles
     transport.delay_count, transport.on_delay = 1, other_stream.delete

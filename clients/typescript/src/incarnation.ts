@@ -76,11 +76,6 @@ export async function sendToIncarnation<T>(
   return connection.sendRequest({ ...request, headers: { ...request.headers, ...condition } }, parseResponse);
 }
 
-/** After a reused connection closes, a browser repeats its request without telling the caller. */
-function hasHiddenRetries(): boolean {
-  return "document" in globalThis || "WorkerGlobalScope" in globalThis;
-}
-
 /** Creates the stream, as a fork if `sourceName` is set, or confirms that it exists. Returns its tail offset. */
 export async function sendCreation(
   connection: Connection,
@@ -100,7 +95,6 @@ export async function sendCreation(
   const retryState = new RetryState(connection, undefined);
   let mayHaveCreated = false;
   for (;;) {
-    retryState.isOutcomeUnknown = hasHiddenRetries();
     const headers = {
       ...creationHeaders,
       ...buildCondition("Stream-Creation-Token", nameState.creationToken),
@@ -116,8 +110,10 @@ export async function sendCreation(
       return await connection.sendRequest(request, parseResponse, retryState);
     } catch (error) {
       if (!hasErrorCode(error, "stale_creation_token") || retryState.exceedsTimeout(0)) throw error;
-      // The token of an existing stream creates nothing.
-      mayHaveCreated ||= retryState.isOutcomeUnknown && nameState.incarnation === undefined;
+      // The token of an existing stream creates nothing. That of a free name may have created one despite the
+      // refusal, because a browser or a proxy may have sent an earlier copy of the request.
+      mayHaveCreated ||= nameState.incarnation === undefined;
+      retryState.isOutcomeUnknown = mayHaveCreated;
       await sleep(CREATION_RETRY_DELAY_MS, undefined);
       nameState = await fetchNameState(connection, name);
       // An earlier attempt may have created the stream that has been deleted since.

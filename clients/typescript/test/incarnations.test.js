@@ -225,16 +225,7 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     });
   }
 
-  const todo = "outside a browser, the client repeats a creation that has only been refused";
-  await context.test("a proxy's hidden copy of a creation revives no stream", { todo }, async () => {
-    const otherStream = otherClient.getStream("proxied creation");
-    const stream = createResendingHandle(otherStream.name, () => otherStream.delete());
-    await assert.rejects(stream.create(), { code: "stale_creation_token" });
-  });
-
-  await context.test("a browser's hidden copy of a creation revives no stream", async (subtest) => {
-    globalThis.document = {};
-    subtest.after(() => delete globalThis.document);
+  await context.test("a hidden copy of a creation revives no stream", async () => {
     const otherStream = otherClient.getStream("hidden creation");
     const stream = createResendingHandle(otherStream.name, () => otherStream.delete());
     await assert.rejects(stream.create(), { code: "stale_creation_token" });

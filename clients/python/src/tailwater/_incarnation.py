@@ -91,15 +91,16 @@ async def send_creation(
     state = connection.create_retry_state()
     may_have_created = False
     while True:
-        state.is_outcome_unknown = False
         conditional_request = add_condition(request, "stream-creation-token", name_state.creation_token)
         try:
             return await connection.send_request(conditional_request, parse_response, state)
         except ResponseError as error:
             if error.code != "stale_creation_token" or state.exceeds_timeout():
                 raise
-            # The token of an existing stream creates nothing.
-            may_have_created |= state.is_outcome_unknown and name_state.incarnation is None
+            # The token of an existing stream creates nothing. That of a free name may have created one
+            # despite the refusal, because a proxy may have sent an earlier copy of the request.
+            may_have_created |= name_state.incarnation is None
+            state.is_outcome_unknown = may_have_created
             await asyncio.sleep(CREATION_RETRY_DELAY_SECONDS)
             name_state = await fetch_name_state(connection, connection.name)
             # An earlier attempt may have created the stream that has been deleted since.
