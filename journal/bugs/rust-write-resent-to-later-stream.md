@@ -10,7 +10,7 @@
 
 **Cost.** One more round trip for every `close`, `trim`, `delete` and `purge`, not only for a handle's first.
 
-**Still open.** If a proxy resends a `PUT` unseen, and the created stream is deleted between the two copies, the client takes the 412 for a refusal and creates the stream again.
+A resent `PUT` needed [a fix of its own](rust-creation-revives-stream-behind-proxy.md).
 
 **Tests.** These fail without the fix: `keep_later_stream_when_a_proxy_resends_a_deletion` in `crates/cli/tests/cluster/late_attempts.rs`, and
 `settle_through_the_producers_client_if_the_reader_may_not_write` and `repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied_name` in `crates/client/tests/retries.rs`.
