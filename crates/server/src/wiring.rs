@@ -97,7 +97,10 @@ fn read_location(data_directory: &Path) -> io::Result<String> {
     ))
 }
 
-fn open_object_store(settings: &Settings, data_directory: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
+pub(crate) fn open_object_store(
+    settings: &Settings,
+    data_directory: &Path,
+) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let mut config = settings.object_store.clone();
     if config.url.is_empty() {
         let url = url::Url::from_directory_path(data_directory.join("objects"));

@@ -547,33 +547,65 @@ fn delete_merged_inputs_beside_missing_object_unless_they_hold_its_bytes() {
     }
 }
 
+/// Uploads a JSON stream of 1,000 messages and its fork, and deletes the fork's first object. Returns the size of
+/// a message.
+async fn lose_first_object_of_json_fork(launcher: &mut Launcher) -> u64 {
+    let (_machines, processes) = recoveries::create_cluster_with_one_group(launcher).await;
+    let router = processes[0].wait_for_router().await;
+    let message = format!("\x1e\"{}\"", "x".repeat(10_000));
+    let (content_type, expiry) = ("application/json".into(), Expiry::Retention);
+    let create =
+        Create { content_type, expiry, data: Bytes::new(), close: None, writer_timeout_seconds: None };
+    router.submit_write(build_name(0), Operation::Create(create)).await.unwrap();
+    for _ in 0..10 {
+        router.submit_write(build_name(0), build_append(message.repeat(100))).await.unwrap();
+    }
+    sleep(UPLOAD_DELAY).await;
+    let source_objects = copy_objects(launcher, 0).await;
+    let request = ForkRequest::new(build_name(1), build_name(0));
+    router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await.unwrap();
+    sleep(2 * UPLOAD_DELAY).await;
+    drop(processes);
+    let objects = copy_objects(launcher, 0).await;
+    let first_path = objects.keys().find(|path| !source_objects.contains_key(path)).unwrap();
+    launcher.object_store.delete(first_path).await.unwrap();
+    message.len() as u64
+}
+
 #[test]
 fn start_json_fork_at_message_after_accepted_loss() {
     run_test(async |mut launcher| {
-        let (_machines, processes) = recoveries::create_cluster_with_one_group(&mut launcher).await;
-        let router = processes[0].wait_for_router().await;
-        let message = format!("\x1e\"{}\"", "x".repeat(10_000));
-        let (content_type, expiry) = ("application/json".into(), Expiry::Retention);
-        let create =
-            Create { content_type, expiry, data: Bytes::new(), close: None, writer_timeout_seconds: None };
-        router.submit_write(build_name(0), Operation::Create(create)).await.unwrap();
-        for _ in 0..10 {
-            router.submit_write(build_name(0), build_append(message.repeat(100))).await.unwrap();
-        }
-        sleep(UPLOAD_DELAY).await;
-        let source_objects = copy_objects(&launcher, 0).await;
-        let request = ForkRequest::new(build_name(1), build_name(0));
-        router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await.unwrap();
-        sleep(2 * UPLOAD_DELAY).await;
-        drop(processes);
-        let objects = copy_objects(&launcher, 0).await;
-        let first_path = objects.keys().find(|path| !source_objects.contains_key(path)).unwrap();
-        launcher.object_store.delete(first_path).await.unwrap();
-
+        let message_bytes = lose_first_object_of_json_fork(&mut launcher).await;
         let options = RestoreOptions { accepts_loss: true, ..Default::default() };
         let info = get_stream_info(&run_restore(&mut launcher, options).await.unwrap()[0], 1).await;
-        let message_bytes = message.len() as u64;
         assert_eq!(info.start_offset.0, (8_u64 << 20).next_multiple_of(message_bytes));
         assert_eq!(info.tail_offset.0, 1000 * message_bytes);
+    });
+}
+
+/// A known issue: see journal/bugs/resumed-restore-starts-fork-inside-message.md.
+#[test]
+#[should_panic(expected = "the fork starts inside a message")]
+fn start_json_fork_at_message_after_resumed_restore() {
+    run_test(async |mut launcher| {
+        let message_bytes = lose_first_object_of_json_fork(&mut launcher).await;
+        let object_count = copy_objects(&launcher, 0).await.len();
+        let store = connect_faulty_store(&mut launcher);
+        let machines = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        store.state.lock().latency = Duration::from_secs(1);
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        processes[0].node.restore_cluster(options, None).await.unwrap();
+        // The nodes crash after the commit of the first object, during the GET of the second.
+        wait_until(async || copy_objects(&launcher, 0).await.len() > object_count).await;
+        sleep(Duration::from_millis(500)).await;
+        drop(processes);
+
+        store.state.lock().latency = Duration::ZERO;
+        let processes = launcher.start_nodes(&machines);
+        sleep(2 * UPLOAD_DELAY).await;
+        let info = get_stream_info(&processes[0], 1).await;
+        assert_eq!(info.tail_offset.0, 1000 * message_bytes);
+        assert_eq!(info.start_offset.0 % message_bytes, 0, "the fork starts inside a message");
     });
 }

@@ -6,13 +6,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tailwater_node::InitError;
 use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
-use tailwater_types::{ReadRequest, ReadStart};
+use tailwater_types::{Bytes, Operation, Outcome, ReadRequest, ReadStart};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
 use crate::restore::{copy_objects, enable_frequent_erasure};
 use crate::{build_name, check_streams, create_streams};
 
@@ -379,5 +382,81 @@ fn merge_nothing_while_disk_is_below_its_reserve() {
         assert_eq!(copy_objects(&launcher, 0).await, objects);
         machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
         wait_until(async || copy_objects(&launcher, 0).await.len() < objects.len()).await;
+    });
+}
+
+/// A known issue: see journal/bugs/rolled-back-bucket-accepted.md.
+#[test]
+#[should_panic(expected = "the node serves from a rolled-back bucket")]
+fn keep_nodes_from_starting_on_bucket_rolled_back_at_same_url() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        let outdated_store = Arc::new(launcher.object_store.fork());
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(6)).await;
+        drop(processes);
+
+        launcher.object_store = outdated_store;
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        let Ok(router) = timeout(Duration::from_secs(5), processes[0].wait_for_router()).await else {
+            return;
+        };
+        let (name, start) = (build_name(0), ReadStart::Beginning);
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        let read = router.submit_read(request).await;
+        let append = router.submit_write(build_name(0), build_append("more")).await;
+        assert!(
+            matches!(read, Ok(Ok(_))) || !matches!(append, Ok(Outcome::Appended(_))),
+            "the node serves from a rolled-back bucket: {read:?}"
+        );
+    });
+}
+
+/// A known issue: see journal/bugs/erasure-fills-local-disk.md. The bucket's growth stands for that of a `file://`
+/// bucket on the node's disk.
+#[test]
+#[should_panic(expected = "erasure writes more than the disk's free space")]
+fn keep_erasure_within_free_space_of_disk() {
+    const FREE_BYTES: usize = 2 << 20;
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        launcher.lifecycle.gc_grace = Duration::from_secs(300);
+        let (machines, processes) = launcher.create_cluster().await;
+        let router = processes[0].wait_for_router().await;
+        let (group_count, mut generator) = (8, StdRng::seed_from_u64(1));
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        // Each group has a stream that stays and a stream that is deleted.
+        let mut deleted_names = Vec::new();
+        for group in 0..group_count {
+            let names =
+                (0..STREAM_COUNT).map(build_name).filter(|name| name.get_group(group_count).0 == group);
+            for (index, name) in names.take(2).enumerate() {
+                let mut data = vec![0; FREE_BYTES / 4];
+                generator.fill_bytes(&mut data);
+                router.submit_write(name.clone(), build_append(data)).await.unwrap();
+                deleted_names.extend((index == 1).then_some(name));
+            }
+        }
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(10)).await;
+
+        let get_bucket_bytes =
+            async || copy_objects(&launcher, 0).await.values().map(Bytes::len).sum::<usize>();
+        let max_bucket_bytes = get_bucket_bytes().await + FREE_BYTES;
+        for Machine { disk, .. } in &machines {
+            disk.set_capacity(disk.get_used_bytes() + FREE_BYTES as u64);
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert!(get_bucket_bytes().await <= max_bucket_bytes);
+        for name in deleted_names {
+            router.submit_write(name, Operation::Delete).await.unwrap();
+        }
+        sleep(Duration::from_secs(15)).await;
+        assert!(
+            get_bucket_bytes().await <= max_bucket_bytes,
+            "erasure writes more than the disk's free space"
+        );
     });
 }

@@ -110,6 +110,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn connect_to_store_while_its_look_up_hangs() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.9:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        // Only the earlier result has the address of `listener`.
+        let resolution = Resolution { addresses: vec![address], is_running: true, ..Resolution::default() };
+        SYSTEM_RESOLVER.resolutions.lock().insert("localhost:0".into(), watch::Sender::new(resolution));
+        let mut settings = crate::Settings::load(None, [], &[]).unwrap();
+        settings.object_store = tailwater_tiering::ObjectStoreConfig {
+            url: "s3://bucket".into(),
+            endpoint: Some(format!("http://localhost:{}", address.port())),
+            access_key_id: Some("test".into()),
+            secret_access_key: Some("test".into()),
+            ..Default::default()
+        };
+        let store = crate::wiring::open_object_store(&settings, "/".as_ref()).unwrap();
+        tokio::select! {
+            result = listener.accept() => drop(result.unwrap()),
+            result = store.list_with_delimiter(None) => panic!("the client has not connected: {result:?}"),
+        }
+    }
+
+    #[tokio::test]
     async fn use_result_of_abandoned_look_up_while_later_ones_hang_or_fail() {
         let (results, receiver) = mpsc::channel();
         *RESULTS.lock() = Some(receiver);
