@@ -8,4 +8,4 @@
 
 **Fix** (c1affe3). The line has `conditional` and the condition's value.
 
-**Tests.** `export_incarnation_conditions` in `crates/node/src/forced_recovery/unconfirmed.rs`.
+**Tests.** `export_incarnation_conditions` in `crates/node/src/forced_recovery/unconfirmed.rs` fails without the fix.

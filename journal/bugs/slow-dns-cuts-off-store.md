@@ -8,6 +8,6 @@
 
 **Fix** (0849437). The store's client uses the resolver of the peer links, whose look-ups outlive their attempt.
 
-**Tests.** `resolve_store_host_to_last_result_after_failed_look_up` in `crates/server/src/transport/resolver.rs` tests the new adapter, and
-so has no failing counterpart.
+**Tests.** `connect_to_store_while_its_look_up_hangs` in `crates/server/src/transport/resolver.rs` fails without the fix.
+`resolve_store_host_to_last_result_after_failed_look_up` tests only the adapter, and passes even if the store does not use it.
 The tester's script passes: 22 of 22 cold reads and 120 of 120 appends succeed.

@@ -10,4 +10,4 @@
 
 **Cost.** An existing cluster with such a setting must shorten it.
 
-**Tests.** `accept_static_keys_and_reject_malformed_addresses` in `crates/tiering/tests/tiering/backend.rs`.
+**Tests.** `accept_static_keys_and_reject_malformed_addresses` in `crates/tiering/tests/tiering/backend.rs` fails without the fix.
