@@ -115,8 +115,11 @@ async fn deliver_messages_in_order_to_owning_worker() {
         sender.flush();
         let list_messages = |worker| (worker..100_000).step_by(2).map(|group| Some(build_message(group)));
         let expected_messages: Vec<_> = list_messages(0).chain([Some(large_message)]).collect();
-        assert!(wait_for_events(&mailboxes, 0, 50_001).await == expected_messages);
-        assert!(wait_for_events(&mailboxes, 1, 50_000).await == list_messages(1).collect::<Vec<_>>());
+        // A full mailbox stops the connection, so both workers must read concurrently.
+        let (first_events, second_events) =
+            tokio::join!(wait_for_events(&mailboxes, 0, 50_001), wait_for_events(&mailboxes, 1, 50_000));
+        assert!(first_events == expected_messages);
+        assert!(second_events == list_messages(1).collect::<Vec<_>>());
     };
     LocalSet::new().run_until(test).await;
 }
