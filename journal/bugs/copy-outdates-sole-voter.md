@@ -9,4 +9,6 @@ logs "this node has served from a later data directory", and requests still get 
 [documented](../../docs/recovery.md#sole-voters) and needs `cluster recover`. The fault's operator runs only `claim-bucket`, and only on a node
 with an available group.
 
-**Not fixed.** No fix was tried, and the bug has no test. Neither seed reports a wrong answer.
+**Not fixed.** No fix was tried. Neither seed reports a wrong answer. A position does not show whether its run acknowledged a write.
+
+**Test.** `lead_on_original_directory_after_unused_copy_has_run` in `crates/node/tests/lifecycle/sole_voters.rs` is expected to fail. It shows the refusal, not the seeds' race.

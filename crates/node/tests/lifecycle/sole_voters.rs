@@ -237,6 +237,21 @@ fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
     });
 }
 
+/// Expected to fail. See journal/bugs/copy-outdates-sole-voter.md.
+#[test]
+#[should_panic(expected = "the original leads no group")]
+fn lead_on_original_directory_after_unused_copy_has_run() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        restart_node(&mut launcher, &mut processes, index, &copy_to_new_machine(&machines[index]));
+        sleep(PUBLICATION_DELAY).await;
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        sleep(Duration::from_secs(30)).await;
+        let statuses = processes[index].node.list_group_statuses().await;
+        assert!(statuses.iter().any(|status| status.is_available), "the original leads no group");
+    });
+}
+
 /// The bucket still shows the removal of the earlier node with that ID.
 #[test]
 fn lead_with_reused_id_before_first_publication() {
