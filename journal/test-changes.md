@@ -302,7 +302,7 @@ that 15 of 100 reach, so it failed without a violation after an unrelated commit
 ## Independent check of the changes after de4f570
 
 An independent reviewer (a model) that wrote none of them read the changed and removed lines of all tests, checkers, simulator scenarios,
-harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to 3a72c51. That includes later edits of test files that were added in this range.
+harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to c24d3c5. That includes later edits of test files that were added in this range.
 It did not judge new tests. The method is reading, unless a row names a run. Nobody else has checked the reviewer's own restorations:
 dd03145, 400a4c6 and c9e1f7e.
 
@@ -352,6 +352,9 @@ dd03145, 400a4c6 and c9e1f7e.
 | d804dd5: the chat test's helpers moved, and a notice has another text | As strict |
 | d553dab: gateway tests with a paused clock connect in memory | As strict. Their limits are the same |
 | 3a72c51: CI's `known-bugs` suite; 104526f, 4f9dc21, bd61f18, d6bd2e1: test helpers | As strict. Every earlier CI step, scripted response and assertion remains |
+| cabadf9: `deliver_messages_in_order_to_owning_worker` reads both mailboxes concurrently | As strict. A full mailbox already stopped its connection at de4f570, and it fills sooner now that decoded sizes count. The messages and both comparisons are the same |
+| 38be98e: one TypeScript test of a creation's hidden copy replaces a browser's test and an expected failure | Stricter. The client no longer tells browsers apart, and the assertion must hold everywhere |
+| afb22e7: the setup of `start_json_fork_at_message_after_accepted_loss` moved to a function | As strict |
 | Tests of unknown versions use the next number | As strict |
 
 ### Four earlier changes
