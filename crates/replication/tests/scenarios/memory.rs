@@ -160,3 +160,13 @@ fn verify_rebooted_follower_beside_one_with_a_full_disk() {
     assert!(cluster[3].get_status().commit_index < cluster[1].get_status().commit_index);
     assert_eq!(cluster[1].get_status().healthy_followers[..], [NodeId(2)]);
 }
+
+#[test]
+fn refuse_appends_when_the_only_quorum_includes_a_full_disk() {
+    let mut cluster = TestCluster::create();
+    cluster[3].shard.set_condition(NodeCondition { is_full: true, is_disk_full: true, ..Default::default() });
+    cluster.isolate_node(2);
+    cluster.advance_time(Duration::from_secs(3));
+    let reply = cluster.call_node(1, crate::cluster::build_append(0, 10));
+    assert_eq!(reply, tailwater_types::Reply::Refused(tailwater_types::Unavailability::HotBudgetExhausted));
+}
