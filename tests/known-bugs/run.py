@@ -31,7 +31,7 @@ def run_script(script: Path, program: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="the tailwater executable")
-    parser.add_argument("--concurrency", type=int, default=6)
+    parser.add_argument("--concurrency", type=int, default=8)
     arguments = parser.parse_args()
     scripts = [path for path in sorted(Path(__file__).parent.glob("*.py")) if path.name not in SUPPORT_FILES]
     with ThreadPoolExecutor(arguments.concurrency) as pool:

@@ -313,3 +313,17 @@ fn ignore_every_backlog_on_the_link_of_a_voter() {
     cluster.advance_time(TIMEOUT);
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
+
+/// Expected to fail. See journal/bugs/congested-link-stops-timers.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_while_the_link_of_one_follower_stays_congested() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    cluster.isolate_node(3);
+    for _ in 0..(3 * TIMEOUT).as_millis() / 100 {
+        cluster.advance_time(Duration::from_millis(100));
+        let now = cluster.now;
+        cluster[1].shard.handle_link_backlog(tailwater_types::NodeId(3), true, now);
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
