@@ -1,6 +1,6 @@
 # Cost of the fixes
 
-The [fixes](bugs) up to e5ad03a, against de4f570: `scripts/benchmark.sh` with plain release builds, on an otherwise idle machine with 32 AMD EPYC cores. The
+The [fixes](bugs) up to 46631e1, against de4f570: `scripts/benchmark.sh` with plain release builds, on an otherwise idle machine with 32 AMD EPYC cores. The
 commits alternated, with three runs each. Every run verified every byte.
 
 | Scenario | Figure in ms | de4f570 | With the fixes |

@@ -302,17 +302,17 @@ that 15 of 100 reach, so it failed without a violation after an unrelated commit
 ## Independent check of the changes after de4f570
 
 An independent reviewer (a model) that wrote none of them read the changed and removed lines of all tests, checkers, simulator scenarios,
-harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to c24d3c5. That includes later edits of test files that were added in this range.
+harnesses, fuzz targets and `.ci/run`, in all languages, from de4f570 to 1829480. That includes later edits of test files that were added in this range.
 It did not judge new tests. The method is reading, unless a row names a run. Nobody else has checked the reviewer's own restorations:
-dd03145, 400a4c6 and c9e1f7e.
+f499586, 99d2725 and 9825d03.
 
 ### Weaker, and restored
 
 | Change | What was lost | Now |
 |---|---|---|
-| 88bca0c: the writes of the `streams` property test and of the tiering tests have no condition | Later fixes apply only after a group's first condition, so these tests covered only the rules for entries of earlier releases. Run with two planted bugs (no index page for a short ended epoch, and a TTL renewal that is not saved), the state machine's 17 tests passed | dd03145: the property test runs every seed with both rules, and fails with each planted bug. The tiering tests use the new rules. The `streams` scenarios still use the old ones |
-| 0f9b386: Python's `test_bound_concurrent_requests` and `test_fetch_writer_timeout_once_and_renew_only_when_due` ignore lookups | Nothing bounded a producer's `HEAD` requests | 400a4c6: the first requires the exact limit of both pools, and the second exactly one lookup. Both were run, without a planted bug |
-| c1affe3: `refuse_resume_through_node_that_later_copy_did_not_use` waits for a heartbeat before its snapshots | The product no longer counted a copy without `last-heartbeat` as outdated, and the new timing hid that | 0849437 fixed `cluster resume`, and the test has its original timing |
+| 88bca0c: the writes of the `streams` property test and of the tiering tests have no condition | Later fixes apply only after a group's first condition, so these tests covered only the rules for entries of earlier releases. Run with two planted bugs (no index page for a short ended epoch, and a TTL renewal that is not saved), the state machine's 17 tests passed | f499586: the property test runs every seed with both rules, and fails with each planted bug. The tiering tests use the new rules. The `streams` scenarios still use the old ones |
+| 0f9b386: Python's `test_bound_concurrent_requests` and `test_fetch_writer_timeout_once_and_renew_only_when_due` ignore lookups | Nothing bounded a producer's `HEAD` requests | 99d2725: the first requires the exact limit of both pools, and the second exactly one lookup. Both were run, without a planted bug |
+| c1affe3: `refuse_resume_through_node_that_later_copy_did_not_use` waits for a heartbeat before its snapshots | The product no longer counted a copy without `last-heartbeat` as outdated, and the new timing hid that | 5c622fc fixed `cluster resume`, and the test has its original timing |
 
 ### Slightly weaker
 
@@ -320,41 +320,41 @@ dd03145, 400a4c6 and c9e1f7e.
 |---|---|
 | 3e21e09: `verify_interrupted_stop_with_its_marker` accepts any trust but `Verified` | Which of `Unverified` and `Lost` each interruption gives |
 | 1c9b1b0: the mutation for `answer_time` is a late answer | That the check detects a timeout. The check itself still refuses every timeout |
-| df927af: `keep_every_write_out_of_later_incarnations` no longer counts a handle's requests | The number of lookups. The cache that it tested was removed, because it let a write reach a later stream |
+| 7917cd5: `keep_every_write_out_of_later_incarnations` no longer counts a handle's requests | The number of lookups. The cache that it tested was removed, because it let a write reach a later stream |
 
 ### As strict, or stricter
 
 | Change | Verdict |
 |---|---|
 | 99f3bd3, 99370be: `survivor-copy` and `undetectable-copy` | As strict. The 60 seeds keep their checks, and the required path moved to 25 more. `fail_only_after_undetectable_copy_of_survivor` allows a violation after such a copy, but does not require one |
-| a08b3a9: that test runs up to 100 seeds until one starts a copy | As strict. The first 12 always run with the same check, and the path is still required |
-| e5ad03a: `elect_no_leader_in_superseded_cluster_until_claim` starts node 3 on its own disk after a reboot, not on a copy | As strict. The content and the assertions are the same |
+| 29a9655: that test runs up to 100 seeds until one starts a copy | As strict. The first 12 always run with the same check, and the path is still required |
+| 46631e1: `elect_no_leader_in_superseded_cluster_until_claim` starts node 3 on its own disk after a reboot, not on a copy | As strict. The content and the assertions are the same |
 | ddb06e9: "one successor" | As strict for the new protocol. The check runs before a worker starts, and a second recovery must be `Lost` |
 | 88bca0c: the simulator counts a record's copies | Stricter. A producer's copies in several incarnations had no bound |
-| 813e5e8, c4f5fa0: the harness, and its new CI run | Stricter. Every earlier stream kind and CI run remains. The excuse for an unreachable node is the same |
-| 1c9b1b0, c4f5fa0: the promise check and the soak | Stricter. The client's timeout of 40 s still fails the check, whatever is excused. The rollback fault has the same steps in the same order |
+| 813e5e8, 2a225ac: the harness, and its new CI run | Stricter. Every earlier stream kind and CI run remains. The excuse for an unreachable node is the same |
+| 1c9b1b0, 2a225ac: the promise check and the soak | Stricter. The client's timeout of 40 s still fails the check, whatever is excused. The rollback fault has the same steps in the same order |
 | 04b86ff: the HTTP fuzz targets | Stricter. Input continues after an error. The pieces of an HTTP/2 input grow by one byte for each 4 KiB |
 | d51d0d2: the backlog bound of an overload | Stricter. The file equals its version before 499cbac, and the bound is that of release 0.1. The removed tests covered only the removed time slices |
 | 37d78af: two tests call `cluster resume`, and one more case of old machines | As strict. The documented behavior changed to prevent reused offsets, and the first test requires silence before the command |
 | 37d78af: the bit flip in a short file; the tiering tests wait for confirmed objects | As strict. Longer files get the same fault, and the wait is within the old deadline |
 | 3e21e09: the loser of a claim is `Lost` | As strict: one exact value |
 | d012c53: a restore with an empty object, and `claim_intact_bucket` | Stricter. The restore must first report the loss, and the offsets are the same |
-| c1affe3, 0849437, 2adf125: other workloads of `restore_from_two_merged_objects_that_survivor_did_not_know`, of the snapshots that only WAL positions reveal, and of the joined fork | As strict. Each still compares its exact result, and adds a condition |
-| 29ffed3: `refuse_snapshot_on_a_nearly_full_disk` doubles its setting | As strict. The limit is now half of the setting, so it is the same 50,000 bytes |
+| c1affe3, 5c622fc, d1c0419: other workloads of `restore_from_two_merged_objects_that_survivor_did_not_know`, of the snapshots that only WAL positions reveal, and of the joined fork | As strict. Each still compares its exact result, and adds a condition |
+| 702f082: `refuse_snapshot_on_a_nearly_full_disk` doubles its setting | As strict. The limit is now half of the setting, so it is the same 50,000 bytes |
 | 7a39ffa: a fork's own tokens, in the lineage tests and the transcripts of releases | As strict. In the transcripts, only the expected ID in `Stream-Start-Offset` changes, to one exact value |
 | 0f1eb8c: the archive of de4f570 must be `waiting` | As strict. Release 0.1 must still be `unclaimed` |
 | d937f93: SSE framing before invalid text; 2be3ed4: `paged=true` | As strict. Both follow documented changes, and assert the new case too |
 | 88bca0c: the model's answer to a closing duplicate; the gateway's test leader answers a fenced retry | As strict. The outcomes are still compared exactly |
 | fb779ae, c3ba0a5: the transport and router tests skip reports of backlogs and delays | As strict. Those messages are new, and have their own tests |
-| 0f9b386, 33b8374, e0d3441: the clients' mocks answer lookups, and a producer of a replaced stream gets `stream_recreated` | As strict. The writes are checked as before |
+| 0f9b386, 33b8374, b160858: the clients' mocks answer lookups, and a producer of a replaced stream gets `stream_recreated` | As strict. The writes are checked as before |
 | 0f9b386, 20109cd: "does not abandon a slow deletion" is replaced by "a retried deletion" | As strict. The old test forbade a retry that could delete a later stream. The new one retries, and requires that stream to be intact |
 | 6460481 removes `admit_removed_id_at_another_address` | It went with the reverted b1bac30 |
 | d804dd5: the chat test's helpers moved, and a notice has another text | As strict |
 | d553dab: gateway tests with a paused clock connect in memory | As strict. Their limits are the same |
-| 3a72c51: CI's `known-bugs` suite; 104526f, 4f9dc21, bd61f18, d6bd2e1: test helpers | As strict. Every earlier CI step, scripted response and assertion remains |
-| cabadf9: `deliver_messages_in_order_to_owning_worker` reads both mailboxes concurrently | As strict. A full mailbox already stopped its connection at de4f570, and it fills sooner now that decoded sizes count. The messages and both comparisons are the same |
-| 38be98e: one TypeScript test of a creation's hidden copy replaces a browser's test and an expected failure | Stricter. The client no longer tells browsers apart, and the assertion must hold everywhere |
-| afb22e7: the setup of `start_json_fork_at_message_after_accepted_loss` moved to a function | As strict |
+| 005c771: CI's `known-bugs` suite; c78d68b, 7059e2c, 715aad1, 3cec8c2: test helpers | As strict. Every earlier CI step, scripted response and assertion remains |
+| 9fdedc2: `deliver_messages_in_order_to_owning_worker` reads both mailboxes concurrently | As strict. A full mailbox already stopped its connection at de4f570, and it fills sooner now that decoded sizes count. The messages and both comparisons are the same |
+| 4c5da43: one TypeScript test of a creation's hidden copy replaces a browser's test and an expected failure | Stricter. The client no longer tells browsers apart, and the assertion must hold everywhere |
+| 0c11e6e: the setup of `start_json_fork_at_message_after_accepted_loss` moved to a function | As strict |
 | Tests of unknown versions use the next number | As strict |
 
 ### Four earlier changes
@@ -364,10 +364,10 @@ dd03145, 400a4c6 and c9e1f7e.
 | 7b2c6fc: `run_main_job_with_default_group_count` | Slightly weaker than in release 0.1. A transfer also counts as an election, so a `dev` that is ready a few groups early can pass. The old assertion was wrong, because a transfer briefly makes a group unavailable. Not restored |
 | 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had only the other two excuses |
 | 8e09bb1: the property test applies writes as a follower | Restored. Run with a planted bug that drops the events of `apply_record`, it fails |
-| a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 400a4c6. That bug takes 15 s, and the limit was 16 s. c9e1f7e lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
+| a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 99d2725. That bug takes 15 s, and the limit was 16 s. 9825d03 lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
 
 ## The offset of a fenced retry in the checkers
 
 An independent reviewer (a model) has [checked](#independent-check-of-the-changes-after-de4f570) this change.
 Since ea9a179 a 403 can have the stored append's original offset, which the harness took for a stale tail.
-c4f5fa0 checks it as it does a duplicate's offset, in the harness and in the promise check. A 403 had no offset before, so no earlier check is lost.
+2a225ac checks it as it does a duplicate's offset, in the harness and in the promise check. A 403 had no offset before, so no earlier check is lost.

@@ -7,7 +7,7 @@ won the claim, and was verified although the bucket had later positions.
 
 **Cause.** A won claim was taken as proof that no other successor had run.
 
-**Fix** (c00e09a). A claim counts only if the directory also has every position that its node has published.
+**Fix** (bbd8e33). A claim counts only if the directory also has every position that its node has published.
 
 **Cost.** One GET and one LIST beside each claim.
 

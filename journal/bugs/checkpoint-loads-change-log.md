@@ -6,6 +6,6 @@
 
 **Cause.** The expiry scanned a page of records, of megabytes each, to look at the first.
 
-**Fix** (d6bd2e1). It reads one at a time.
+**Fix** (3cec8c2). It reads one at a time.
 
 **Tests.** `load_no_page_of_change_records_in_a_checkpoint` in `crates/replica-store/tests/store/deltas.rs` fails without it.

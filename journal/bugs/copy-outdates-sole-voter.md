@@ -1,6 +1,6 @@
 # Open: a copy that starts beside a restarting sole voter leaves the original unavailable
 
-**Found by** the simulator: swarm seeds 3552 and 6889 of 0 to 7999, at 86e9756.
+**Found by** the simulator: swarm seeds 3552 and 6889 of 0 to 7999, at 8f154bf.
 
 **How it shows.** A cluster has one node. `start_cluster_copy` starts a snapshot of its disk while the original restarts. The original then
 logs "this node has served from a later data directory", and requests still get `NoLeader` two minutes after the copy has ended.

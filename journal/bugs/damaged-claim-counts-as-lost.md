@@ -6,6 +6,6 @@
 
 **Cause.** A claim's token had no redundancy, so a flipped bit looked like another claimant. That was harmless until [a lost claim was saved](sole-voter-leads-after-lost-claim.md).
 
-**Fix** (c00e09a). The token has its ID twice. A response that is no valid token is read again.
+**Fix** (bbd8e33). The token has its ID twice. A response that is no valid token is read again.
 
 **Test.** `win_claim_despite_corrupt_responses` fails without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Each retry and hedge took another one from the pool, which kept them for 90 s.
 
-**Fix** (0849437). Idle connections close after 2 s, before a read's first retry.
+**Fix** (5c622fc). Idle connections close after 2 s, before a read's first retry.
 
 **Cost.** A node with little traffic opens more connections.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Behind a congested link, the kernel kept sending a killed process's heartbeats for more than the 4 s after which a start writes `DUPLICATE`.
 
-**Fix** (2390df8). If the only other run is the last one in this node's freshness marker, whose lock is free, the start waits up to 120 s for its heartbeats to end. It does not
+**Fix** (50be295). If the only other run is the last one in this node's freshness marker, whose lock is free, the start waits up to 120 s for its heartbeats to end. It does not
 skip the check, because a cloned machine has the marker too.
 
 **Cost.** Such a clone is refused after 120 s instead of 4 s.

@@ -4,7 +4,7 @@
 
 **Cause.** The resolver remembered only the names to which the process had already connected.
 
-**Fix** (2390df8). A node resolves each member's address in the background, one at a time, until that has succeeded once.
+**Fix** (50be295). A node resolves each member's address in the background, one at a time, until that has succeeded once.
 
 **Cost.** One look-up for each member after a start. A node that starts during the outage still knows no name.
 

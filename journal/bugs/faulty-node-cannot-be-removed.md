@@ -7,7 +7,7 @@ every second stayed `active`, with 15 of 24 groups on two replicas.
 
 **Cause.** Any report counted as a sign of life. A move was a repair only if the leaving voter was silent, and any other move needed healthy voters.
 
-**Fix** (de5d76a). An unhealthy voter on a node that is not `active` counts as lost. A report names its process, and restarts without a run of a tenth of `cluster.repair_timeout`
+**Fix** (238d802). An unhealthy voter on a node that is not `active` counts as lost. A report names its process, and restarts without a run of a tenth of `cluster.repair_timeout`
 count like silence.
 
 **Cost.** One more field in a report. A node that keeps running with a hung disk still needs `cluster remove`.

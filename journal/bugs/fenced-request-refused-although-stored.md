@@ -7,7 +7,7 @@ its only request, whose bytes were in the stream.
 
 **Cause.** ea9a179 treated a refusal with the original offset as final after an ambiguous attempt.
 
-**Fix** (1467169). Such a request gets 504 again. The client's retry gets the 403 with the offset.
+**Fix** (c38379d). Such a request gets 504 again. The client's retry gets the 403 with the offset.
 
 **Cost.** One more round trip in that case.
 

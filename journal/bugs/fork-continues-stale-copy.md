@@ -12,10 +12,10 @@ visible. Changing `Begin` was rejected, because the logs of earlier releases mus
 each other for ever.
 
 That first version sent `Publish` only after the copy. The request of a command that had been interrupted was still running and published first, in 5 of
-5 runs. Since 2adf125, a request that joins a copy sends `Publish` at once, which extends and trims the hidden fork for all requests. A request that arrives
+5 runs. Since d1c0419, a request that joins a copy sends `Publish` at once, which extends and trims the hidden fork for all requests. A request that arrives
 after another has published gets 200 for that fork, like any repeated `PUT`.
 
-That trim stopped at the copy's tail, a page boundary. Another independent tester (a model) got a JSON fork that started inside a message. Since 68a5506, a copy
+That trim stopped at the copy's tail, a page boundary. Another independent tester (a model) got a JSON fork that started inside a message. Since fca14c7, a copy
 that ends before the source's start is discarded, which `discard_joined_copy_that_ends_before_the_start_of_its_source` tests.
 
 **Cost.** One more log entry type, and a copy of the first step in a fork's last entry.

@@ -6,7 +6,7 @@
 
 **Cause.** The full follower dropped entries because both other voters were up. The rebooted one needed its acknowledgement to be verified.
 
-**Fix** (887f564). While a peer is full, heartbeats report unverified voters. A full follower takes entries beside such a node, or one with a stalled
+**Fix** (7712ba8). While a peer is full, heartbeats report unverified voters. A full follower takes entries beside such a node, or one with a stalled
 disk. It counts as unhealthy while it lacks committed entries.
 
 **Cost.** A field in the heartbeat. The full follower uses its reserve meanwhile, as it does beside a node that is down.

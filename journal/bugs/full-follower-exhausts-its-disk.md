@@ -6,7 +6,7 @@
 
 **Cause.** The leader counted every voter that was not reported as full, also a dead one. The follower takes entries whenever the others cannot commit without it.
 
-**Fix** (363f4fe). If a voter is full, the leader needs a quorum of voters that can acknowledge.
+**Fix** (d8a1493). If a voter is full, the leader needs a quorum of voters that can acknowledge.
 
 **Cost.** Such a group refuses appends with 503 until space is free or the other voter returns.
 

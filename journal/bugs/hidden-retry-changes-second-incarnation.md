@@ -9,7 +9,7 @@ call deleted that too. A creation likewise revived a deleted stream.
 and sent the write with a new condition.
 
 **Fix** (20109cd). A closure, trim, deletion or producer looks its incarnation up first, and never changes it. Python turns aiohttp's retry off. In a
-browser, a creation treats every attempt's outcome as unknown. A proxy can repeat a `PUT` too, so since 38be98e every creation does.
+browser, a creation treats every attempt's outcome as unknown. A proxy can repeat a `PUT` too, so since 4c5da43 every creation does.
 
 The same commit lets a creation continue after an unanswered attempt with the token of an existing stream, which cannot create one. Before, one lost
 response failed the creation of an expired name.

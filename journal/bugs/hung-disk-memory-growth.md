@@ -6,6 +6,6 @@
 
 **Cause.** Every append left a response that waited for the WAL.
 
-**Fix** (d51a192). Messages are dropped while 32,768 actions wait. The same node now grows from 95 to 102 MiB in 360 s.
+**Fix** (bb8bd86). Messages are dropped while 32,768 actions wait. The same node now grows from 95 to 102 MiB in 360 s.
 
 **Tests.** `bound_responses_that_wait_for_a_hung_wal` in `crates/replication/tests/scenarios/memory.rs` fails without it.

@@ -6,7 +6,7 @@
 
 **Cause.** Only WAL syncs and row loads were timed. A stored read can also wait for the object store, so its duration proves nothing.
 
-**Fix** (d51a192). While stored reads are pending, a shard submits at least one WAL batch a second, if necessary an empty one.
+**Fix** (bb8bd86). While stored reads are pending, a shard submits at least one WAL batch a second, if necessary an empty one.
 
 **Cost.** Up to one fsync a second for each worker that only reads.
 

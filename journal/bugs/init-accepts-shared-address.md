@@ -6,6 +6,6 @@
 
 **Cause.** Only the node IDs were compared.
 
-**Fix** (4c30c25). `cluster init` and `cluster restore` refuse it.
+**Fix** (a39bf19). `cluster init` and `cluster restore` refuse it.
 
 **Tests.** `refuse_to_initialize_nodes_with_one_address` in `crates/node/tests/lifecycle/main.rs` fails without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** That append moves 16 extents from the stream's row to a page. The query took the row from memory, but pages only from the checkpoint.
 
-**Fix** (c2b7a00). It also reads the stream's unsaved and captured pages.
+**Fix** (19c7717). It also reads the stream's unsaved and captured pages.
 
 **Cost.** An unfinished checkpoint keeps a copy of its new extent pages. Inspecting a stream that has pages scans its group's unsaved writes.
 

@@ -6,6 +6,6 @@
 
 **Cause.** After a failed GET, the probe read only the small catalog.
 
-**Fix** (0849437). It repeats up to 256 KiB of the largest failed GET. A peer with such a failure does not count as healthy.
+**Fix** (5c622fc). It repeats up to 256 KiB of the largest failed GET. A peer with such a failure does not count as healthy.
 
 **Tests.** `yield_leadership_while_only_large_gets_fail` in `crates/node/tests/lifecycle/store_binding.rs` fails without the fix.

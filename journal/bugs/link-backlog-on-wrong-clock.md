@@ -7,6 +7,6 @@ a release build the difference wraps, which counts as a long silence.
 
 **Cause.** fb779ae passed the worker's time. The router's own clock skips pauses of its process, and so lags behind that.
 
-**Fix** (d160859). The backlog advances and uses the router's clock.
+**Fix** (7a76d3c). The backlog advances and uses the router's clock.
 
 **Tests.** `restart_silence_at_backlog_after_pause_of_own_process` in `crates/router/tests/router/routing.rs` fails without it.

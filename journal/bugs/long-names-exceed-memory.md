@@ -7,7 +7,7 @@
 **Cause.** A dirty row was charged without its key, which a checkpoint copies three times. Requests were charged without their names, and checkpoints
 [loaded the change log](checkpoint-loads-change-log.md).
 
-**Fix** (6c85da8). Dirty keys count four times. **The bug remains, smaller.** In one run each on a busy machine, the peak was 131% with names counted
+**Fix** (6895bfa). Dirty keys count four times. **The bug remains, smaller.** In one run each on a busy machine, the peak was 131% with names counted
 in requests, 120% with this change, and 106% with the change log's fix too. In the second run, the excess began with the first snapshots; its owner
 was not identified.
 

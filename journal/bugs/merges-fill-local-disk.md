@@ -6,7 +6,7 @@
 
 **Cause.** A merge's inputs stay for up to 15 minutes, and only appends respected the reserve.
 
-**Fix** (0849437). No merge starts while the node's disk is below its reserve.
+**Fix** (5c622fc). No merge starts while the node's disk is below its reserve.
 
 **Cost.** That also holds for a remote bucket. Erasure still rewrites objects then, because nothing else frees space, so a large round can
 still fill such a disk.

@@ -6,7 +6,7 @@
 
 **Cause.** Erasure queued behind every reserved merge of the node, and behind its own group's whole merge pass.
 
-**Fix** (0849437). Erasure waits only for other erasure, and merges get the rest of the rate. One merge at a time waits for it, without a
+**Fix** (5c622fc). Erasure waits only for other erasure, and merges get the rest of the rate. One merge at a time waits for it, without a
 slot. A pass starts no merge after a 32nd of the deadline.
 
 **Cost.** The rate can be exceeded by one merge.

@@ -14,5 +14,5 @@ value expires nothing by retention until all members have answered, or one that 
 
 **Tests.** Both tests of `crates/node/tests/lifecycle/retention.rs` fail on d012c53.
 
-**A regression.** A tester (a model) showed that nothing expired after an upgrade beside a dead member, because no node had a saved value. Since 0849437,
+**A regression.** A tester (a model) showed that nothing expired after an upgrade beside a dead member, because no node had a saved value. Since 5c622fc,
 such a node takes the longest value among a majority of the live members. `expire_streams_after_upgrade_beside_dead_member` fails without that.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an answered read ended the outage.
 
-**Fix** (0849437). It also ends 10 s after the last failure.
+**Fix** (5c622fc). It also ends 10 s after the last failure.
 
 **Tests.** `admit_all_reads_long_after_a_failed_one` in `crates/tiering/tests/tiering/slow_store.rs` fails without the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** The check saw only uploaded tombstones, and ran at the start of a pass that could be blocked.
 
-**Fix** (0849437). It has its own loop, and includes the open segment.
+**Fix** (5c622fc). It has its own loop, and includes the open segment.
 
 **Tests.** `report_overdue_erasure_whose_deletion_is_not_uploaded` in `crates/tiering/tests/tiering/slow_store.rs` fails without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Its index row lay behind the cursor, which only every 64th pass resets.
 
-**Fix** (0849437). The cursor is also reset after a 32nd of the deadline.
+**Fix** (5c622fc). The cursor is also reset after a 32nd of the deadline.
 
 **Cost.** More full passes with deadlines below 34 hours.
 

@@ -4,7 +4,7 @@
 
 **Cause.** An announced address was replaced only when the map changed that node's address.
 
-**Fix** (2390df8). Every 2 s, a node checks each address that differs from the map. It returns to the map's if the member answers only there. A plain expiry was rejected: with an
+**Fix** (50be295). Every 2 s, a node checks each address that differs from the map. It returns to the map's if the member answers only there. A plain expiry was rejected: with an
 outdated map, it would lose the only working address.
 
 **Cost.** Up to two calls every 2 s for each differing address.

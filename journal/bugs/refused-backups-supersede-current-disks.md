@@ -10,7 +10,7 @@ dropped an acknowledged append that two intact disks held.
 **Cause.** The rule against outdated voters ended as soon as the cluster was superseded, on the wrong assumption that a claim needs leaders. The backups then won elections, which
 wrote later generations to the third node's real disk.
 
-**Fix** (a2bffa3). The rule ends only once a claim has succeeded. Followers of a superseded cluster refuse writes too, since there are no leaders.
+**Fix** (987591a). The rule ends only once a claim has succeeded. Followers of a superseded cluster refuse writes too, since there are no leaders.
 
 **What remains.** The metadata group must elect a leader on the backups, because only a coordinator can announce `superseded` and accept a claim. So it still supersedes its
 replicas on the current disks. In the tester's script, `cluster recover` then changes only that group, and the stream has the append. A fix would have to decide both without a

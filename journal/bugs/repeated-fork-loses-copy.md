@@ -6,7 +6,7 @@
 
 **Cause.** A regression of 2be3ed4. After its 504, a fork queued behind the new ones, and its copy timed out.
 
-**Fix** (19b6b46). A fork whose name is reserved does not wait. After a 504, its copy still counts for 5 s, so that no new one takes its turn.
+**Fix** (1c160db). A fork whose name is reserved does not wait. After a 504, its copy still counts for 5 s, so that no new one takes its turn.
 
 **Cost.** One more query for each large fork.
 

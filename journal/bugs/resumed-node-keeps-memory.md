@@ -7,7 +7,7 @@
 **Cause.** It received hundreds of thousands of small messages at once. The mailbox counted only their encoded size, and the vectors that held them
 never shrank.
 
-**Fix** (83ba9ff). The mailbox also counts the decoded size, and those vectors and the shard's output shrink to 8,192 entries. Sending nothing to a
+**Fix** (62cfad9). The mailbox also counts the decoded size, and those vectors and the shard's output shrink to 8,192 entries. Sending nothing to a
 silent node was rejected, because a new replica speaks only after an append. The same node now peaks at 358 MiB, returns to 56%, and accepts all
 tails.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The key of the removal stayed until the new node's first publication, and every directory lacks it.
 
-**Fix** (c00e09a). The key has the map version of the removal, and does not count once the ID has joined in a later version.
+**Fix** (bbd8e33). The key has the map version of the removal, and does not count once the ID has joined in a later version.
 
 **Test.** `lead_with_reused_id_before_first_publication` fails without the fix. The tester's script passes.

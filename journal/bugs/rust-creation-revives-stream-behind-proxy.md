@@ -6,7 +6,7 @@
 
 **Cause.** It took a refusal as proof that the attempt had created nothing.
 
-**Fix** (104526f). After the refusal of a free name's token, a creation continues only if the name is occupied, and that token creates nothing.
+**Fix** (c78d68b). After the refusal of a free name's token, a creation continues only if the name is occupied, and that token creates nothing.
 
 **Cost.** A creation fails with `stale_creation_token` if another client creates and deletes its name between its lookup and its `PUT`. It can also fail if its group creates and removes over 32
 streams, or is recovered, in that time. The caller can repeat it.

@@ -2,7 +2,7 @@
 
 **Found by** two independent testers (models) in 33b8374 and fab31b4: the first gap in the TypeScript and Python clients, whose logic the Rust client shared.
 
-| How it showed | Cause | Fix (df927af) |
+| How it showed | Cause | Fix (7917cd5) |
 |---|---|---|
 | One `delete`, `close` or `trim` changed a later stream | After a 410 on a cached incarnation, the client looked the name up and repeated the write. A proxy can resend a request unseen, so the first copy may have taken effect | Each such write looks the name up first, and is never repeated with another condition |
 | A value was stored twice after a read with a read-only token and other endpoints | The fence's 401 was ignored | `Stream-Cluster` identifies the cluster, and the producer's own client then settles it, or the read fails |

@@ -4,7 +4,7 @@
 
 **Cause.** The poll reached the first address that accepted a connection, which was the node itself.
 
-**Fix** (2390df8). An empty node polls every address of a seed name. `cluster init` still counts one node for each seed.
+**Fix** (50be295). An empty node polls every address of a seed name. `cluster init` still counts one node for each seed.
 
 **Cost.** One call for each address in a poll.
 

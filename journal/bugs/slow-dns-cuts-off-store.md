@@ -6,7 +6,7 @@
 
 **Cause.** The connect timeout of 5 s includes the look-up, whose result was not kept.
 
-**Fix** (0849437). The store's client uses the resolver of the peer links, whose look-ups outlive their attempt.
+**Fix** (5c622fc). The store's client uses the resolver of the peer links, whose look-ups outlive their attempt.
 
 **Tests.** `connect_to_store_while_its_look_up_hangs` in `crates/server/src/transport/resolver.rs` fails without the fix.
 `resolve_store_host_to_last_result_after_failed_look_up` tests only the adapter, and passes even if the store does not use it.

@@ -6,6 +6,6 @@
 
 **Cause.** Elections now waited for the directory check. It allowed 5 s for a request and 10 s for all, and then started over.
 
-**Fix** (a2bffa3). The check continues while the node polls, and its requests have the store's usual timeout of 10 s.
+**Fix** (987591a). The check continues while the node polls, and its requests have the store's usual timeout of 10 s.
 
 **Test.** `elect_leaders_after_power_loss_with_slow_store` fails without the fix. The tester's script passes.

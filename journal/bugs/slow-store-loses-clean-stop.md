@@ -6,7 +6,7 @@
 
 **Cause.** The stop's probe took three sequential requests within 3 s.
 
-**Fix** (2390df8). Two PUTs run concurrently, and the refusal of either ends the probe, which so takes one round trip.
+**Fix** (50be295). Two PUTs run concurrently, and the refusal of either ends the probe, which so takes one round trip.
 
 **Cost.** None. A store that takes over 3 s for one request still costs the clean stop.
 

@@ -7,7 +7,7 @@
 **Cause.** The shard charges each read its page and 16 KiB. The limit that should leave room for local reads charged only the page, and was
 shared by all workers.
 
-**Fix** (0849437). Each worker has its own limit, with the shard's charge.
+**Fix** (5c622fc). Each worker has its own limit, with the shard's charge.
 
 **Cost.** Fewer small cold reads run at once. Searches for receipts are not charged to it.
 

@@ -6,7 +6,7 @@
 acknowledged other bytes at used offsets. With two of three nodes, the copies wrote a heartbeat, and the latest disks were `superseded` afterwards.
 `claim-bucket` on such copies exited with 0 and left every group without a leader (one run).
 
-**Cause.** Since 0849437, one voter that lacks no position prevents the verdict `superseded`, although it may only have published nothing since.
+**Cause.** Since 5c622fc, one voter that lacks no position prevents the verdict `superseded`, although it may only have published nothing since.
 de4f570 compared no positions at all.
 
 **Failed attempt.** A return to a [majority](snapshots-newer-than-heartbeat.md) passed the test below, but left a cluster `superseded` for good in seed 38 of

@@ -21,6 +21,6 @@ that `cluster resume` asks. `own_bucket_after_two_disks_were_replaced_without_pe
 still need a claim.
 
 **Two more.** A tester (a model) showed that one slow check counted as "current", so that superseded snapshots began to serve, and that two repaired
-rollbacks made a current cluster `superseded`, as swarm seed 2273 did. Since 0849437, each run checks its positions once, however long that takes. The
+rollbacks made a current cluster `superseded`, as swarm seed 2273 did. Since 5c622fc, each run checks its positions once, however long that takes. The
 coordinator waits for those results, and announces `superseded` only if every reachable voter is outdated. `cluster resume` again counts peers without a
 saved heartbeat, so its test has its first timing back. The snapshots' test now has a slow store and an absent voter, and fails without that change.

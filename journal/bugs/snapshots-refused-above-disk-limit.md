@@ -6,7 +6,7 @@
 
 **Cause.** Snapshots were refused at the threshold for early trimming, which is twice the limit.
 
-**Fix** (29ffed3). They are refused at the limit itself, where the node also logs its warning.
+**Fix** (702f082). They are refused at the limit itself, where the node also logs its warning.
 
 **Cost.** A snapshot can bring the disk to the limit at which the node stops taking entries.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A regression of 2be3ed4. Each attempt counted from the start, 64 KiB at a time.
 
-**Fix** (f937344). Pages grow to 1 MiB, and each router keeps the positions of its last 64 counts.
+**Fix** (82e9826). Pages grow to 1 MiB, and each router keeps the positions of its last 64 counts.
 
 **Tests.** `continue_count_of_sub_offset_messages_when_fork_is_repeated` in `crates/gateway/tests/http/deadlines.rs` fails without it.

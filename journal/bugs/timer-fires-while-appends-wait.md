@@ -13,7 +13,7 @@ a timer that ends within that time. Pausing for every report was rejected, becau
 
 The first version had no bound on the silences. Another independent tester (a model) paused one voter again and again, and timeouts of 10 s took over
 65 s. Since 1dabf66, silences stop the clock for 3 s in all until a minute has passed without one, which `fire_timer_while_one_voter_is_cut_off_repeatedly` tests.
-That bound also covered congested links, where a third independent tester (a model) fired 8 and 9 of 36 timers of 3 s at 50 Mbit/s. Since 9a7e177, a silence
+That bound also covered congested links, where a third independent tester (a model) fired 8 and 9 of 36 timers of 3 s at 50 Mbit/s. Since a3accce, a silence
 that a backlog explains stops the clock without a bound, and the same load fires none. `ignore_every_backlog_on_the_link_of_a_voter` tests it.
 
 **Cost.** Timers are up to 4 s later after an outage or a delay, and stand still while a voter's link is congested. A new peer message. A leader still cannot know of a client that does not reach the cluster.

@@ -14,5 +14,5 @@ IDs; the manual says to keep it.
 **Tests.** `assign_distinct_stream_ids_in_two_restores_of_one_source` in `crates/node/tests/lifecycle/restore.rs` fails on the parent
 commit. The script passes.
 
-**A gap.** A tester (a model) showed that one corrupt read of the other cluster's catalog was skipped like a missing one. Since 0849437, it is retried and then
+**A gap.** A tester (a model) showed that one corrupt read of the other cluster's catalog was skipped like a missing one. Since 5c622fc, it is retried and then
 fails the command. The test covers that too, and fails without it.

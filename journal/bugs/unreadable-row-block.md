@@ -6,7 +6,7 @@
 
 **Cause.** EIO was not corruption, so nothing failed over or was repaired.
 
-**Fix** (76bdbb6). A read of a table that fails with EIO three times in 320 ms is corruption. A bad sector in `wal/` still stops every start of its
+**Fix** (fd794ac). A read of a table that fails with EIO three times in 320 ms is corruption. A bad sector in `wal/` still stops every start of its
 node; that was not attempted.
 
 **Cost.** An EIO that lasts longer but is transient also causes a rebuild.

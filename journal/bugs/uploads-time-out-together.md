@@ -6,7 +6,7 @@
 
 **Cause.** 128 PUTs shared the link, while each timeout assumed 128 KiB/s for one. The concurrency never fell.
 
-**Fix** (0849437). Each timeout removes a slot, down to four, and each fast answer adds one. Longer timeouts for retries were rejected,
+**Fix** (5c622fc). Each timeout removes a slot, down to four, and each fast answer adds one. Longer timeouts for retries were rejected,
 because they would delay the return after a stall.
 
 **Cost.** After a stall, uploads start with four slots.
