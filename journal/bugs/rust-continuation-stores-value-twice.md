@@ -1,6 +1,6 @@
 # Continuing after a failed Rust producer could store a value twice
 
-**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It is **open** after a failed `tailwater append`.
+**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It is [open](dead-producer-cannot-be-fenced.md) after a failed `tailwater append`.
 
 **How it showed.** An append timed out. The program read the stream, and continued with a new producer. The abandoned attempt arrived afterwards: `one two three two `.
 
@@ -21,4 +21,5 @@ its unanswered appends again instead. An append that is known to be refused is n
 
 **Tests.** `store_no_append_of_a_failed_producer_after_a_read` in `crates/cli/tests/cluster/late_attempts.rs` fails without the fix, and
 `fence_an_epoch_without_using_the_next_one` in `incarnations.rs` against de4f570.
+`fence_earlier_epochs_with_a_flush` fails if the flush sends no fence.
 "a continuation after a failed append command stores no value twice" in `clients/typescript/test/dead-producers.test.js` is expected to fail.
