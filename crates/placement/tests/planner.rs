@@ -500,3 +500,27 @@ fn keep_node_whose_reports_alternate_with_those_of_duplicates() {
         }
     }
 }
+
+/// An old copy of its directory leads the groups that it had, possibly in a later term.
+#[test]
+fn ignore_groups_that_removed_node_reports() {
+    let mut model = Model::create_cluster("aaaa", 8, 1);
+    model.run_second(&[MemberChange::Remove(vec![NodeId(3)])]);
+    model.run_for(30);
+    assert_eq!(model.map.get_member_state(NodeId(3)), MemberState::Removed);
+    let group_report = GroupReport {
+        group: GroupId(0),
+        term: Term(2),
+        voters: [NodeId(3)].into_iter().collect(),
+        unhealthy_voters: NodeList::new(),
+        is_settled: true,
+        load: 0,
+        first_uncommitted_segment: None,
+    };
+    let report =
+        NodeReport { map_version: model.map.version, groups: vec![group_report], ..NodeReport::default() };
+    model.planner.add_report(NodeId(3), report, model.now);
+    let expected_map = model.map.clone();
+    model.run_for(2);
+    assert_eq!(model.map, expected_map);
+}
