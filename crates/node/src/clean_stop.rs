@@ -40,7 +40,9 @@ const PATH: &str = "clean-stop";
 const ATTEMPTS_PATH: &str = "claim-attempts";
 /// The claim with which a stopping node checks the object store. Its content does not matter.
 const PROBE_NAME: &str = "probe";
-const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 2, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 3, corruption_message: "it is damaged" };
+/// Has no [`Predecessors::positions`].
+const FORMAT_V2: FileFormat = FileFormat { version: 2, ..FORMAT };
 /// Has an optional [`StopRecord`], and no generations.
 const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
@@ -56,6 +58,15 @@ struct StopRecord {
     position: WalPosition,
     /// A claim in any other store, such as a copy of the bucket, would not be exclusive.
     store_address: (String, Option<String>),
+}
+
+/// Identifies the published positions of the directories that a stopped one has replaced by a rejoin.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Predecessors {
+    /// Those of the stopped directory. A predecessor has lower ones, and so can a successor that starts on a backup.
+    generations: ReplicaGenerations,
+    /// The node's positions in the bucket at the stop, which no successor can have published.
+    positions: Vec<WalPosition>,
 }
 
 /// The result of [`crate::JoinedNode::run_startup_checks`].
@@ -101,23 +112,24 @@ fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option
     (normalize(url), endpoint.map(normalize))
 }
 
-/// Returns the position of the stop, and the generations that the directory had then.
+/// Returns the position of the stop, and the directory's predecessors.
 fn decode_stop_record(
     content: &[u8],
     url: &str,
     endpoint: Option<&str>,
-) -> Result<(WalPosition, ReplicaGenerations), String> {
-    let (StopRecord { position, store_address }, generations) =
-        match FORMAT_V1.decode::<Option<StopRecord>>(content) {
-            Ok(record) => (record.ok_or("the stop was interrupted")?, ReplicaGenerations::new()),
-            Err(_) => FORMAT
-                .decode(content)
-                .map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?,
+) -> Result<(WalPosition, Predecessors), String> {
+    let (StopRecord { position, store_address }, predecessors) =
+        if let Ok(record) = FORMAT_V1.decode::<Option<StopRecord>>(content) {
+            (record.ok_or("the stop was interrupted")?, Predecessors::default())
+        } else if let Ok((record, generations)) = FORMAT_V2.decode(content) {
+            (record, Predecessors { generations, positions: Vec::new() })
+        } else {
+            FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?
         };
     if store_address != normalize_store_address(url, endpoint) {
         return Err(format!("object_store.url and object_store.endpoint were {store_address:?} at the stop"));
     }
-    Ok((position, generations))
+    Ok((position, predecessors))
 }
 
 /// Returns whether `published` is of a directory that the one with `own` generations has replaced by a rejoin.
@@ -145,16 +157,16 @@ fn save_stop_record(
     writer: &mut WalWriter,
     run_id: RunId,
     store_address: (String, Option<String>),
-    generations: &ReplicaGenerations,
+    predecessors: &Predecessors,
 ) -> io::Result<()> {
     let mut record = StopRecord { position: WalPosition { sequence: 0, run_id }, store_address };
-    disk.replace_file(PATH, &FORMAT.encode(&(&record, generations)))?;
+    disk.replace_file(PATH, &FORMAT.encode(&(&record, predecessors)))?;
     let sequence = queue.submit(&encode_empty_batch());
     while writer.get_synced_position().sequence < sequence {
         writer.write_pending()?;
     }
     record.position = writer.get_synced_position();
-    disk.replace_file(PATH, &FORMAT.encode(&(record, generations)))
+    disk.replace_file(PATH, &FORMAT.encode(&(record, predecessors)))
 }
 
 /// Tells the token of another claimant from a damaged response. A token has its ID twice, and once in earlier releases.
@@ -221,10 +233,14 @@ impl StopClaims {
         // The store refuses at least one of two concurrent PUTs, so even the first probe takes one round trip.
         let probes = select_ok([(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, ""))));
         let probe = timeout(STOP_TIMEOUT, probes);
-        // Without generations, every position that the directory lacks counts as a successor's.
+        // Without either list, every position that the directory lacks counts as a successor's.
         let generations = timeout(STOP_TIMEOUT, self.position_records.list_own_generations());
-        let (result, generations) = futures::join!(probe, generations);
-        let generations = generations.unwrap_or_default();
+        let positions = timeout(STOP_TIMEOUT, self.position_records.list_own_positions());
+        let (result, generations, positions) = futures::join!(probe, generations, positions);
+        let predecessors = Predecessors {
+            generations: generations.unwrap_or_default(),
+            positions: positions.ok().and_then(Result::ok).unwrap_or_default(),
+        };
         if let Err(cause) = result.unwrap_or_else(|_| Err(self.build_timeout_error(STOP_TIMEOUT))) {
             tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
             return false;
@@ -233,7 +249,7 @@ impl StopClaims {
         let (run_id, store_address) = (self.node.environment.run_id, normalize_store_address(url, endpoint));
         let (sender, receiver) = oneshot::channel();
         wal.close_writer(move |writer| {
-            match save_stop_record(&*disk, &queue, writer, run_id, store_address, &generations) {
+            match save_stop_record(&*disk, &queue, writer, run_id, store_address, &predecessors) {
                 Ok(()) => tracing::info!("recorded a clean stop"),
                 Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
             }
@@ -257,7 +273,7 @@ impl StopClaims {
         let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
             return Ok(StopClaim::Absent);
         };
-        let (position, generations) = match decode_stop_record(&content, url, endpoint) {
+        let (position, predecessors) = match decode_stop_record(&content, url, endpoint) {
             Ok(record) => record,
             Err(cause) => {
                 // The settings may be mistyped, and a run with the right ones could still claim the stop.
@@ -287,7 +303,7 @@ impl StopClaims {
         // A lost claim takes precedence over the result of the position check.
         let claim = futures::future::try_join(
             self.create_claim(&name, &token),
-            self.check_positions(&history, position.run_id, &generations).map(Ok),
+            self.check_positions(&history, position.run_id, &predecessors).map(Ok),
         );
         let result = tokio::select! {
             biased;
@@ -329,12 +345,15 @@ impl StopClaims {
         &self,
         history: &RunHistory,
         stopped_run_id: RunId,
-        generations: &ReplicaGenerations,
+        Predecessors { generations, positions }: &Predecessors,
     ) -> Result<(), ClaimError> {
         let (node_id, request_timeout) = (self.node.config.node_id, get_transfer_timeout(0));
         let find_successor = || async move {
             for record in self.position_records.list_published_positions(node_id, request_timeout).await? {
                 if history.lacks_position(stopped_run_id, record.position) {
+                    if !positions.contains(&record.position) {
+                        return Ok(true);
+                    }
                     let request = self.position_records.load_record_generations(&record);
                     let published =
                         timeout(request_timeout, request).await.map_err(|error| error.to_string())??;
@@ -407,10 +426,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_stop_record_of_version_1() {
+    fn decode_stop_record_of_versions_1_and_2() {
         let position = WalPosition { sequence: 7, run_id: RunId(3) };
         let record = StopRecord { position, store_address: ("s3://bucket".into(), None) };
-        let result = decode_stop_record(&FORMAT_V1.encode(&Some(record)), "s3://bucket", None);
-        assert_eq!(result, Ok((position, ReplicaGenerations::new())));
+        for content in
+            [FORMAT_V1.encode(&Some(&record)), FORMAT_V2.encode(&(&record, ReplicaGenerations::new()))]
+        {
+            let result = decode_stop_record(&content, "s3://bucket", None);
+            assert_eq!(result, Ok((position, Predecessors::default())));
+        }
     }
 }

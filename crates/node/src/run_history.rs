@@ -272,6 +272,15 @@ impl PositionRecords {
         Ok(objects.into_iter().filter_map(|object| PositionRecord::parse_path(object.location)).collect())
     }
 
+    /// Returns the positions of this node's ID with one request, and so without a check of the catalog.
+    pub(crate) async fn list_own_positions(&self) -> object_store::Result<Vec<WalPosition>> {
+        let records = self.list_position_records().await?.into_iter();
+        Ok(records
+            .filter(|record| record.node == self.node.config.node_id)
+            .map(|record| record.position)
+            .collect())
+    }
+
     /// Returns the positions that `node` has published, or why the bucket cannot tell.
     pub(crate) async fn list_published_positions(
         &self,

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tailwater_storage::{Disk, DiskOperation};
+use tailwater_tiering::Ownership;
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, run_test, wait_until};
 use crate::identity::{copy_to_new_machine, get_startup_trust};
+use crate::ownership::{copy_machines, wait_for_ownership};
 
 /// Returns the machine of node 2, which has stopped cleanly. The other nodes have crashed.
 async fn stop_node_2_cleanly(launcher: &mut Launcher) -> Machine {
@@ -152,4 +154,61 @@ fn win_claim_despite_position_of_replaced_disk() {
             crate::check_streams(&process, 20).await;
         });
     }
+}
+
+/// The backups have shorter logs, so their elections give them lower generations than the stopped directory has.
+#[test]
+fn lose_claim_to_rolled_back_successor() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        let backups = copy_machines(&machines);
+        crate::create_streams(&processes[0], 0..100).await;
+        drop(processes);
+        machines.iter().for_each(|machine| machine.marker.clear_position());
+        let mut processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        // The second rejoin raises the generation in the metadata group too.
+        drop(processes.remove(1));
+        machines[1].marker.clear_position();
+        processes.push(launcher.start_node(2, &machines[1]).unwrap());
+        sleep(Duration::from_secs(10)).await;
+        processes[2].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+
+        let processes = launcher.start_nodes(&backups);
+        wait_for_ownership(&processes, Ownership::Superseded).await;
+        assert!(processes[0].node.claim_bucket());
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(Duration::from_secs(10)).await;
+        drop(processes);
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let statuses = process.node.list_group_statuses().await;
+        assert!(statuses.iter().all(|status| status.trust != Trust::Verified), "{statuses:?}");
+    });
+}
+
+/// The copy has the run that the new generations were started for, so only their confirmation reveals it.
+#[test]
+fn refuse_to_trust_copy_from_finished_rejoin() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        drop(processes.remove(1));
+        crate::ownership::disconnect_store(&mut launcher);
+        machines[1].marker.clear_position();
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        process.wait_for_router().await;
+        let copy = copy_to_new_machine(&machines[1]);
+        wait_until(async || process.is_ready().await).await;
+        sleep(Duration::from_secs(1)).await;
+        drop((process, processes));
+
+        let processes =
+            [(2, &copy), (3, &machines[2])].map(|(id, machine)| launcher.start_node(id, machine).unwrap());
+        sleep(Duration::from_secs(5)).await;
+        let error = processes[1].node.trust_disk(NodeId(2), true).await.unwrap_err();
+        assert!(error.to_string().contains("a later generation"), "{error}");
+    });
 }
