@@ -379,3 +379,12 @@ Since 8e73609, the test uses one worker thread and completes a read before it de
 it no longer releases a reader on another worker than its group's. That is not restored. It needs two workers, and a signal that counts only open tails.
 
 The same reviewer read f499586, 99d2725 and 9825d03, and found them as strict or stricter.
+
+## A sole voter waits for the bucket after a crash
+
+Not yet checked.
+
+| Change | Reason |
+|---|---|
+| `serve_without_bucket_after_crash_and_wait_for_operator_after_reboot` is now `serve_without_bucket_until_restart_and_then_wait_for_operator` | It required the behaviour that [reused offsets](bugs/moved-sole-voter-serves-without-bucket.md). It now requires a refusal after a crash, service after `trust-disk`, and service of a running sole voter without the bucket |
+| The simulator's `move_and_return` reboots a survivor's old machine in half of the runs, not in all | The reboot excused that bug |

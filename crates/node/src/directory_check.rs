@@ -20,7 +20,7 @@ use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecord, PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
 
-/// Verified sole voters wait this long for the bucket, and then campaign without its answer.
+/// After this long without an answer of the bucket, an operator can let sole voters campaign.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Elections wait for a claim, so a superseded cluster looks for one more often.

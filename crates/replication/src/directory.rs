@@ -19,7 +19,8 @@ pub enum DirectoryState {
     /// The check has not ended. No sole voter campaigns.
     #[default]
     Unchecked,
-    /// The bucket does not answer. Only verified or trusted sole voters campaign.
+    /// The bucket does not answer. Sole voters campaign only on an operator's statement, because a freshness marker
+    /// also verifies the old machine of a moved node.
     Unknown,
     /// The node has served from a later directory. The replicas are reported as lost, and no sole voter campaigns.
     Outdated,
@@ -61,6 +62,8 @@ pub(crate) struct DirectoryDependents {
     pub(crate) groups: FxHashSet<GroupId>,
     state: DirectoryState,
     vote_restriction: VoteRestriction,
+    /// Whether an operator has stated in this run that this directory is current.
+    pub(crate) is_trusted: bool,
 }
 
 impl Context {
@@ -94,9 +97,11 @@ impl Group {
     }
 
     pub(crate) fn awaits_directory_check(&self, context: &Context) -> bool {
+        let is_waived = context.directory.is_trusted
+            || matches!(context.directory.vote_restriction, VoteRestriction::None);
         match self.get_directory_state(context) {
             DirectoryState::Current => false,
-            DirectoryState::Unknown if self.replica.counts_toward_quorum() => false,
+            DirectoryState::Unknown if is_waived && self.replica.counts_toward_quorum() => false,
             _ => self.is_sole_voter(context),
         }
     }

@@ -202,13 +202,17 @@ impl Shard {
             .find_map(|&(id, member)| self.groups.get_mut(id)?.replica.is_outdated_by(member).then_some(id)))
     }
 
-    /// Calls [`tailwater_raft::Replica::trust_disk`] on every replica, and returns how many were unverified.
+    /// Calls [`tailwater_raft::Replica::trust_disk`] on every replica, and returns how many were unverified or
+    /// waited for the bucket.
     pub fn trust_disk(&mut self) -> usize {
         let mut replica_count = 0;
         self.groups.visit_all(|group| {
-            replica_count += usize::from(group.replica.trust_disk());
+            let was_waiting =
+                group.awaits_directory_check(&self.context) && group.replica.counts_toward_quorum();
+            replica_count += usize::from(group.replica.trust_disk() || was_waiting);
             false
         });
+        self.context.directory.is_trusted = true;
         replica_count
     }
 

@@ -98,12 +98,21 @@ fn close_streams_of_old_directory_in_recovery() {
 }
 
 #[test]
-fn serve_without_bucket_after_crash_and_wait_for_operator_after_reboot() {
+fn serve_without_bucket_until_restart_and_then_wait_for_operator() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
         let store = disconnect_store(&mut launcher);
+        store.state.lock().is_down = false;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
-        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+        store.state.lock().is_down = true;
+        create_streams(&processes[0], STREAM_COUNT..STREAM_COUNT + 8).await;
+
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        assert_no_quorum(&[&processes[index]]).await;
+        assert_remedy(&processes[0], "--skip-bucket-check").await;
+        assert_ne!(processes[0].node.trust_disk(NodeId(index as u32 + 1), true).await.unwrap(), 0);
+        create_streams(&processes[0], STREAM_COUNT + 8..2 * STREAM_COUNT).await;
 
         machines[index].marker.clear_position();
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
@@ -115,6 +124,19 @@ fn serve_without_bucket_after_crash_and_wait_for_operator_after_reboot() {
         create_streams(&processes[0], 2 * STREAM_COUNT..3 * STREAM_COUNT).await;
         store.state.lock().is_down = false;
         check_streams(&processes[0], 3 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn resume_all_sole_voters_after_crash_without_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        drop(processes);
+        disconnect_store(&mut launcher);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(5)).await;
+        assert!(processes[0].node.resume_serving().await);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
     });
 }
 
@@ -207,9 +229,7 @@ fn lead_no_group_on_copy_from_after_last_publication() {
     });
 }
 
-/// Expected to fail. See journal/bugs/moved-sole-voter-serves-without-bucket.md.
 #[test]
-#[should_panic(expected = "an offset has two values")]
 fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;

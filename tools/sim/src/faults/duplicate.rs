@@ -63,8 +63,9 @@ pub(crate) async fn move_and_return(cluster: &Rc<Cluster>, machine: &Rc<Machine>
         machine.return_to_server(old_server);
         if is_survivor(cluster, machine) {
             count_path("old data directory of a survivor started");
-            // Otherwise it serves if the bucket does not answer, as after a crash.
-            machine.cut_power();
+            if draw_chance(0.5) {
+                machine.cut_power();
+            }
         }
         true
     };
