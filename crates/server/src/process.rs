@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
-use futures::future::{pending, select_all};
+use futures::future::{pending, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_gateway::AccessConfig;
 use tailwater_node::{Node, NodeError, WalCommitter};
@@ -221,7 +221,7 @@ async fn serve_until_stopped(
     }
 }
 
-/// Joins the cluster, recovers and starts all threads. Returns on a fatal error, or once the WAL is closed.
+/// Joins the cluster, recovers and starts all threads. Returns only on a fatal error.
 async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let node = server.node.clone();
     if node.get_descriptor().is_none() {
@@ -251,7 +251,9 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     server.workers.get_or_init(|| workers);
     server.phase.send_replace(Phase::Serving);
     tracing::info!(%cluster_id, worker_count = server.settings.worker_count, "serving");
-    Ok(select_all(threads).await.0??)
+    // The WAL thread ends without an error in a clean stop, which then still has to publish its position.
+    try_join_all(threads.into_iter().map(async |thread| anyhow::Ok(thread.await??))).await?;
+    pending().await
 }
 
 /// Runs `body` on a new thread, and returns a receiver of its result.

@@ -1,6 +1,6 @@
-//! Restarts without a freshness marker beside a dead node.
+//! Clean stops, and restarts without a freshness marker beside a dead node.
 
-use tailwater_testkit::{ClusterOptions, wait_until};
+use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::{
     append_to_streams, assert_streams_read_back, create_stream_per_group, run_tailwater, start_cluster,
@@ -56,4 +56,29 @@ fn name_remedy_and_resume_with_trust_disk_after_unclean_reboot_beside_dead_node(
     append_to_streams(&mut streams, 0, 300);
     assert_streams_read_back(&streams, &[0, 1]);
     wait_until("the status names no remedy", || !get_status_text().contains("trust-disk"));
+}
+
+/// Returns the highest WAL sequence number in the keys of `positions/`.
+fn find_published_sequence(cluster: &TestCluster) -> Option<u64> {
+    let response = send_request("GET", &format!("{}/_keys", cluster.get_store_url()), &[], &[]).unwrap();
+    let keys: Vec<String> = serde_json::from_slice(&response.body).unwrap();
+    let sequences = keys.iter().filter_map(|key| key.split_once("/positions/")?.1.split('-').nth(1));
+    sequences.map(|text| u64::from_str_radix(text, 16).unwrap()).max()
+}
+
+/// The end of the WAL thread must not end the process. That race was lost in most stops, so the test has several.
+#[test]
+fn publish_position_before_exit_of_clean_stop() {
+    let mut cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let mut streams = create_stream_per_group(&cluster);
+    let mut stop_sequence = None;
+    for stop_index in 0..3 {
+        wait_until("the run has published a position", || find_published_sequence(&cluster) > stop_sequence);
+        let earlier_sequence = find_published_sequence(&cluster);
+        append_to_streams(&mut streams, 0, 10);
+        cluster.terminate_node(0);
+        stop_sequence = find_published_sequence(&cluster);
+        assert!(stop_sequence > earlier_sequence, "stop {stop_index} has published no position");
+        cluster.restart_node(0);
+    }
 }
