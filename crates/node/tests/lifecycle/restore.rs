@@ -547,9 +547,8 @@ fn delete_merged_inputs_beside_missing_object_unless_they_hold_its_bytes() {
     }
 }
 
-/// Uploads a JSON stream of 1,000 messages and its fork, and deletes the fork's first object. Returns the size of
-/// a message.
-async fn lose_first_object_of_json_fork(launcher: &mut Launcher) -> u64 {
+/// Uploads a JSON stream of 1,000 messages and its fork. Returns the size of a message, and the fork's first object.
+async fn upload_json_fork(launcher: &mut Launcher) -> (u64, Path) {
     let (_machines, processes) = recoveries::create_cluster_with_one_group(launcher).await;
     let router = processes[0].wait_for_router().await;
     let message = format!("\x1e\"{}\"", "x".repeat(10_000));
@@ -568,8 +567,23 @@ async fn lose_first_object_of_json_fork(launcher: &mut Launcher) -> u64 {
     drop(processes);
     let objects = copy_objects(launcher, 0).await;
     let first_path = objects.keys().find(|path| !source_objects.contains_key(path)).unwrap();
-    launcher.object_store.delete(first_path).await.unwrap();
-    message.len() as u64
+    (message.len() as u64, first_path.clone())
+}
+
+/// Returns the size of a message.
+async fn lose_first_object_of_json_fork(launcher: &mut Launcher) -> u64 {
+    let (message_bytes, first_path) = upload_json_fork(launcher).await;
+    launcher.object_store.delete(&first_path).await.unwrap();
+    message_bytes
+}
+
+#[test]
+fn keep_start_of_json_fork_whose_message_spans_two_objects() {
+    run_test(async |mut launcher| {
+        let (message_bytes, _) = upload_json_fork(&mut launcher).await;
+        let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 1).await;
+        assert_eq!((info.start_offset.0, info.tail_offset.0), (0, 1000 * message_bytes));
+    });
 }
 
 #[test]
@@ -583,9 +597,21 @@ fn start_json_fork_at_message_after_accepted_loss() {
     });
 }
 
-/// A known issue: see journal/bugs/resumed-restore-starts-fork-inside-message.md.
 #[test]
-#[should_panic(expected = "the fork starts inside a message")]
+fn start_json_fork_at_message_after_inherited_loss() {
+    run_test(async |mut launcher| {
+        let message_bytes = lose_first_object_of_json_fork(&mut launcher).await;
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        let cluster_id = Some(processes[0].node.get_descriptor().unwrap().cluster_id);
+        drop(processes);
+        let options = RestoreOptions { cluster_id, ..Default::default() };
+        let info = get_stream_info(&run_restore(&mut launcher, options).await.unwrap()[0], 1).await;
+        assert_eq!(info.start_offset.0, (8_u64 << 20).next_multiple_of(message_bytes));
+    });
+}
+
+#[test]
 fn start_json_fork_at_message_after_resumed_restore() {
     run_test(async |mut launcher| {
         let message_bytes = lose_first_object_of_json_fork(&mut launcher).await;
@@ -606,6 +632,6 @@ fn start_json_fork_at_message_after_resumed_restore() {
         sleep(2 * UPLOAD_DELAY).await;
         let info = get_stream_info(&processes[0], 1).await;
         assert_eq!(info.tail_offset.0, 1000 * message_bytes);
-        assert_eq!(info.start_offset.0 % message_bytes, 0, "the fork starts inside a message");
+        assert_eq!(info.start_offset.0, (8_u64 << 20).next_multiple_of(message_bytes));
     });
 }

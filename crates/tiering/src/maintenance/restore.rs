@@ -3,7 +3,6 @@
 //! Each object is verified, indexed through the log, and copied into this cluster's prefix. The source
 //! is only read, so a restore can be abandoned or repeated, and two clusters never share an object.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,7 +17,6 @@ use tailwater_types::{
 use tokio::time::{Instant, sleep};
 
 use super::merge::WRITER_OPTIONS;
-use super::restore_messages::MessageAligner;
 use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
@@ -94,19 +92,17 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let stored_objects: Vec<_> =
             plan.objects.iter().map(|object| *plan.substitutes.get(&object.key).unwrap_or(object)).collect();
-        let aligner =
-            (!plan.missing_segments.is_empty()).then(|| RefCell::new(MessageAligner::new(next_segment)));
-        let mut restored_ranges = Vec::new();
+        let (mut restored_ranges, mut end) = (Vec::new(), next_segment);
         for (index, &object) in plan.objects.iter().enumerate() {
             let substitute =
                 plan.substitutes.get(&object.key).map(|&stored| (stored, &stored_objects[index + 1..]));
             let first_run_index = std::mem::take(&mut next_run_index);
-            if self.restore_object(bucket, object, substitute, first_run_index, aligner.as_ref()).await? {
+            if self.restore_object(bucket, object, substitute, first_run_index, end).await? {
                 restored_ranges.push(get_segments(&object));
+                end = get_segments(&object).end;
             }
             self.context.restore_errors.lock().remove(&self.led_group.group);
         }
-        let end = restored_ranges.last().map_or(next_segment, |last| last.end);
         if !subtract_ranges(SegmentId(0)..end, restored_ranges.into_iter()).is_empty() {
             // A restore of this cluster must not take the inherited gaps for missing objects. This list
             // needs no delete access, because the group has replaced no object yet.
@@ -143,7 +139,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         object: ObjectDescriptor,
         substitute: Option<(ObjectDescriptor, &[ObjectDescriptor])>,
         first_run_index: u64,
-        aligner: Option<&RefCell<MessageAligner>>,
+        restored_end: SegmentId,
     ) -> Result<bool> {
         let ObjectDescriptor {
             key,
@@ -173,8 +169,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         };
         let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
         let upload = self.upload_object(identity, &segment);
-        let (uploaded, run_count) =
-            futures::try_join!(upload, self.restore_runs(bucket, object, input, first_run_index, aligner))?;
+        let (uploaded, run_count) = futures::try_join!(
+            upload,
+            self.restore_runs(bucket, object, input, first_run_index, restored_end)
+        )?;
         self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;
         self.context.metrics.restored_bytes.add(byte_count);
         Ok(true)
@@ -218,7 +216,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         object: ObjectDescriptor,
         input: StoredSegment,
         first_run_index: u64,
-        aligner: Option<&RefCell<MessageAligner>>,
+        restored_end: SegmentId,
     ) -> Result<u64> {
         let load_count = async || Ok(load_group_count(&bucket.store, self.context.bucket.cluster_id).await?);
         let group_count = *self.limits.group_count.get_or_try_init(|| self.retry_request(load_count)).await?;
@@ -232,8 +230,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     build_catalog_path(bucket.cluster_id)
                 )));
             }
-            if let Some(mut aligner) = aligner.map(RefCell::borrow_mut) {
-                runs.iter_mut().for_each(|(run, first_separator)| aligner.align_start(run, *first_separator));
+            for (run, first_separator) in &mut runs {
+                self.align_start(run, *first_separator, restored_end).await?;
             }
             let run_indexes = next_run_index..next_run_index + runs.len() as u64;
             let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, (run, _))| {

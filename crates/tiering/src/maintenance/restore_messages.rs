@@ -1,42 +1,40 @@
 //! Keeps a JSON stream that has lost an object from starting inside a message.
 //!
 //! Appends hold whole messages. Only the copy of a fork, which is hidden until it ends, can span two objects with one.
+//! The decision uses the restored rows alone, so it is the same in every attempt and on every leader.
 
-use std::collections::BTreeMap;
+use tailwater_streams::{StreamDescriptor, locate_range};
+use tailwater_types::{MediaType, RunSummary, SegmentId, StreamOffset};
 
-use tailwater_streams::StreamDescriptor;
-use tailwater_types::{MediaType, RunSummary, SegmentId, StreamId, StreamOffset};
+use super::{GroupTask, Result};
+use crate::TieringHost;
 
-pub(super) struct MessageAligner {
-    /// Whether this attempt of the restore sees every object.
-    is_complete: bool,
-    /// For each stream whose last run was hidden, the end of that run, or `None` if no message has started since
-    /// its last gap.
-    hidden_ends: BTreeMap<StreamId, Option<StreamOffset>>,
-}
-
-impl MessageAligner {
-    /// The runs before `first_segment` are already restored.
-    pub fn new(first_segment: SegmentId) -> Self {
-        Self { is_complete: first_segment == SegmentId(0), hidden_ends: BTreeMap::new() }
-    }
-
-    /// If `run` follows a gap, moves its stream's start to `first_separator`, or to the end of the run.
-    pub fn align_start(&mut self, run: &mut RunSummary, first_separator: Option<StreamOffset>) {
-        let Ok(mut descriptor) = StreamDescriptor::decode(&run.descriptor) else { return };
-        if !MediaType::Json.matches_content_type(&descriptor.content_type) {
-            return;
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// If `run` starts inside a message whose earlier bytes are not restored, moves its stream's start to
+    /// `first_separator`, or to the end of the run. The objects before `restored_end` must be committed.
+    pub(super) async fn align_start(
+        &self,
+        run: &mut RunSummary,
+        first_separator: Option<StreamOffset>,
+        restored_end: SegmentId,
+    ) -> Result<()> {
+        let (start, boundary) = (run.range.start, first_separator.unwrap_or(run.range.end));
+        if start == StreamOffset::ZERO || boundary == start {
+            return Ok(());
         }
-        let previous_end = self.hidden_ends.remove(&run.stream_id);
-        let follows_gap = previous_end.map_or(self.is_complete, |end| end < Some(run.range.start));
-        let boundary = first_separator.unwrap_or(run.range.end);
-        if follows_gap && boundary > run.range.start {
+        let Ok(mut descriptor) = StreamDescriptor::decode(&run.descriptor) else { return Ok(()) };
+        if !MediaType::Json.matches_content_type(&descriptor.content_type) {
+            return Ok(());
+        }
+        self.wait_for_header(|header| header.restore.next_segment >= restored_end).await;
+        let (name, stream_id, previous_byte) =
+            (run.name.clone(), run.stream_id, StreamOffset(start.0 - 1)..start);
+        let parts =
+            self.read_view(move |view, _| Ok(locate_range(view, &name, stream_id, previous_byte)?)).await?;
+        if parts.is_none() {
             descriptor.lifecycle.start_offset = descriptor.lifecycle.start_offset.max(boundary);
             run.descriptor = descriptor.encode();
         }
-        if descriptor.is_deleted {
-            let has_message_start = !follows_gap || first_separator.is_some();
-            self.hidden_ends.insert(run.stream_id, has_message_start.then_some(run.range.end));
-        }
+        Ok(())
     }
 }
