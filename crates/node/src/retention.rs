@@ -74,19 +74,32 @@ impl RetentionAgreement {
     }
 
     /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
-    /// longest that the others have, once a majority of the live members has answered.
+    /// longest that the others have, once a majority of the live members has answered. Unless one of those has a
+    /// value, as after an upgrade, it must include every active member.
     async fn find_longest_retention(&self) -> Option<u64> {
         let request = ControlRequest::GetRetention(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes(&self.cluster.list_other_member_addresses(), &request).await;
-        let member_count = results.len();
+        let (map, own_id) = (self.cluster.get_map(), self.node.config.node_id);
+        let (addresses, states): (Vec<_>, Vec<_>) = (map.iter_members().filter(|&(node, _)| node != own_id))
+            .map(|(node, member)| {
+                (
+                    self.node.addresses.find_address(node).unwrap_or_else(|| member.address.clone()),
+                    member.state,
+                )
+            })
+            .unzip();
+        let results = self.node.call_nodes::<Option<RetentionReport>>(&addresses, &request).await;
+        let has_all_active = (results.iter().zip(&states))
+            .all(|(result, &state)| matches!(result, Ok(Some(_))) || state != MemberState::Active);
         let reports: Vec<RetentionReport> = results.into_iter().filter_map(|result| result.ok()?).collect();
-        if reports.len() == member_count {
+        if reports.len() == states.len() {
             return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
         }
-        let map = self.cluster.get_map();
         let live_count = map.iter_members().filter(|(_, member)| member.state != MemberState::Dead).count();
         let values = reports.iter().map(|report| report.effective_ms.unwrap_or(report.configured_ms));
-        (self.effective_ms.lock().is_none() && 2 * (reports.len() + 1) > live_count)
+        let has_value = reports.iter().any(|report| report.effective_ms.is_some());
+        (self.effective_ms.lock().is_none()
+            && 2 * (reports.len() + 1) > live_count
+            && (has_all_active || has_value))
             .then(|| values.fold(0, u64::max))
     }
 
