@@ -388,3 +388,12 @@ Not yet checked.
 |---|---|
 | `serve_without_bucket_after_crash_and_wait_for_operator_after_reboot` is now `serve_without_bucket_until_restart_and_then_wait_for_operator` | It required the behaviour that [reused offsets](bugs/moved-sole-voter-serves-without-bucket.md). It now requires a refusal after a crash, service after `trust-disk`, and service of a running sole voter without the bucket |
 | The simulator's `move_and_return` reboots a survivor's old machine in half of the runs, not in all | The reboot excused that bug |
+
+## Erasure on a full disk, and expiry after an upgrade
+
+Not yet checked by somebody else.
+
+- `keep_erasure_within_free_space_of_disk` was expected to fail. It now gives its nodes the URL of a directory, since the limit applies only to those,
+  and also checks that a remote bucket has no limit. Its sizes and durations are unchanged.
+- `expire_streams_after_upgrade_beside_dead_member` ran for 20 s with a `repair_timeout` of 5 minutes, so its member was stopped and not dead.
+  Expiry in that state [deleted streams](bugs/mistyped-retention-deletes-streams.md). It now has a `repair_timeout` of 5 s.

@@ -118,8 +118,8 @@ pub(crate) enum ControlRequest {
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
-    /// Answered with whether the receiver can write to and read from the object store.
-    ProbeStore,
+    /// Answered with a `ProbeResult`. It has the target of the sender's failed GET, if any.
+    ProbeStore(Option<tailwater_tiering::ObjectRange>),
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
     FindCatalog(ClusterId),
     /// Answered in the same way, for an object.

@@ -46,9 +46,9 @@ impl Node {
                     None => None,
                 })
             }
-            ControlRequest::ProbeStore => codec::encode(&match running {
-                Some(running) => running.store_monitor.probe_store_for_peer().await,
-                None => false,
+            ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
+                Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,
+                None => crate::store_access::ProbeResult::Failed,
             }),
             ControlRequest::Recover(request) => codec::encode(&match running {
                 _ if request.node_id != local.config.node_id

@@ -1,6 +1,7 @@
 //! A node that belongs to a cluster, and the checks that precede its recovery.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tailwater_placement::ClusterDescriptor;
 
@@ -29,6 +30,8 @@ pub struct JoinedNode {
     pub(crate) status_collector: StatusCollector,
     pub(crate) position_records: Arc<PositionRecords>,
     pub(crate) trust_requester: TrustRequester,
+    /// Whether the object store is a directory, and so may use the node's disk. Set by the startup checks.
+    pub(crate) is_store_local: AtomicBool,
 }
 
 impl JoinedNode {
@@ -44,6 +47,7 @@ impl JoinedNode {
             stop_claims: StopClaims::new(node, &cluster, &binding, &position_records),
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
+            is_store_local: AtomicBool::new(false),
             binding,
             ownership,
             recovery_records,
@@ -71,6 +75,8 @@ impl JoinedNode {
         url: &str,
         endpoint: Option<&str>,
     ) -> Result<StopClaim, NodeError> {
+        let is_store_local = url.is_empty() || url.to_ascii_lowercase().starts_with("file:");
+        self.is_store_local.store(is_store_local, Ordering::Relaxed);
         self.duplicate_detector.wait_for_exclusive_id().await?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
         let environment = &self.node.environment;

@@ -29,7 +29,7 @@ pub(crate) async fn run_maintenance(
     futures::try_join!(
         run_checkpoints(node, shared),
         run_jobs(jobs, |job| job.run(node, shared)),
-        maintain_disk(node, shared),
+        maintain_disk(node, shared, joined.is_store_local.load(Ordering::Relaxed)),
         compact_rows(node, shared),
         crate::erasure::erase_superseded_files(node, shared),
         running.disk_monitor.watch_disk(),
@@ -47,7 +47,7 @@ pub(crate) async fn run_maintenance(
 }
 
 /// Prepares WAL files, and watches the free space and the replica store's write errors.
-async fn maintain_disk(node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
+async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) -> Result<(), NodeError> {
     let max_wal_bytes = MAX_WAL_BYTES.min(node.config.memory_budget_bytes / 2);
     let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
     loop {
@@ -61,6 +61,10 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared) -> Result<(), NodeErro
         };
         let is_full = available_bytes < reserved_bytes;
         shared.tiering.set_disk_full(is_full);
+        if is_store_local {
+            // Only erasure frees the bucket's space, so it may use all of the reserve but what checkpoints need.
+            shared.tiering.set_spare_disk_bytes(available_bytes.saturating_sub(reserved_bytes / 4));
+        }
         if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(
                 is_full,

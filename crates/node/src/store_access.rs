@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_tiering::get_transfer_timeout;
+use serde::{Deserialize, Serialize};
+use tailwater_tiering::{ObjectRange, get_transfer_timeout};
 use tailwater_types::{GroupId, ObjectDescriptor};
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +30,15 @@ const MIN_FAILED_PROBE_COUNT: u32 = 3;
 const PROBED_PEER_COUNT: usize = 2;
 /// A missing catalog is logged once in this many checks.
 const CHECKS_PER_ERROR: u64 = 30;
+
+/// A peer's access to the object store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ProbeResult {
+    Failed,
+    /// The peer reaches the store, but the sender's failed GET fails there too.
+    RangeUnreadable,
+    Succeeded,
+}
 
 /// Probes this node's access to the object store.
 pub(crate) struct StoreMonitor {
@@ -105,15 +115,24 @@ impl StoreMonitor {
     }
 
     /// Answers [`ControlRequest::ProbeStore`]. A node whose own requests fail does not invite more of them.
-    pub(crate) async fn probe_store_for_peer(&self) -> bool {
+    pub(crate) async fn probe_store_for_peer(&self, failed_range: Option<ObjectRange>) -> ProbeResult {
         let tiering = &self.shared.tiering;
         let probe = async {
-            tiering.get_failed_put_bytes() == 0
-                && !tiering.has_failed_get()
-                && self.binding.read_catalog(OWN_PROBE_TIMEOUT).await == Some(true)
-                && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await
+            if tiering.get_failed_put_bytes() > 0
+                || self.binding.read_catalog(OWN_PROBE_TIMEOUT).await != Some(true)
+            {
+                ProbeResult::Failed
+            } else if let Some(range) = failed_range
+                && !tiering.probe_range(range, OWN_PROBE_TIMEOUT).await
+            {
+                ProbeResult::RangeUnreadable
+            } else if !tiering.has_failed_get() && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await {
+                ProbeResult::Succeeded
+            } else {
+                ProbeResult::Failed
+            }
         };
-        timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(false)
+        timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(ProbeResult::Failed)
     }
 
     /// Answers [`ControlRequest::FindObject`].
@@ -143,13 +162,23 @@ impl StoreMonitor {
         results.into_iter().map(Result::unwrap_or_default).collect()
     }
 
-    /// Returns whether any of a few random peers reaches the store.
+    /// Returns whether any of a few random peers reaches the store. If none does and the failed GET also fails on
+    /// one of them, its cause is the object and not this node.
     async fn probe_store_on_peers(&self) -> bool {
         let mut addresses = self.node.addresses.list_peer_addresses(self.node.config.node_id);
         let first_index = self.node.generate_random_number() as usize % addresses.len().max(1);
         addresses.rotate_left(first_index);
         addresses.truncate(PROBED_PEER_COUNT);
-        let results = self.node.call_nodes(&addresses, &ControlRequest::ProbeStore).await;
-        results.into_iter().any(|result| result.unwrap_or(false))
+        let failed_range = self.shared.tiering.get_failed_range();
+        let results =
+            self.node.call_nodes(&addresses, &ControlRequest::ProbeStore(failed_range.clone())).await;
+        let results: Vec<ProbeResult> = results.into_iter().flatten().collect();
+        if results.contains(&ProbeResult::Succeeded) {
+            return true;
+        }
+        if let Some(range) = failed_range.filter(|_| results.contains(&ProbeResult::RangeUnreadable)) {
+            self.shared.tiering.clear_failed_range(&range);
+        }
+        false
     }
 }

@@ -11,6 +11,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 
 use crate::metrics::{RequestDurations, measure_request};
@@ -109,6 +110,13 @@ pub(crate) struct ListPage {
     pub objects: Vec<(ObjectKey, u64)>,
     /// Where the next page starts. Absent at the end.
     pub next_offset: Option<Path>,
+}
+
+/// The target of a GET.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ObjectRange {
+    path: String,
+    range: Range<u64>,
 }
 
 /// The part of the object store that belongs to one cluster.
@@ -268,6 +276,22 @@ impl Bucket {
 
     pub fn has_failed_get(&self) -> bool {
         self.failed_get.lock().is_some()
+    }
+
+    pub fn get_failed_range(&self) -> Option<ObjectRange> {
+        self.failed_get.lock().clone().map(|(path, range)| ObjectRange { path: path.into(), range })
+    }
+
+    pub fn clear_failed_range(&self, failed: &ObjectRange) {
+        self.failed_get
+            .lock()
+            .take_if(|(path, range)| path.as_ref() == failed.path && *range == failed.range);
+    }
+
+    /// Returns whether the store answers a GET of `target`. A failure is not recorded.
+    pub async fn probe_range(&self, target: ObjectRange, timeout: Duration) -> bool {
+        let result = send_request(timeout, self.store.get_range(&target.path.into(), target.range)).await;
+        !result.is_err_and(|error| !error.is_not_found())
     }
 
     /// Returns whether the store now answers the failed GET, if any.

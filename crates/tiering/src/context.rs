@@ -14,8 +14,10 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::bucket::Bucket;
+use crate::bucket::ObjectRange;
 use crate::budget::{RateLimit, UploadWindow};
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
+use crate::disk_space::DiskSpace;
 use crate::metrics::RequestDurations;
 use crate::missing_objects::MissingObjects;
 use crate::{LifecycleConfig, TieringMetrics};
@@ -117,6 +119,7 @@ pub struct TieringContext {
     pub(crate) next_warning: Mutex<Option<Instant>>,
     pub(crate) upload_window: UploadWindow,
     pub(crate) is_disk_full: AtomicBool,
+    pub(crate) disk_space: DiskSpace,
     accepted_epoch: AtomicU32,
 }
 
@@ -135,6 +138,7 @@ impl TieringContext {
         Arc::new(Self {
             upload_window: UploadWindow::new(config.max_concurrent_uploads),
             is_disk_full: AtomicBool::new(false),
+            disk_space: DiskSpace::default(),
             config,
             bucket,
             replicas,
@@ -163,6 +167,26 @@ impl TieringContext {
     /// Repeats that GET, if any. Returns whether the store answers within `timeout`.
     pub async fn probe_download(&self, timeout: Duration) -> bool {
         self.bucket.repeat_failed_get(timeout).await
+    }
+
+    /// Returns the target of that GET.
+    pub fn get_failed_range(&self) -> Option<ObjectRange> {
+        self.bucket.get_failed_range()
+    }
+
+    /// Stops counting the GET of `failed` against this node's access to the store.
+    pub fn clear_failed_range(&self, failed: &ObjectRange) {
+        self.bucket.clear_failed_range(failed);
+    }
+
+    /// Returns whether the store answers a GET of `target`, which has failed on another node, within `timeout`.
+    pub async fn probe_range(&self, target: ObjectRange, timeout: Duration) -> bool {
+        self.bucket.probe_range(target, timeout).await
+    }
+
+    /// Limits the outputs of rewrites, for a bucket that may be on the node's disk.
+    pub fn set_spare_disk_bytes(&self, spare_bytes: u64) {
+        self.disk_space.set_spare_bytes(spare_bytes);
     }
 
     /// Suspends merges, whose outputs stay beside their inputs for a while. The bucket may be on the same disk.

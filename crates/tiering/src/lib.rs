@@ -16,6 +16,7 @@ mod budget;
 mod catalog;
 mod confirmation;
 mod context;
+mod disk_space;
 mod flush;
 mod history;
 mod host;
@@ -32,7 +33,7 @@ mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store, build_store_with_resolver};
 pub use bucket::{
-    RequestError, format_object_path, get_transfer_timeout, parse_object_path, retry_with_limit,
+    ObjectRange, RequestError, format_object_path, get_transfer_timeout, parse_object_path, retry_with_limit,
 };
 pub use catalog::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, delete_catalog, find_catalog,

@@ -32,6 +32,8 @@ pub struct StoreState {
     pub max_put_bytes: Option<usize>,
     /// Larger ranges fail.
     pub max_get_bytes: Option<u64>,
+    /// A GET whose path contains this text fails.
+    pub unreadable_path: Option<&'static str>,
     /// The rate of a link that concurrent PUTs share equally.
     pub put_bytes_per_second: Option<usize>,
     /// The share of requests that fail without effect.

@@ -119,10 +119,14 @@ impl ObjectStore for FaultyStore {
         self.state.lock().get_count += usize::from(!options.head);
         self.observer.as_ref().inspect(|observer| observer.record_get(path));
         let (path, is_head) = (path.clone(), options.head);
+        let is_unreadable =
+            !is_head && self.state.lock().unreadable_path.is_some_and(|text| path.as_ref().contains(text));
         let get = |store: Self| async move { store.objects.get_opts(&path, options).await };
         let mut result = self.send_request(RequestKind::Get, get).await?;
         let max_bytes = self.state.lock().max_get_bytes.filter(|_| !is_head);
-        if max_bytes.is_some_and(|max_bytes| result.range.end - result.range.start > max_bytes) {
+        if is_unreadable
+            || max_bytes.is_some_and(|max_bytes| result.range.end - result.range.start > max_bytes)
+        {
             return Err(self.convert_fault(Fault::Failed));
         }
         if self.state.may_corrupt_content()

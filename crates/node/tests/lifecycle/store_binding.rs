@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use tailwater_node::InitError;
 use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
-use tailwater_types::{Bytes, Operation, Outcome, ReadRequest, ReadStart};
+use tailwater_types::{Operation, Outcome, ReadRequest, ReadStart, StreamName};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -334,6 +334,37 @@ fn keep_nodes_from_starting_on_outdated_copy_at_new_url() {
     });
 }
 
+/// Reads the first `stream_count` streams concurrently.
+async fn count_failed_reads(process: &Process, stream_count: usize) -> usize {
+    let router = process.wait_for_router().await;
+    let reads = (0..stream_count).map(build_name).map(|name| {
+        let start = ReadStart::Beginning;
+        router.submit_read(ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false })
+    });
+    futures::future::join_all(reads).await.iter().filter(|result| !matches!(result, Ok(Ok(_)))).count()
+}
+
+#[test]
+fn keep_leadership_while_object_is_unreadable_on_every_node() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(30)).await;
+        let count_leaders = || futures::future::join_all(processes.iter().map(count_led_groups));
+        let leader_counts = count_leaders().await;
+        store.state.lock().unreadable_path = Some("/0/");
+        assert_eq!(count_failed_reads(&processes[0], 1).await, 1);
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(count_leaders().await, leader_counts);
+
+        let get_count = store.state.lock().get_count;
+        sleep(Duration::from_secs(20)).await;
+        assert!(store.state.lock().get_count < get_count + 20, "the node still repeats the GET");
+    });
+}
+
 #[test]
 fn yield_leadership_while_only_large_gets_fail() {
     run_test(async |mut launcher| {
@@ -345,18 +376,7 @@ fn yield_leadership_while_only_large_gets_fail() {
         wait_until_trimmed(&processes).await;
         // The catalog is smaller.
         store.state.lock().max_get_bytes = Some(90);
-        let router = processes[0].wait_for_router().await;
-        let reads = (0..STREAM_COUNT).map(build_name).map(|name| {
-            let start = ReadStart::Beginning;
-            router.submit_read(ReadRequest {
-                name,
-                start,
-                max_bytes: 100,
-                renews_ttl: false,
-                subscribes: false,
-            })
-        });
-        futures::future::join_all(reads).await;
+        count_failed_reads(&processes[0], STREAM_COUNT).await;
         sleep(Duration::from_secs(10)).await;
         check_streams(&processes[0], STREAM_COUNT).await;
         store.state.lock().max_get_bytes = None;
@@ -414,49 +434,86 @@ fn keep_nodes_from_starting_on_bucket_rolled_back_at_same_url() {
     });
 }
 
-/// A known issue: see journal/bugs/erasure-fills-local-disk.md. The bucket's growth stands for that of a `file://`
-/// bucket on the node's disk.
+/// Uploads two streams of `stream_bytes` in each group. Returns one name of each pair.
+async fn upload_stream_pairs(processes: &[Process], stream_bytes: usize) -> Vec<StreamName> {
+    let router = processes[0].wait_for_router().await;
+    let (group_count, mut generator) = (8, StdRng::seed_from_u64(1));
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    let mut second_names = Vec::new();
+    for group in 0..group_count {
+        let names = (0..STREAM_COUNT).map(build_name).filter(|name| name.get_group(group_count).0 == group);
+        for (index, name) in names.take(2).enumerate() {
+            let mut data = vec![0; stream_bytes];
+            generator.fill_bytes(&mut data);
+            router.submit_write(name.clone(), build_append(data)).await.unwrap();
+            second_names.extend((index == 1).then_some(name));
+        }
+    }
+    wait_until_trimmed(processes).await;
+    sleep(Duration::from_secs(10)).await;
+    second_names
+}
+
+async fn get_bucket_bytes(launcher: &Launcher) -> u64 {
+    let listing = launcher.object_store.list(None).map(Result::unwrap).collect::<Vec<_>>().await;
+    let objects = listing.iter().filter(|object| parse_object_path(&object.location).is_some());
+    objects.map(|object| object.size).sum()
+}
+
+/// The bucket's growth stands for that of a `file://` bucket on the node's disk.
 #[test]
-#[should_panic(expected = "erasure writes more than the disk's free space")]
 fn keep_erasure_within_free_space_of_disk() {
-    const FREE_BYTES: usize = 2 << 20;
+    const FREE_BYTES: u64 = 2 << 20;
+    for (store_url, is_local) in [("file:///bucket", true), ("", true), ("s3://bucket", false)] {
+        run_test(async |mut launcher| {
+            enable_frequent_erasure(&mut launcher);
+            (launcher.store_url, launcher.lifecycle.gc_grace) = (store_url, Duration::from_secs(300));
+            let (machines, processes) = launcher.create_cluster().await;
+            let deleted_names = upload_stream_pairs(&processes, FREE_BYTES as usize / 4).await;
+            let max_bucket_bytes = get_bucket_bytes(&launcher).await + FREE_BYTES;
+            for Machine { disk, .. } in &machines {
+                disk.set_capacity(disk.get_used_bytes() + FREE_BYTES);
+            }
+            sleep(Duration::from_secs(5)).await;
+            assert!(get_bucket_bytes(&launcher).await <= max_bucket_bytes);
+            let router = processes[0].wait_for_router().await;
+            for name in deleted_names {
+                router.submit_write(name, Operation::Delete).await.unwrap();
+            }
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(get_bucket_bytes(&launcher).await <= max_bucket_bytes, is_local, "{store_url}");
+        });
+    }
+}
+
+#[test]
+fn finish_erasure_in_steps_on_disk_that_holds_the_bucket() {
+    const STREAM_BYTES: u64 = 256 << 10;
     run_test(async |mut launcher| {
         enable_frequent_erasure(&mut launcher);
-        launcher.lifecycle.gc_grace = Duration::from_secs(300);
-        let (machines, processes) = launcher.create_cluster().await;
+        (launcher.store_url, launcher.lifecycle.gc_grace) = ("file:///bucket", Duration::from_secs(3));
+        launcher.seed_count = 1;
+        let machine = Machine::default();
+        let processes = [launcher.start_node(1, &machine).unwrap()];
+        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        let deleted_names = upload_stream_pairs(&processes, STREAM_BYTES as usize).await;
+        let (initial_bytes, disk) = (get_bucket_bytes(&launcher).await, &machine.disk);
+        // The space above the limit for rewrites holds three of the eight copies.
+        let min_available_bytes = processes[0].node.get_config().get_budgets().reserved_disk_bytes / 4;
+        let max_bucket_bytes = initial_bytes + 3 * STREAM_BYTES;
+        let update_capacity = async || {
+            let bucket_bytes = get_bucket_bytes(&launcher).await;
+            assert!(bucket_bytes <= max_bucket_bytes, "erasure has used the disk's last free space");
+            disk.set_capacity(disk.get_used_bytes() + min_available_bytes + max_bucket_bytes - bucket_bytes);
+            bucket_bytes
+        };
+        update_capacity().await;
+        sleep(Duration::from_secs(1)).await;
         let router = processes[0].wait_for_router().await;
-        let (group_count, mut generator) = (8, StdRng::seed_from_u64(1));
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
-        // Each group has a stream that stays and a stream that is deleted.
-        let mut deleted_names = Vec::new();
-        for group in 0..group_count {
-            let names =
-                (0..STREAM_COUNT).map(build_name).filter(|name| name.get_group(group_count).0 == group);
-            for (index, name) in names.take(2).enumerate() {
-                let mut data = vec![0; FREE_BYTES / 4];
-                generator.fill_bytes(&mut data);
-                router.submit_write(name.clone(), build_append(data)).await.unwrap();
-                deleted_names.extend((index == 1).then_some(name));
-            }
-        }
-        wait_until_trimmed(&processes).await;
-        sleep(Duration::from_secs(10)).await;
-
-        let get_bucket_bytes =
-            async || copy_objects(&launcher, 0).await.values().map(Bytes::len).sum::<usize>();
-        let max_bucket_bytes = get_bucket_bytes().await + FREE_BYTES;
-        for Machine { disk, .. } in &machines {
-            disk.set_capacity(disk.get_used_bytes() + FREE_BYTES as u64);
-        }
-        sleep(Duration::from_secs(5)).await;
-        assert!(get_bucket_bytes().await <= max_bucket_bytes);
+        let removed_bytes = deleted_names.len() as u64 * STREAM_BYTES;
         for name in deleted_names {
             router.submit_write(name, Operation::Delete).await.unwrap();
         }
-        sleep(Duration::from_secs(15)).await;
-        assert!(
-            get_bucket_bytes().await <= max_bucket_bytes,
-            "erasure writes more than the disk's free space"
-        );
+        wait_until(async || update_capacity().await < initial_bytes - removed_bytes + STREAM_BYTES / 2).await;
     });
 }

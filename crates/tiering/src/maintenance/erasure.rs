@@ -112,7 +112,11 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             })
         });
         // `next_segment` requires commits in order. After a failure, the sweep deletes the later outputs.
-        let mut rewrites = pin!(rewrites.try_flatten().try_buffered(MAX_REWRITES_PER_GROUP));
+        // They must not take the disk space that the first one needs.
+        let max_output_bytes = MAX_REWRITES_PER_GROUP as u64 * task.limits.max_object_bytes;
+        let rewrite_count =
+            if task.context.disk_space.is_below(max_output_bytes) { 1 } else { MAX_REWRITES_PER_GROUP };
+        let mut rewrites = pin!(rewrites.try_flatten().try_buffered(rewrite_count));
         while let Some((inputs, rewrite)) = rewrites.try_next().await? {
             progress.next_segment = SegmentId(inputs[inputs.len() - 1].last_segment.0 + 1);
             if self.commit_rewrite(&inputs, rewrite, progress.clone()).await? {

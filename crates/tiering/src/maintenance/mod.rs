@@ -65,6 +65,10 @@ enum MaintenanceError {
     DeletionSuspended,
     #[error("object store request failed: {0}")]
     Request(#[from] RequestError),
+    #[error(
+        "the disk has no space for a rewritten object of {0} bytes; deleting replaced objects may free some"
+    )]
+    DiskFull(u64),
     #[error("cannot read rows: {0}")]
     Rows(#[from] io::Error),
     #[error("object {key:?} is corrupt: {cause}")]
@@ -241,9 +245,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             MaintenanceError::Outdated => {
                 tracing::debug!(%group, pass, %error, "maintenance was interrupted")
             }
-            MaintenanceError::Request(_) | MaintenanceError::Unavailable(_)
+            MaintenanceError::Request(_)
+            | MaintenanceError::Unavailable(_)
+            | MaintenanceError::DiskFull(_)
                 if !self.context.take_warning_permit() => {}
-            MaintenanceError::Request(_) | MaintenanceError::Unavailable(_) => {
+            MaintenanceError::Request(_)
+            | MaintenanceError::Unavailable(_)
+            | MaintenanceError::DiskFull(_) => {
                 tracing::warn!(%group, pass, %error, "maintenance failed")
             }
             _ => tracing::error!(%group, pass, %error, "maintenance failed"),
