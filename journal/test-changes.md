@@ -397,3 +397,15 @@ Not yet checked by somebody else.
   and also checks that a remote bucket has no limit. Its sizes and durations are unchanged.
 - `expire_streams_after_upgrade_beside_dead_member` ran for 20 s with a `repair_timeout` of 5 minutes, so its member was stopped and not dead.
   Expiry in that state [deleted streams](bugs/mistyped-retention-deletes-streams.md). It now has a `repair_timeout` of 5 s.
+
+## A majority of outdated voters supersedes a cluster
+
+Not yet checked by somebody else.
+
+`own_bucket_after_power_loss_if_one_voter_is_current` rolled back two of three disks without a repair, and required the cluster to use the bucket. That is the
+behavior that [reused offsets](bugs/snapshots-beside-current-voter.md). Two tests in `ownership/positions.rs` replace it, and also read every stream:
+
+- `own_bucket_after_power_loss_if_outdated_voters_have_rejoined` has the case for which it was written: two backups that have caught up, but not published.
+- `own_bucket_after_power_loss_if_one_voter_is_outdated` has one backup.
+
+`supersede_snapshots_of_which_only_a_majority_lacks_a_position` was expected to fail. It now requires `superseded` in two starts, and all streams on the latest disks.

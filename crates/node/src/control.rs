@@ -138,7 +138,7 @@ pub(crate) enum ControlRequest {
     ReadUncommitted(crate::forced_recovery::UncommittedRequest),
     /// Answered with an `Option<ManifestPage>`.
     ReadManifest(crate::manifest_check::ManifestRequest),
-    /// Answered with an `Option<DirectoryAge>`, which only a running node of that cluster fills.
+    /// Answered with an `Option<DirectoryReport>`, which only a running node of that cluster fills.
     CheckOutdated(ClusterId),
     /// Answered with an `Option<RetentionReport>`, which only a running node of that cluster fills.
     GetRetention(ClusterId),

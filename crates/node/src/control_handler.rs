@@ -74,7 +74,7 @@ impl Node {
                 })
             }
             ControlRequest::CheckOutdated(cluster_id) => codec::encode(
-                &find_running(cluster_id).and_then(|running| running.ownership_service.get_directory_age()),
+                &find_running(cluster_id).map(|running| running.ownership_service.build_directory_report()),
             ),
             ControlRequest::GetRetention(cluster_id) => {
                 codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))

@@ -3,14 +3,17 @@
 //! Other voters fence an old directory. Where they are absent, as with one replica or around a forced recovery,
 //! or are old copies themselves, only the bucket can. [`DirectoryState`] and [`VoteRestriction`] list the consequences.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tailwater_replication::{DirectoryState, VoteRestriction};
-use tailwater_tiering::{OwnerRecords, TieringContext, get_transfer_timeout};
+use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
+use tailwater_types::GroupId;
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
@@ -26,6 +29,14 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Elections wait for a claim, so a superseded cluster looks for one more often.
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The replicas that vote as lost, because they have not rejoined since the positions that their directory lacks.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SuspectedReplicas {
+    pub groups: BTreeSet<GroupId>,
+    /// The branches of those positions.
+    pub branch_ids: Vec<BranchId>,
+}
+
 pub(crate) struct DirectoryCheck {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
@@ -35,7 +46,9 @@ pub(crate) struct DirectoryCheck {
     run_history: Arc<RunHistory>,
     /// The state, and whether it keeps sole voters from campaigning.
     progress: Mutex<(DirectoryState, bool)>,
-    /// Whether a coordinator has announced in this run that the cluster is superseded. It then refuses all
+    /// Absent while a replica depends on the bucket's first answer.
+    suspected_replicas: Mutex<Option<SuspectedReplicas>>,
+    /// Whether a coordinator has announced in this run that a heartbeat supersedes the cluster. It then refuses all
     /// requests until `cluster claim-bucket` accepts its disks.
     was_superseded: AtomicBool,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
@@ -56,6 +69,7 @@ impl DirectoryCheck {
             tiering: tiering.clone(),
             run_history: run_history.clone(),
             progress: Mutex::default(),
+            suspected_replicas: Mutex::default(),
             was_superseded: AtomicBool::new(false),
             is_check_waived: AtomicBool::new(false),
         }
@@ -66,7 +80,10 @@ impl DirectoryCheck {
         let (mut state, mut restriction) = (DirectoryState::Unchecked, VoteRestriction::All);
         // A check continues across polls, so that a slow store only delays it.
         let mut check = pin!(self.run_check(Duration::ZERO));
-        while self.set_state(state, &restriction).await > 0 {
+        let mut branch_ids = None;
+        while let Some(groups) = self.set_state(state, &restriction).await {
+            *self.suspected_replicas.lock() =
+                branch_ids.clone().map(|branch_ids| SuspectedReplicas { groups, branch_ids });
             let previous_state = state;
             let max_duration = match state {
                 DirectoryState::Unchecked => FIRST_ANSWER_TIMEOUT,
@@ -74,7 +91,7 @@ impl DirectoryCheck {
                 _ => POLL_INTERVAL,
             };
             if let Ok(result) = timeout(max_duration, &mut check).await {
-                (state, restriction) = result;
+                (state, restriction, branch_ids) = (result.0, result.1, Some(result.2));
                 check.set(self.run_check(POLL_INTERVAL));
             } else if state == DirectoryState::Unchecked {
                 state = if self.is_outdated() { DirectoryState::Outdated } else { DirectoryState::Unknown };
@@ -84,33 +101,45 @@ impl DirectoryCheck {
                 self.run_history.save_outdated(&self.node, true).await;
             }
         }
+        *self.suspected_replicas.lock() = Some(SuspectedReplicas::default());
         self.run_history.save_outdated(&self.node, false).await;
     }
 
-    /// Starts after `delay`, and waits until the bucket answers.
-    async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction) {
+    /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
+    async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
         if !delay.is_zero() {
             sleep(delay).await;
         }
         let (state, records) = self.find_state().await;
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
-        (
-            state,
-            generations.ok().flatten().map_or(VoteRestriction::All, |all| VoteRestriction::UpTo(all.into())),
-        )
+        let restriction = match generations.ok().flatten() {
+            // A claim has cleared them.
+            Some(generations) if generations.is_empty() && !records.is_empty() => VoteRestriction::None,
+            Some(generations) => VoteRestriction::UpTo(generations.into()),
+            None => VoteRestriction::All,
+        };
+        (state, restriction, records.iter().map(|record| record.branch_id).collect())
     }
 
-    /// Returns the number of replicas that `state` applies to.
-    async fn set_state(&self, state: DirectoryState, restriction: &VoteRestriction) -> usize {
+    /// Returns [`SuspectedReplicas::groups`], or `None` if `state` applies to no replica.
+    async fn set_state(
+        &self,
+        state: DirectoryState,
+        restriction: &VoteRestriction,
+    ) -> Option<BTreeSet<GroupId>> {
         let is_waived = state == DirectoryState::Unknown && self.is_check_waived.load(Ordering::Relaxed);
         let restriction = if self.is_claimed() || is_waived { &VoteRestriction::None } else { restriction };
         let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
         let counts = self.node.workers.call_all(build_request).await;
-        let replica_count = counts.iter().map(|counts| counts.replica_count).sum();
-        let state = if replica_count > 0 { state } else { DirectoryState::Current };
+        let has_dependents = counts.iter().any(|counts| counts.replica_count > 0);
+        let state = if has_dependents { state } else { DirectoryState::Current };
         *self.progress.lock() = (state, counts.iter().any(|counts| counts.suspended_count > 0));
-        replica_count
+        has_dependents.then(|| counts.into_iter().flat_map(|counts| counts.suspected_groups).collect())
+    }
+
+    pub(crate) fn get_suspected_replicas(&self) -> Option<SuspectedReplicas> {
+        self.suspected_replicas.lock().clone()
     }
 
     /// Returns whether a replica depends on an answer that the bucket has not given yet.
@@ -123,11 +152,10 @@ impl DirectoryCheck {
         self.run_history.is_outdated()
     }
 
-    /// Returns whether the cluster was superseded in this run, and serves now.
+    /// Returns whether a heartbeat has superseded the cluster in this run, and it serves now.
     fn is_claimed(&self) -> bool {
-        let permit = self.ownership.get_serving_permit();
-        self.was_superseded.fetch_or(permit == ServingPermit::Denied, Ordering::Relaxed)
-            && permit == ServingPermit::Granted
+        self.was_superseded.fetch_or(self.ownership.is_superseded_by_heartbeat(), Ordering::Relaxed)
+            && self.ownership.get_serving_permit() == ServingPermit::Granted
     }
 
     /// Waits until the bucket answers. Also returns the positions that the directory lacks.

@@ -101,13 +101,6 @@ impl StoreBinding {
         }
     }
 
-    /// Returns whether a coordinator has ever announced a heartbeat to this data directory.
-    pub(crate) async fn has_saved_heartbeat(&self) -> bool {
-        let disk = self.node.environment.disk.clone();
-        let read_file = move || disk.read_file(HEARTBEAT_PATH);
-        !matches!(self.node.environment.executor.run(Priority::Foreground, read_file).await, Ok(None))
-    }
-
     /// Waits until the store has `heartbeat` or a later one.
     async fn wait_for_heartbeat(&self, url: &str, heartbeat: Heartbeat) {
         let (store, cluster_id) = (&self.node.environment.object_store, self.cluster.descriptor.cluster_id);

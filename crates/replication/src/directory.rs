@@ -48,12 +48,14 @@ fn get_generation(hard_state: &HardState) -> (u32, Generation) {
 }
 
 /// Counts the replicas that a [`DirectoryState`] still applies to.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct DependentCounts {
     /// Unverified replicas and sole voters.
     pub replica_count: usize,
     /// Sole voters that do not campaign.
     pub suspended_count: usize,
+    /// The groups whose replica votes as lost because of the [`VoteRestriction`], except those of sole voters.
+    pub suspected_groups: Vec<GroupId>,
 }
 
 #[derive(Default)]
@@ -158,6 +160,11 @@ impl Shard {
         }
         let suspended_count =
             self.groups.iter().filter(|group| group.awaits_directory_check(context)).count();
-        DependentCounts { replica_count: ids.len(), suspended_count }
+        let is_suspected = |group: &&Group| {
+            !group.is_sole_voter(context)
+                && context.is_replica_suspected(group.id, group.replica.get_hard_state())
+        };
+        let suspected_groups = self.groups.iter().filter(is_suspected).map(|group| group.id).collect();
+        DependentCounts { replica_count: ids.len(), suspended_count, suspected_groups }
     }
 }

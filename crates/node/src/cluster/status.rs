@@ -253,7 +253,7 @@ impl StatusCollector {
         let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
         remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
         // A superseded cluster has no leaders either, and its ownership names the remedy.
-        if remedies.is_empty() && self.ownership.get_bucket_ownership() != Some(Ownership::Superseded) {
+        if remedies.is_empty() && !self.ownership.is_superseded_by_heartbeat() {
             let groups = unavailable_ids.iter().chain(&unknown_ids).map(|&id| GroupId(id));
             let groups = groups.chain(coordinator.is_none().then_some(metadata_group));
             remedies.extend(describe_lost_majority(&nodes, groups.map(|group| map.get_group(group))));

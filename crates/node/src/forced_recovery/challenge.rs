@@ -23,7 +23,11 @@ impl ForcedRecovery {
     pub(super) async fn challenge_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
-        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group) {
+        // The coordinator of a cluster that only WAL positions supersede neither makes nor answers a challenge.
+        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group)
+            || (self.wait_for_ownership().await? == Ownership::Superseded
+                && !self.ownership.is_superseded_by_heartbeat())
+        {
             self.find_ownership_without_coordinator(session_id).await?
         } else {
             // The own coordinator would answer a challenge, and makes one itself.

@@ -1,6 +1,7 @@
 //! Copies of a whole cluster that use the original's bucket.
 
 mod copies;
+mod positions;
 mod undetected;
 
 use std::sync::Arc;

@@ -174,6 +174,17 @@ impl Arbiter {
         last.session_id != self.session_id && last.epoch == self.epoch && self.claimed_heartbeats.is_none()
     }
 
+    /// Returns whether `listing` has a heartbeat that only a claim can discard.
+    pub fn has_conflict(&self, lineage: &Lineage, listing: &OwnerListing) -> bool {
+        (listing.heartbeats.iter())
+            .any(|heartbeat| heartbeat.epoch >= self.epoch && !lineage.contains_heartbeat(heartbeat))
+    }
+
+    /// Returns whether a claim has started, and has neither succeeded nor failed.
+    pub fn is_claiming(&self) -> bool {
+        self.claimed_heartbeats.is_some()
+    }
+
     /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
     pub fn start_claim(&mut self, listing: &OwnerListing) {
         if self.claimed_heartbeats.is_none() {

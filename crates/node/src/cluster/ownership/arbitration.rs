@@ -8,12 +8,12 @@ use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
     Arbiter, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, ProposalResult, RequestError, get_answer_delay, get_transfer_timeout,
+    OwnershipAction, ProposalResult, RequestError, get_answer_delay, get_transfer_timeout, retry_with_limit,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
 
-use super::{OwnershipMessage, OwnershipService, ServingPermit};
+use super::{CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
 use crate::cluster::agent::get_interval;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 1, corruption_message: "it is damaged" };
@@ -35,6 +35,8 @@ enum CheckError {
     Heartbeat(#[from] CatalogError),
     #[error("the lineage was not committed")]
     Uncommitted,
+    #[error("cannot replace the WAL positions: {0}")]
+    Positions(String),
     #[error("the catalog was not read")]
     CatalogUnverified,
 }
@@ -47,7 +49,7 @@ struct Arbitration<'a> {
     arbiter: Arbiter,
     listing_time: Instant,
     heartbeat_time: Instant,
-    announcement: Option<(Ownership, Instant)>,
+    announcement: Option<(CheckResult, Instant)>,
 }
 
 impl OwnershipService {
@@ -172,10 +174,19 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        let may_be_outdated = continuity != Continuity::Running
+        let has_foreign_heartbeat = self.arbiter.has_conflict(&lineage, &listing);
+        let may_be_outdated = !has_foreign_heartbeat
+            && service.ownership.get_serving_permit() != ServingPermit::Granted
             && self.arbiter.may_continue_copy(&lineage)
+            && (continuity != Continuity::Unknown || self.arbiter.get_remaining_challenge_time().is_none())
             && service.cluster.has_other_replicas();
-        let is_outdated = if may_be_outdated { service.are_all_voters_outdated().await } else { Some(false) };
+        let is_outdated = if may_be_outdated {
+            service.find_outdated_majority(&lineage.history).await
+        } else {
+            Some(false)
+        };
+        let is_claiming = self.arbiter.is_claiming();
+        let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat };
         let action = match is_outdated {
             Some(true) => OwnershipAction::Announce(Ownership::Superseded),
             Some(false) => self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress),
@@ -190,10 +201,10 @@ impl Arbitration<'_> {
                 self.listing_time = Instant::now();
             }
             OwnershipAction::Announce(ownership) => {
-                if self.announcement.is_none_or(|(announced, _)| announced != ownership) {
+                if self.announcement.is_none_or(|(announced, _)| announced.ownership != ownership) {
                     self.commit_lineage(&lineage).await?;
                 }
-                self.announce_ownership(ownership, &lineage);
+                self.announce_ownership(build_result(ownership), &lineage);
                 self.issue_permits(&lineage, &listing);
                 if ownership != Ownership::Superseded
                     && lineage.iter_replaced_heartbeats(&listing).next().is_some()
@@ -202,6 +213,14 @@ impl Arbitration<'_> {
                 }
             }
             OwnershipAction::Heartbeat(mut next_lineage, ownership) => {
+                if is_claiming
+                    && service.ownership.get_serving_permit() == ServingPermit::Denied
+                    && service.cluster.has_other_replicas()
+                {
+                    retry_with_limit(|| service.position_records.clear_published_generations())
+                        .await
+                        .map_err(CheckError::Positions)?;
+                }
                 let heartbeat = next_lineage.get_last_heartbeat();
                 next_lineage.history =
                     service.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
@@ -213,7 +232,7 @@ impl Arbitration<'_> {
                 ));
                 self.records.put_heartbeat(&lineage).await?;
                 self.heartbeat_time = Instant::now();
-                self.announce_ownership(ownership, &lineage);
+                self.announce_ownership(build_result(ownership), &lineage);
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&lineage, &self.records.list_records().await?);
                 }
@@ -265,19 +284,19 @@ impl Arbitration<'_> {
     }
 
     /// An unchanged state is repeated at most once in each report interval.
-    fn announce_ownership(&mut self, ownership: Ownership, lineage: &Lineage) {
+    fn announce_ownership(&mut self, mut result: CheckResult, lineage: &Lineage) {
         let report_time = self.service.ownership.knowledge.lock().missing_heartbeat_time;
-        let has_other_bucket = ownership != Ownership::Superseded
+        let has_other_bucket = result.ownership != Ownership::Superseded
             && report_time.is_some_and(|time| time.elapsed() < MISSING_HEARTBEAT_LIFETIME);
-        let ownership = if has_other_bucket { Ownership::Contested } else { ownership };
+        if has_other_bucket {
+            result.ownership = Ownership::Contested;
+        }
         let interval = get_interval(&self.service.cluster.get_map());
-        if self
-            .announcement
-            .is_none_or(|(announced, time)| announced != ownership || time.elapsed() >= interval)
+        if self.announcement.is_none_or(|(announced, time)| announced != result || time.elapsed() >= interval)
         {
-            self.announcement = Some((ownership, Instant::now()));
+            self.announcement = Some((result, Instant::now()));
             self.service.ownership.broadcast_ownership_message(OwnershipMessage::Announcement(
-                ownership,
+                result,
                 lineage.get_last_heartbeat(),
                 lineage.history.get_branch_id(),
             ));

@@ -3,6 +3,7 @@
 mod arbitration;
 mod heartbeat_check;
 mod history;
+mod outdated_copy;
 mod permit;
 mod session_file;
 
@@ -27,6 +28,7 @@ use crate::directory_check::DirectoryCheck;
 use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
+use crate::run_history::PositionRecords;
 use crate::store_binding::StoreBinding;
 
 /// A node deletes nothing once the last announcement is this old.
@@ -38,10 +40,18 @@ const MAX_SESSION_COUNT: usize = 16;
 /// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
 const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 
+/// The result of a coordinator's listing of the bucket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CheckResult {
+    ownership: Ownership,
+    /// Whether the listing has a heartbeat of another copy. Otherwise only WAL positions can supersede the cluster.
+    has_foreign_heartbeat: bool,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) enum OwnershipMessage {
     /// From the coordinator, after a listing of the bucket.
-    Announcement(Ownership, Heartbeat, BranchId),
+    Announcement(CheckResult, Heartbeat, BranchId),
     /// To the coordinator: the sender's bucket lacks the announced heartbeat.
     HeartbeatMissing,
     /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
@@ -58,7 +68,7 @@ pub(super) enum OwnershipMessage {
 
 #[derive(Default)]
 struct OwnershipKnowledge {
-    announcement: Option<(Ownership, Instant)>,
+    announcement: Option<(CheckResult, Instant)>,
     first_announcement_time: Option<Instant>,
     /// With the coordinator that announced it.
     announced_heartbeat: Option<(NodeId, Heartbeat, BranchId)>,
@@ -74,14 +84,15 @@ struct OwnershipKnowledge {
     claim_time: Option<Instant>,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
-    directory_age: Option<permit::DirectoryAge>,
+    /// Absent until this run has had a permit, or an answer of the bucket.
+    is_directory_outdated: Option<bool>,
 }
 
 impl OwnershipKnowledge {
     fn has_shared_bucket(&self) -> bool {
         self.has_current_bucket == Some(true)
             && self.first_announcement_time.is_some_and(|time| time.elapsed() >= FIRST_DELETION_DELAY)
-            && self.announcement.is_some_and(|(ownership, _)| ownership != Ownership::Contested)
+            && self.announcement.is_some_and(|(result, _)| result.ownership != Ownership::Contested)
     }
 }
 
@@ -125,7 +136,15 @@ impl BucketOwnership {
 
     /// Returns the coordinator's last announcement in this run.
     pub(crate) fn get_bucket_ownership(&self) -> Option<Ownership> {
-        Some(self.knowledge.lock().announcement?.0)
+        Some(self.knowledge.lock().announcement?.0.ownership)
+    }
+
+    /// Returns whether the cluster is superseded by another copy's heartbeat, which only a claim discards.
+    pub(crate) fn is_superseded_by_heartbeat(&self) -> bool {
+        let announcement = self.knowledge.lock().announcement;
+        announcement.is_some_and(|(result, _)| {
+            result.ownership == Ownership::Superseded && result.has_foreign_heartbeat
+        })
     }
 
     /// Returns the last announced branch, by which `cluster restore` names this copy of the cluster.
@@ -173,8 +192,10 @@ impl BucketOwnership {
             None => default_access,
         };
         node_access.min(match knowledge.announcement {
-            Some((ownership, time)) if time.elapsed() < ANNOUNCEMENT_LIFETIME => ownership.get_write_access(),
-            Some((ownership, _)) => ownership.get_write_access().min(WriteAccess::Upload),
+            Some((result, time)) if time.elapsed() < ANNOUNCEMENT_LIFETIME => {
+                result.ownership.get_write_access()
+            }
+            Some((result, _)) => result.ownership.get_write_access().min(WriteAccess::Upload),
             None => default_access,
         })
     }
@@ -216,6 +237,7 @@ pub(crate) struct OwnershipService {
     ownership: Arc<BucketOwnership>,
     health: Arc<HealthMonitor>,
     directory_check: Arc<DirectoryCheck>,
+    position_records: Arc<PositionRecords>,
     tiering: Arc<TieringContext>,
 }
 
@@ -233,6 +255,7 @@ impl OwnershipService {
             ownership: joined.ownership.clone(),
             health: health.clone(),
             directory_check: directory_check.clone(),
+            position_records: joined.position_records.clone(),
             tiering: tiering.clone(),
         }
     }
@@ -251,8 +274,8 @@ impl OwnershipService {
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
         let knowledge = &self.ownership.knowledge;
         match message {
-            OwnershipMessage::Announcement(ownership, heartbeat, branch_id) => {
-                self.receive_announcement(source, ownership, heartbeat, branch_id)
+            OwnershipMessage::Announcement(result, heartbeat, branch_id) => {
+                self.receive_announcement(source, result, heartbeat, branch_id)
             }
             OwnershipMessage::HeartbeatMissing => {
                 knowledge.lock().missing_heartbeat_time = Some(Instant::now())
@@ -276,17 +299,17 @@ impl OwnershipService {
     fn receive_announcement(
         &self,
         source: NodeId,
-        ownership: Ownership,
+        result: CheckResult,
         heartbeat: Heartbeat,
         branch_id: BranchId,
     ) {
-        let state = &self.ownership;
+        let (state, ownership) = (&self.ownership, result.ownership);
         state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
         if matches!(state.get_bucket_ownership(), Some(Ownership::Contested | Ownership::Superseded)) {
             state.knowledge.lock().conflict_time = Some(Instant::now());
         }
-        let previous = state.knowledge.lock().announcement.replace((ownership, Instant::now()));
-        if previous.is_none_or(|(previous, _)| previous != ownership) {
+        let previous = state.knowledge.lock().announcement.replace((result, Instant::now()));
+        if previous.is_none_or(|(previous, _)| previous.ownership != ownership) {
             match ownership.describe_restriction() {
                 Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
                 None => tracing::info!("the cluster owns its prefix in the bucket"),

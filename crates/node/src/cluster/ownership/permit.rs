@@ -10,14 +10,13 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use tailwater_placement::MemberState;
 use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::{BucketOwnership, OwnershipMessage, OwnershipService};
 use crate::Impairment;
-use crate::control::ControlRequest;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// `cluster resume` waits this long for a listing of the bucket, and then serves without one.
@@ -39,16 +38,6 @@ pub(crate) enum ServingPermit {
     Granted,
     /// The coordinator has announced that the cluster is superseded. Requests are refused.
     Denied,
-}
-
-/// What the published WAL positions show about a node's data directory.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum DirectoryAge {
-    /// It has them all, or this run has had a permit.
-    Current,
-    Outdated,
-    /// It lacks one, but has saved no heartbeat. So does an empty replacement, also after its catch-up.
-    OutdatedOrReplaced,
 }
 
 /// Repeats a request to the bucket until it succeeds, so that one error does not count as an outage.
@@ -87,7 +76,7 @@ impl BucketOwnership {
         }
         let has_permit = permit == ServingPermit::Granted;
         if has_permit {
-            knowledge.directory_age = Some(DirectoryAge::Current);
+            knowledge.is_directory_outdated = Some(false);
         }
         if std::mem::replace(&mut knowledge.local.has_permit, has_permit) != has_permit {
             self.local_session_changed.notify_one();
@@ -125,52 +114,17 @@ impl OwnershipService {
             return self.ownership.get_serving_permit() == ServingPermit::Granted;
         }
         // This node may have been down while a later copy of the others ran.
-        let addresses = self.cluster.list_other_member_addresses();
-        let is_outdated = |age: &Option<DirectoryAge>| age.is_some_and(|age| age != DirectoryAge::Current);
-        !(self.ownership.get_serving_permit() == ServingPermit::Pending
-            && self.query_directory_ages(&addresses).await.iter().any(is_outdated))
+        !(self.ownership.get_serving_permit() == ServingPermit::Pending && self.find_outdated_peer().await)
             && self.ownership.grant_permit()
-    }
-
-    /// Returns whether the bucket shows later WAL positions for every reachable voter of the metadata group, or
-    /// `None` while one may still prove to be current. Positions are published more often than heartbeats, and so
-    /// reveal younger snapshots of all disks.
-    pub(super) async fn are_all_voters_outdated(&self) -> Option<bool> {
-        if self.get_directory_age()? != DirectoryAge::Outdated {
-            return Some(false);
-        }
-        let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
-        let peers = map.get_group(map.get_metadata_group()).voters.iter().filter(|&&node| node != own_node);
-        let addresses: Vec<_> = peers.filter_map(|&node| self.node.addresses.find_address(node)).collect();
-        let ages = self.query_directory_ages(&addresses).await;
-        let may_be_current = ages.iter().flatten().any(|&age| age != DirectoryAge::Outdated);
-        (may_be_current || !ages.contains(&None)).then_some(!may_be_current)
-    }
-
-    /// Returns `None` until this run has had a permit, or an answer of the bucket.
-    pub(crate) fn get_directory_age(&self) -> Option<DirectoryAge> {
-        self.ownership.knowledge.lock().directory_age
-    }
-
-    pub(super) async fn check_own_positions(&self) {
-        let age = match (self.binding.has_saved_heartbeat().await, self.directory_check.find_outdated().await)
-        {
-            (_, false) => DirectoryAge::Current,
-            (true, true) => DirectoryAge::Outdated,
-            (false, true) => DirectoryAge::OutdatedOrReplaced,
-        };
-        self.ownership.knowledge.lock().directory_age.get_or_insert(age);
-    }
-
-    /// Returns [`Self::get_directory_age`] of each node at `addresses` that answers.
-    async fn query_directory_ages(&self, addresses: &[String]) -> Vec<Option<DirectoryAge>> {
-        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        self.node.call_nodes(addresses, &request).await.into_iter().flatten().collect()
     }
 
     /// The random member carries a permit between nodes that share no group.
     pub(super) async fn request_permits(&self) {
         loop {
+            // A removed node gets no announcement that would end the refusal.
+            if self.cluster.get_map().get_member_state(self.node.config.node_id) == MemberState::Removed {
+                self.ownership.set_permit_denied(false);
+            }
             if self.ownership.get_serving_permit() == ServingPermit::Pending {
                 let (mut peers, members) =
                     (self.cluster.collect_replication_peers(), self.node.addresses.list_nodes());

@@ -166,18 +166,3 @@ fn own_bucket_after_two_disks_were_replaced_without_permit() {
         check_streams(&processes[0], STREAM_COUNT).await;
     });
 }
-
-#[test]
-fn own_bucket_after_power_loss_if_one_voter_is_current() {
-    run_test(async |mut launcher| {
-        launcher.flush_interval = Duration::from_secs(3600);
-        let (machines, processes) = launcher.create_cluster().await;
-        sleep(Duration::from_secs(10)).await;
-        let mut snapshots = copy_machines(&machines);
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
-        sleep(Duration::from_secs(20)).await;
-        drop(processes);
-        snapshots[0] = copy_machines(&machines)[0].clone();
-        wait_for_ownership(&launcher.start_nodes(&snapshots), Ownership::Waiting).await;
-    });
-}

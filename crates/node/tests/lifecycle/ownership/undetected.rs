@@ -53,33 +53,6 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
     });
 }
 
-/// See journal/bugs/snapshots-beside-current-voter.md.
-#[test]
-#[should_panic(expected = "the snapshots have used the bucket")]
-fn supersede_snapshots_of_which_only_a_majority_lacks_a_position() {
-    run_test(async |mut launcher| {
-        // No upload causes a heartbeat.
-        launcher.flush_interval = Duration::from_secs(3600);
-        let (machines, mut originals) = launcher.create_cluster().await;
-        create_streams(&originals[0], 0..STREAM_COUNT).await;
-        sleep(Duration::from_secs(10)).await;
-        let coordinator = originals[0].node.get_cluster_status().await.coordinator.unwrap();
-        drop(originals.remove(coordinator as usize % 3));
-        let snapshots = copy_machines(&machines);
-        create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
-        sleep(Duration::from_secs(20)).await;
-        drop(originals);
-
-        let copies = launcher.start_nodes(&snapshots);
-        sleep(Duration::from_secs(30)).await;
-        let ownership = copies[0].node.get_bucket_ownership();
-        assert!(
-            matches!(ownership, None | Some(Ownership::Superseded)),
-            "the snapshots have used the bucket: {ownership:?}"
-        );
-    });
-}
-
 #[test]
 #[should_panic(expected = "two copies own the bucket")]
 fn notice_copy_of_coordinator_with_its_memory() {

@@ -1,0 +1,95 @@
+//! Recognizes snapshots of all disks by their WAL positions, which are published more often than heartbeats.
+//!
+//! A group whose majority lacks its published positions elects no leader. If no node has a permit, the other groups
+//! are probably as old, and only their voters have not published since. So the whole cluster is superseded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tailwater_tiering::UploadHistory;
+use tailwater_types::{GroupId, NodeId};
+
+use super::{OwnershipService, ServingPermit};
+use crate::control::ControlRequest;
+use crate::directory_check::SuspectedReplicas;
+
+/// What the published WAL positions show about a node's data directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DirectoryReport {
+    /// Whether the directory lacks a position, and this run has had no permit.
+    is_outdated: bool,
+    /// Absent while a replica depends on an answer that the bucket has not given yet.
+    suspected_replicas: Option<SuspectedReplicas>,
+}
+
+impl OwnershipService {
+    /// Answers [`ControlRequest::CheckOutdated`].
+    pub(crate) fn build_directory_report(&self) -> DirectoryReport {
+        DirectoryReport {
+            is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true),
+            suspected_replicas: self.directory_check.get_suspected_replicas(),
+        }
+    }
+
+    pub(super) async fn check_own_positions(&self) {
+        let is_outdated = self.directory_check.find_outdated().await;
+        self.ownership.knowledge.lock().is_directory_outdated.get_or_insert(is_outdated);
+    }
+
+    /// Returns whether a reachable peer has an outdated directory and no permit.
+    pub(super) async fn find_outdated_peer(&self) -> bool {
+        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
+        let results = self.node.call_nodes(&self.cluster.list_other_member_addresses(), &request).await;
+        results
+            .into_iter()
+            .flatten()
+            .any(|report: Option<DirectoryReport>| report.is_some_and(|report| report.is_outdated))
+    }
+
+    /// Returns the report of each reachable member, or `None` for one that is starting.
+    async fn collect_directory_reports(&self) -> BTreeMap<NodeId, Option<DirectoryReport>> {
+        let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
+        let peers = map.iter_members().map(|(node, _)| node).filter(|&node| node != own_node);
+        let (peers, addresses): (Vec<_>, Vec<_>) =
+            peers.filter_map(|node| Some((node, self.node.addresses.find_address(node)?))).unzip();
+        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
+        let results = self.node.call_nodes(&addresses, &request).await;
+        let reports = peers.into_iter().zip(results).filter_map(|(node, result)| Some((node, result.ok()?)));
+        reports.chain([(own_node, Some(self.build_directory_report()))]).collect()
+    }
+
+    /// Returns whether a majority of some group's voters is outdated, or `None` while a pending check may show that.
+    /// Positions of a branch that `history` lacks are those of a discarded copy.
+    pub(super) async fn find_outdated_majority(&self, history: &UploadHistory) -> Option<bool> {
+        let list_outdated_groups = |report: Option<DirectoryReport>| {
+            let SuspectedReplicas { groups, branch_ids } = report?.suspected_replicas?;
+            let has_own_branch = branch_ids.iter().any(|&branch_id| history.contains_branch(branch_id));
+            Some(if has_own_branch { groups } else { BTreeSet::new() })
+        };
+        let reports = self.collect_directory_reports().await.into_iter();
+        let outdated_groups: BTreeMap<_, _> =
+            reports.map(|(node, report)| (node, list_outdated_groups(report))).collect();
+        // Stopping an outdated voter must not end the refusal.
+        let counts_unreachable = self.ownership.get_serving_permit() == ServingPermit::Denied;
+        let is_outdated = |group: GroupId, node: &NodeId| match outdated_groups.get(node) {
+            Some(groups) => groups.as_ref().map(|groups| groups.contains(&group)),
+            None => Some(counts_unreachable),
+        };
+        let leader_reports = self.cluster.collect_cached_reports().unwrap_or_default().into_values();
+        let led_groups: BTreeSet<_> =
+            leader_reports.flat_map(|report| report.groups).map(|report| report.group).collect();
+        let map = self.cluster.get_map();
+        let has_majority = |counts_pending: bool| {
+            map.iter_groups().any(|(group, placement)| {
+                let voters = placement.voters.iter();
+                let outdated_count =
+                    voters.filter(|node| is_outdated(group, node).unwrap_or(counts_pending)).count();
+                group != map.get_metadata_group()
+                    && !led_groups.contains(&group)
+                    && 2 * outdated_count > placement.voters.len()
+            })
+        };
+        let is_found = has_majority(false);
+        (is_found || !has_majority(true)).then_some(is_found)
+    }
+}

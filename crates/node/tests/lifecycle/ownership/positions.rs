@@ -1,0 +1,184 @@
+//! Restarts of all nodes, in which only the WAL positions of some show their disks as outdated.
+
+use std::time::Duration;
+
+use tailwater_node::MemberChange;
+use tailwater_tiering::Ownership;
+use tailwater_types::NodeId;
+use tokio::time::sleep;
+
+use super::{STREAM_COUNT, assert_no_answer, copy_machines, disconnect_store, wait_for_ownership};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::identity::copy_to_new_machine;
+use crate::membership::grow_cluster;
+use crate::{check_streams, create_streams};
+
+/// Returns the latest machines of a stopped cluster, and snapshots of which two lack a published position.
+async fn outdate_two_snapshots(launcher: &mut Launcher) -> ([Machine; 3], [Machine; 3]) {
+    // No upload causes a heartbeat.
+    launcher.flush_interval = Duration::from_secs(3600);
+    let (machines, mut originals) = launcher.create_cluster().await;
+    create_streams(&originals[0], 0..STREAM_COUNT).await;
+    sleep(Duration::from_secs(10)).await;
+    let coordinator = originals[0].node.get_cluster_status().await.coordinator.unwrap();
+    drop(originals.remove(coordinator as usize % 3));
+    let snapshots = copy_machines(&machines);
+    create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    sleep(Duration::from_secs(20)).await;
+    (machines, snapshots)
+}
+
+async fn assert_superseded(process: &Process) {
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(process.node.get_bucket_ownership(), Some(Ownership::Superseded));
+}
+
+#[test]
+fn supersede_snapshots_of_which_only_a_majority_lacks_a_position() {
+    run_test(async |mut launcher| {
+        let (machines, snapshots) = outdate_two_snapshots(&mut launcher).await;
+        // The first start has raised the generations in the metadata group.
+        for _ in 0..2 {
+            assert_superseded(&launcher.start_nodes(&snapshots)[0]).await;
+        }
+        check_streams(&launcher.start_nodes(&copy_machines(&machines))[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn stay_superseded_while_one_voter_restarts() {
+    run_test(async |mut launcher| {
+        let (_, snapshots) = outdate_two_snapshots(&mut launcher).await;
+        let mut copies = launcher.start_nodes(&snapshots);
+        assert_superseded(&copies[0]).await;
+        for (id, snapshot) in (1..).zip(&snapshots) {
+            copies.remove(0);
+            assert_superseded(&copies[0]).await;
+            copies.push(launcher.start_node(id, snapshot).unwrap());
+            sleep(Duration::from_secs(3)).await;
+        }
+    });
+}
+
+#[test]
+fn elect_leaders_after_restart_right_after_claim() {
+    for restarted_ids in [&[][..], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
+        run_test(async |mut launcher| {
+            let (_, snapshots) = outdate_two_snapshots(&mut launcher).await;
+            let mut copies = launcher.start_nodes(&snapshots);
+            assert_superseded(&copies[0]).await;
+            copies[0].node.claim_intact_bucket().await.unwrap();
+            wait_for_ownership(&copies, Ownership::Owner).await;
+            copies.retain(|copy| !restarted_ids.contains(&copy.node.get_config().node_id.0));
+            for &id in restarted_ids {
+                copies.push(launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
+            }
+            check_streams(&copies[0], STREAM_COUNT).await;
+        });
+    }
+}
+
+/// Unlike a claim, a recovery closes the streams, and so reuses no offset.
+#[test]
+fn recover_cluster_that_only_positions_supersede() {
+    run_test(async |mut launcher| {
+        let (_, snapshots) = outdate_two_snapshots(&mut launcher).await;
+        let copies = launcher.start_nodes(&snapshots);
+        assert_superseded(&copies[0]).await;
+        let remedies = copies[0].node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("on their latest data"), "{remedies}");
+        let plan = copies[0].node.plan_recovery().await.unwrap();
+        assert_eq!(plan.groups.len(), 8);
+        copies[0].node.force_recovery(&plan.plan_id, true).await.unwrap();
+        wait_for_ownership(&copies, Ownership::Waiting).await;
+        check_streams(&copies[0], STREAM_COUNT).await;
+    });
+}
+
+/// Nodes 4 and 5 share a group, and are no majority of the metadata group.
+#[test]
+fn refuse_requests_until_outdated_majority_of_one_group_has_its_latest_disks() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes) = grow_cluster(&mut launcher, 5).await;
+        let mut disks: Vec<_> = machines.iter().map(copy_to_new_machine).collect();
+        create_streams(&processes[&1], 40..40 + STREAM_COUNT).await;
+        sleep(Duration::from_secs(30)).await;
+        drop(processes);
+
+        (0..3).for_each(|index| disks[index] = copy_to_new_machine(&machines[index]));
+        let mut processes: Vec<_> =
+            (1..).zip(&disks).map(|(id, disk)| launcher.start_node(id, disk).unwrap()).collect();
+        assert_no_answer(&processes[0]).await;
+        assert_superseded(&processes[0]).await;
+        processes.truncate(3);
+        assert_superseded(&processes[0]).await;
+        processes.extend([4, 5].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+    });
+}
+
+#[test]
+fn own_bucket_after_power_loss_if_one_voter_is_outdated() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
+        let [backup, ..] = copy_machines(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(processes);
+        let [_, second, third] = copy_machines(&machines);
+        let processes = launcher.start_nodes(&[backup, second, third]);
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// Both backups have rejoined during an outage of the store, and so have published no position.
+#[test]
+fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, mut processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
+        let mut disks = copy_machines(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        disconnect_store(&mut launcher);
+        for id in [2, 3] {
+            processes.remove(1);
+            processes.push(launcher.start_node(id, &disks[id as usize - 1]).unwrap());
+            wait_until(async || processes[2].is_ready().await).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        drop(processes);
+        disks[0] = machines[0].clone();
+        launcher.node_stores.clear();
+        let processes = launcher.start_nodes(&copy_machines(&disks));
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn route_requests_on_node_that_was_removed_before_claim() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = grow_cluster(&mut launcher, 4).await;
+        create_streams(&processes[&1], 40..41).await;
+        drop(processes);
+        let mut start_nodes = |machines: &[Machine]| -> Vec<_> {
+            (1..).zip(machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect()
+        };
+        let copies: Vec<_> = machines.iter().map(copy_to_new_machine).collect();
+        wait_for_ownership(&start_nodes(&copies), Ownership::Waiting).await;
+        let processes = start_nodes(&machines);
+        wait_for_ownership(&processes, Ownership::Superseded).await;
+        processes[0].node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 3).await;
+        assert!(processes[0].node.claim_bucket());
+        wait_for_ownership(&processes[..3], Ownership::Owner).await;
+        sleep(Duration::from_secs(2)).await;
+        create_streams(&processes[3], 41..42).await;
+    });
+}
