@@ -1,7 +1,7 @@
 //! Shows whether a node has served from another data directory.
 //!
 //! A serving node publishes its WAL position as a key in `<cluster ID>/positions/`, and then deletes its
-//! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
+//! other keys, those of earlier runs only once it has all its replicas. The file `runs` holds the last position of each earlier run of the directory. A directory that
 //! lacks a published position is outdated. The key's object lists the generations of the node's replicas, which
 //! show whether a replica of such a directory has rejoined since.
 
@@ -213,16 +213,33 @@ impl PositionRecords {
         self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await.into_iter().flatten().collect()
     }
 
-    async fn put_own_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<Path> {
-        let content = GENERATIONS_FORMAT.encode(&self.list_own_generations().await);
+    /// Also returns the listed generations. A lost replica has acknowledged nothing that outdates another
+    /// directory's, so it is omitted.
+    async fn put_own_position(
+        &self,
+        sequence: u64,
+        branch_id: BranchId,
+    ) -> object_store::Result<(Path, ReplicaGenerations)> {
+        // A replica that rejoins between the two calls is omitted, and not listed with its earlier generation.
+        let statuses = self.node.workers.list_group_statuses().await;
+        let mut generations = self.list_own_generations().await;
+        for status in statuses.iter().filter(|status| status.trust == Trust::Lost) {
+            generations.remove(&status.group);
+        }
+        let content = GENERATIONS_FORMAT.encode(&generations);
         let position = WalPosition { run_id: self.node.environment.run_id, sequence };
-        self.put_position(self.node.config.node_id, position, branch_id, content.into()).await
+        let path = self.put_position(self.node.config.node_id, position, branch_id, content.into()).await?;
+        Ok((path, generations))
     }
 
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
     async fn publish_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<()> {
-        let path = self.put_own_position(sequence, branch_id).await?;
+        let (path, generations) = self.put_own_position(sequence, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
+        // Until a replica has rejoined, only the position of an earlier run shows a backup of it as outdated.
+        let has_all_replicas = map.iter_groups().all(|(group, placement)| {
+            !placement.voters.contains(&self.node.config.node_id) || generations.contains_key(&group)
+        });
         let is_removed =
             |node| map.members.get(&node).is_some_and(|member| member.state == MemberState::Removed);
         for (&node, member) in map.members.iter().filter(|(node, _)| is_removed(**node)) {
@@ -235,7 +252,7 @@ impl PositionRecords {
         for record in records.iter().filter(|record| record.path != path) {
             let is_replaced = match is_removed(record.node) {
                 true => record.position.run_id != REMOVAL_RUN_ID,
-                false => record.node == self.node.config.node_id,
+                false => record.node == self.node.config.node_id && has_all_replicas,
             };
             if is_replaced || record.is_replaced(&records) {
                 self.node.environment.object_store.delete(&record.path).await?;

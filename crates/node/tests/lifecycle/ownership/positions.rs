@@ -1,5 +1,6 @@
 //! Restarts of all nodes, in which only the WAL positions of some show their disks as outdated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tailwater_node::MemberChange;
@@ -11,7 +12,7 @@ use super::{STREAM_COUNT, assert_no_answer, copy_machines, disconnect_store, wai
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::copy_to_new_machine;
 use crate::membership::grow_cluster;
-use crate::{check_streams, create_streams};
+use crate::{build_name, check_streams, create_streams};
 
 /// Returns the latest machines of a stopped cluster, and snapshots of which two lack a published position.
 async fn outdate_two_snapshots(launcher: &mut Launcher) -> ([Machine; 3], [Machine; 3]) {
@@ -165,7 +166,6 @@ fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
 fn route_requests_on_node_that_was_removed_before_claim() {
     run_test(async |mut launcher| {
         let (machines, processes) = grow_cluster(&mut launcher, 4).await;
-        create_streams(&processes[&1], 40..41).await;
         drop(processes);
         let mut start_nodes = |machines: &[Machine]| -> Vec<_> {
             (1..).zip(machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect()
@@ -179,6 +179,64 @@ fn route_requests_on_node_that_was_removed_before_claim() {
         assert!(processes[0].node.claim_bucket());
         wait_for_ownership(&processes[..3], Ownership::Owner).await;
         sleep(Duration::from_secs(2)).await;
-        create_streams(&processes[3], 41..42).await;
+        check_streams(&processes[3], 40).await;
+    });
+}
+
+/// Returns a stream whose group has both `ids` as voters, and the third voter.
+fn find_shared_stream(process: &Process, ids: [u32; 2]) -> (usize, u32) {
+    let map = process.node.get_cluster_map().unwrap();
+    let find_third_voter = |index| {
+        let voters = map.get_group(build_name(index).get_group(8)).voters.iter();
+        let others: Vec<_> = voters.map(|node| node.0).filter(|id| !ids.contains(id)).collect();
+        (others.len() == 1).then(|| (index, others[0]))
+    };
+    (40..140).find_map(find_third_voter).unwrap()
+}
+
+/// Runs the nodes `ids` on empty disks until they have published a position, and then on `machines`.
+async fn start_after_empty_disks(
+    launcher: &mut Launcher,
+    processes: &mut BTreeMap<u32, Process>,
+    ids: [u32; 2],
+    machines: [Machine; 2],
+) {
+    for disks in [Default::default(), machines] {
+        processes.retain(|id, _| !ids.contains(id));
+        processes.extend(
+            ids.into_iter().zip(&disks).map(|(id, disk)| (id, launcher.start_node(id, disk).unwrap())),
+        );
+        sleep(Duration::from_secs(15)).await;
+    }
+}
+
+#[test]
+fn elect_no_leader_on_backups_after_start_on_empty_disks() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        let (index, third_id) = find_shared_stream(&processes[&1], [4, 5]);
+        processes.remove(&third_id);
+        let backups = [3, 4].map(|index| copy_to_new_machine(&machines[index]));
+        create_streams(&processes[&4], index..index + 1).await;
+        sleep(Duration::from_secs(30)).await;
+        processes.retain(|&id, _| id < 4);
+        processes.insert(third_id, launcher.start_node(third_id, &machines[third_id as usize - 1]).unwrap());
+        start_after_empty_disks(&mut launcher, &mut processes, [4, 5], backups).await;
+        let status = processes[&1].node.get_cluster_status().await;
+        assert!(status.unavailable_group_ids.contains(&build_name(index).get_group(8).0), "{status:?}");
+    });
+}
+
+#[test]
+fn elect_leaders_on_latest_disks_after_start_on_empty_disks() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        let (index, _) = find_shared_stream(&processes[&1], [2, 3]);
+        processes.retain(|id, _| ![2, 3].contains(id));
+        let latest = [1, 2].map(|index| copy_to_new_machine(&machines[index]));
+        start_after_empty_disks(&mut launcher, &mut processes, [2, 3], latest).await;
+        assert_eq!(processes[&1].node.get_cluster_status().await.groups_available, 8);
+        create_streams(&processes[&1], index..index + 1).await;
+        check_streams(&processes[&1], 40).await;
     });
 }
