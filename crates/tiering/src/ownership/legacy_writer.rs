@@ -1,6 +1,5 @@
 //! Finds objects that a release 0.1 cluster has written after this copy of it stopped running that release.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -15,8 +14,6 @@ const MAX_LEGACY_ATTEMPT: u64 = u32::MAX as u64;
 /// Release 0.1 counts as running for this many flush intervals after an upload, and for at least the minimum.
 const ACTIVITY_FLUSH_INTERVAL_COUNT: u32 = 10;
 const MIN_ACTIVITY_DURATION: Duration = Duration::from_secs(30);
-/// A search lists no further group after this many objects. So large a cluster uploads in its first groups too.
-const MAX_LISTED_OBJECT_COUNT: usize = 1_000_000;
 const CONCURRENT_LISTING_COUNT: usize = 64;
 
 impl TieringContext {
@@ -33,25 +30,19 @@ impl TieringContext {
         let listing = self.bucket.list_prefix(&records.build_prefix()).await?;
         let store_time = listing.iter().map(|object| SystemTime::from(object.last_modified)).max();
         let max_age = MIN_ACTIVITY_DURATION.max(flush_interval * ACTIVITY_FLUSH_INTERVAL_COUNT);
-        let listed_count = AtomicUsize::new(0);
         let is_recent_upload = |object: &ObjectMeta| {
-            listed_count.fetch_add(1, Ordering::Relaxed);
             Some(SystemTime::from(object.last_modified) + max_age) > store_time
                 && parse_object_path(&object.location)
                     .is_some_and(|(_, _, key)| key.attempt <= MAX_LEGACY_ATTEMPT)
         };
-        stream::iter(
-            (0..group_count)
-                .map(GroupId)
-                .take_while(|_| listed_count.load(Ordering::Relaxed) < MAX_LISTED_OBJECT_COUNT),
-        )
-        .map(|group| {
-            let epoch = self.get_local_epoch(group);
-            retry_with_limit(move || self.bucket.contains_object_matching(group, epoch, is_recent_upload))
-        })
-        .buffer_unordered(CONCURRENT_LISTING_COUNT)
-        .try_any(future::ready)
-        .await
+        stream::iter((0..group_count).map(GroupId))
+            .map(|group| {
+                let epoch = self.get_local_epoch(group);
+                retry_with_limit(move || self.bucket.contains_object_matching(group, epoch, is_recent_upload))
+            })
+            .buffer_unordered(CONCURRENT_LISTING_COUNT)
+            .try_any(future::ready)
+            .await
     }
 
     /// Returns zero if this node has no replica of `group`.

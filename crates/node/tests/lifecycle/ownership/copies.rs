@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use tailwater_node::RecoveryError;
 use tailwater_testkit::FaultyStore;
-use tailwater_tiering::Ownership;
-use tailwater_types::GroupId;
+use tailwater_tiering::{Ownership, format_object_path};
+use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::{
@@ -143,6 +144,30 @@ fn notice_one_upload_of_release_0_1_among_many_groups() {
             assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed), "group {group}");
         });
     }
+}
+
+#[test]
+fn notice_upload_of_release_0_1_behind_a_million_objects() {
+    run_test(async |mut launcher| {
+        // The store's modification times are not simulated.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let machines = create_groups_without_heartbeats(&mut launcher, 128).await;
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Unclaimed).await;
+        let cluster_id = copies[0].node.get_descriptor().unwrap().cluster_id;
+        for index in 0..1_000_000 {
+            let key = ObjectKey { epoch: 0, term: Term(1), attempt: u64::MAX - index };
+            launcher
+                .object_store
+                .put(&format_object_path(cluster_id, GroupId(0), key), "".into())
+                .await
+                .unwrap();
+        }
+        put_legacy_object_in_group(&launcher, &copies[0], GroupId(127)).await;
+        assert!(copies[0].node.claim_bucket());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
+    });
 }
 
 #[test]
