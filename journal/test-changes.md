@@ -409,3 +409,14 @@ behavior that [reused offsets](bugs/snapshots-beside-current-voter.md). Two test
 - `own_bucket_after_power_loss_if_one_voter_is_outdated` has one backup.
 
 `supersede_snapshots_of_which_only_a_majority_lacks_a_position` was expected to fail. It now requires `superseded` in two starts, and all streams on the latest disks.
+
+## A rolled-back bucket, and copies with memory
+
+Not yet checked by somebody else. Both replaced tests were expected to fail.
+
+| Test | Replacement |
+|---|---|
+| `keep_nodes_from_starting_on_bucket_rolled_back_at_same_url` | `answer_nothing_after_restart_on_rolled_back_bucket` requires that no read or append of 24 streams succeeds, where the old test allowed one read. It also requires an unchanged bucket, and all streams once the objects are back |
+| `notice_copy_of_coordinator_with_its_memory` | `supersede_one_of_two_coordinators_with_the_same_memory` has the same steps, with a different nonce in each copy. It requires `superseded`, not only another state than `owner` |
+
+`fail_only_after_undetectable_copy_of_survivor` is unchanged, and still only allows a violation. `refuse_appends_on_copy_of_survivor_from_after_last_publication` is the expected failure that requires one.

@@ -86,6 +86,8 @@ pub struct Environment {
     pub wall_clock: Arc<dyn Fn() -> UnixMillis + Send + Sync>,
     /// Random, and different in every process run.
     pub run_id: RunId,
+    /// Returns a random number from outside the process, which so differs in a snapshot of its memory.
+    pub generate_nonce: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// The source of all other randomness. Different for each node and run.
     pub seed: u64,
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::{Heartbeat, find_catalog, find_last_heartbeat};
 use tailwater_types::Priority;
@@ -30,11 +31,18 @@ pub(crate) struct StoreBinding {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     is_catalog_verified: AtomicBool,
+    /// The content of [`HEARTBEAT_PATH`].
+    saved_heartbeat: Mutex<Option<Heartbeat>>,
 }
 
 impl StoreBinding {
     pub(crate) fn new(node: &Arc<LocalNode>, cluster: &Arc<ClusterView>) -> Self {
-        Self { node: node.clone(), cluster: cluster.clone(), is_catalog_verified: AtomicBool::new(false) }
+        Self {
+            node: node.clone(),
+            cluster: cluster.clone(),
+            is_catalog_verified: AtomicBool::new(false),
+            saved_heartbeat: Mutex::default(),
+        }
     }
 
     /// Returns whether this run has read the cluster's catalog, and has not found it missing since.
@@ -64,6 +72,8 @@ impl StoreBinding {
         let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
         let read_file = move || (disk.read_file(PATH), disk.read_file(HEARTBEAT_PATH), disk);
         let (content, heartbeat_content, disk) = executor.run(Priority::Checkpoint, read_file).await;
+        *self.saved_heartbeat.lock() =
+            heartbeat_content.ok().flatten().and_then(|content| HEARTBEAT_FORMAT.decode(&content).ok());
         let saved_address = content
             .ok()
             .flatten()
@@ -82,9 +92,7 @@ impl StoreBinding {
         if !self.is_catalog_verified() {
             return Ok(());
         }
-        if let Ok(Some(content)) = heartbeat_content
-            && let Ok(heartbeat) = HEARTBEAT_FORMAT.decode(&content)
-        {
+        if let Some(heartbeat) = self.get_saved_heartbeat() {
             self.wait_for_heartbeat(url, heartbeat).await;
         }
         let content = FORMAT.encode(&address);
@@ -92,8 +100,15 @@ impl StoreBinding {
         result.map_err(NodeError::wrap_io_error("save the address of the object store"))
     }
 
+    /// Returns the last heartbeat that a coordinator has announced to this data directory. The bucket has it or a
+    /// later one, unless it is rolled back.
+    pub(crate) fn get_saved_heartbeat(&self) -> Option<Heartbeat> {
+        *self.saved_heartbeat.lock()
+    }
+
     /// Records that the cluster's bucket has `heartbeat`.
     pub(crate) async fn save_heartbeat(&self, heartbeat: Heartbeat) {
+        *self.saved_heartbeat.lock() = Some(heartbeat);
         let (disk, content) = (self.node.environment.disk.clone(), HEARTBEAT_FORMAT.encode(&heartbeat));
         let save_file = move || disk.replace_file(HEARTBEAT_PATH, &content);
         if let Err(error) = self.node.environment.executor.run(Priority::Background, save_file).await {

@@ -1,7 +1,7 @@
 //! Gives the tiering service access to the shards.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
 use tailwater_replication as replication;
@@ -69,6 +69,8 @@ pub(crate) struct WorkerTieringHost<'a> {
     peer_retention_ms: Cell<u64>,
     /// When the node last led no group, or had no verified catalog.
     leadership_start: Cell<Instant>,
+    /// The groups that the node has led in this run.
+    once_led_groups: RefCell<BTreeSet<GroupId>>,
 }
 
 impl<'a> WorkerTieringHost<'a> {
@@ -84,6 +86,7 @@ impl<'a> WorkerTieringHost<'a> {
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
+            once_led_groups: RefCell::default(),
         }
     }
 }
@@ -101,7 +104,13 @@ impl TieringHost for WorkerTieringHost<'_> {
         if reports.iter().all(|(.., groups)| groups.is_empty()) || !self.binding.is_catalog_verified() {
             self.leadership_start.set(Instant::now());
         }
-        reports.into_iter().flat_map(|(.., groups)| groups).collect()
+        let led_groups: Vec<_> = reports.into_iter().flat_map(|(.., groups)| groups).collect();
+        for led_group in &led_groups {
+            if self.once_led_groups.borrow_mut().insert(led_group.group) {
+                self.ownership.record_first_leadership();
+            }
+        }
+        led_groups
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use tailwater_node::{Environment, Node, NodeConfig, StoreConfig, Tuning};
 use tailwater_storage::{
     FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
@@ -65,6 +67,8 @@ pub(crate) fn open_node(
         control_transport: Arc::new(TcpControlTransport(peer_security)),
         wall_clock: Arc::new(read_wall_clock),
         run_id: RunId(rand::random()),
+        // The kernel reseeds its generator when a hypervisor reports a new generation of the machine.
+        generate_nonce: Arc::new(|| OsRng.try_next_u64().unwrap_or_else(|_| rand::random())),
         seed: rand::random(),
         disk,
     };

@@ -48,8 +48,8 @@ pub use missing_objects::ManifestPage;
 pub use object_store::ObjectStore;
 pub use object_store::client::{DnsFuture, DnsResolver};
 pub use ownership::{
-    Arbiter, Continuity, DISCARDING_CHALLENGE_DURATION, Heartbeat, Lineage, OwnerListing, OwnerRecords,
-    OwnerSessionId, Ownership, OwnershipAction, create_initial_heartbeat, find_last_heartbeat,
+    Arbiter, CHALLENGE_DURATION, Continuity, DISCARDING_CHALLENGE_DURATION, Heartbeat, Lineage, OwnerListing,
+    OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, create_initial_heartbeat, find_last_heartbeat,
     get_answer_delay,
 };
 pub use read::{StoredReadError, StoredReader};

@@ -101,7 +101,8 @@ impl OwnershipState {
         let cluster = &mut self.clusters[index];
         let (listing, has_other_written) = cluster.listing.take()?;
         let ownership =
-            match cluster.arbiter.plan_action(cluster.lineage.clone(), cluster.continuity, &listing, true) {
+            match cluster.arbiter.plan_action(cluster.lineage.clone(), cluster.continuity, &listing, true, 0)
+            {
                 OwnershipAction::Wait => return Some(()),
                 OwnershipAction::Challenge(session_id) => {
                     self.bucket.challenges.push(session_id);

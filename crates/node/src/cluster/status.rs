@@ -259,6 +259,14 @@ impl StatusCollector {
             remedies.extend(describe_lost_majority(&nodes, groups.map(|group| map.get_group(group))));
         }
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
+        if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {
+            remedies.push(
+                "The bucket lacks the cluster's last heartbeat, as seen from the coordinator. Correct \
+                 object_store.url, or copy the cluster's prefix from the bucket's latest state. If that is lost, run \
+                 `tailwater cluster claim-bucket --accept-loss`."
+                    .into(),
+            );
+        }
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
         if missing_objects > 0 {
             remedies.push(format!(

@@ -41,6 +41,10 @@ impl ForcedRecovery {
             Ownership::Owner | Ownership::Waiting => {}
             Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await?,
             Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
+            // The record of recoveries may lack an epoch that is in use.
+            Ownership::RolledBack => {
+                return Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()));
+            }
         }
         if self.compute_plan().await?.plan_id != plan.plan_id {
             return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));

@@ -77,6 +77,11 @@ pub struct Network {
 }
 
 impl Network {
+    /// Makes the address of `process` lead to it from this network.
+    pub fn route_address(&self, process: &Process) {
+        self.nodes.lock().insert(process.node.get_config().address.clone(), process.node.clone());
+    }
+
     fn list_addresses(&self, name: &str) -> Vec<String> {
         self.aliases.lock().get(name).cloned().unwrap_or_else(|| vec![name.to_owned()])
     }
@@ -174,7 +179,7 @@ impl Process {
 
     /// Makes this process the one that its address leads to.
     pub fn claim_address(&self) {
-        self.network.nodes.lock().insert(self.node.get_config().address.clone(), self.node.clone());
+        self.network.route_address(self);
     }
 
     pub async fn is_ready(&self) -> bool {
@@ -245,6 +250,7 @@ impl Launcher {
             control_transport: Arc::new(self.network.clone()),
             wall_clock: Arc::new(move || START_TIME + start_time.elapsed().as_millis() as u64),
             run_id: RunId(self.run_count),
+            generate_nonce: Arc::new(move || start_time.elapsed().as_millis() as u64),
             seed: self.run_count,
         };
         let node = Node::open(config, environment)?;

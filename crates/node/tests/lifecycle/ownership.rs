@@ -2,6 +2,8 @@
 
 mod copies;
 mod positions;
+mod reachable;
+mod rollback;
 mod undetected;
 
 use std::sync::Arc;

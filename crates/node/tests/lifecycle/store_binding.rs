@@ -11,7 +11,7 @@ use rand::{RngCore, SeedableRng};
 use tailwater_node::InitError;
 use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
-use tailwater_types::{Operation, Outcome, ReadRequest, ReadStart, StreamName};
+use tailwater_types::{Operation, ReadRequest, ReadStart, StreamName};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -43,7 +43,7 @@ pub async fn wait_until_trimmed(processes: &[Process]) {
     }
 }
 
-async fn copy_bucket(source: &InMemory, target: &InMemory) {
+pub async fn copy_bucket(source: &InMemory, target: &InMemory) {
     for object in source.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
         let bytes = source.get(&object.location).await.unwrap().bytes().await.unwrap();
         target.put(&object.location, bytes.into()).await.unwrap();
@@ -402,35 +402,6 @@ fn merge_nothing_while_disk_is_below_its_reserve() {
         assert_eq!(copy_objects(&launcher, 0).await, objects);
         machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
         wait_until(async || copy_objects(&launcher, 0).await.len() < objects.len()).await;
-    });
-}
-
-/// A known issue: see journal/bugs/rolled-back-bucket-accepted.md.
-#[test]
-#[should_panic(expected = "the node serves from a rolled-back bucket")]
-fn keep_nodes_from_starting_on_bucket_rolled_back_at_same_url() {
-    run_test(async |mut launcher| {
-        let (machines, processes) = launcher.create_cluster().await;
-        let outdated_store = Arc::new(launcher.object_store.fork());
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
-        wait_until_trimmed(&processes).await;
-        sleep(Duration::from_secs(6)).await;
-        drop(processes);
-
-        launcher.object_store = outdated_store;
-        let processes = launcher.start_nodes(&machines);
-        sleep(Duration::from_secs(10)).await;
-        let Ok(router) = timeout(Duration::from_secs(5), processes[0].wait_for_router()).await else {
-            return;
-        };
-        let (name, start) = (build_name(0), ReadStart::Beginning);
-        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
-        let read = router.submit_read(request).await;
-        let append = router.submit_write(build_name(0), build_append("more")).await;
-        assert!(
-            matches!(read, Ok(Ok(_))) || !matches!(append, Ok(Outcome::Appended(_))),
-            "the node serves from a rolled-back bucket: {read:?}"
-        );
     });
 }
 

@@ -45,7 +45,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             if keys.is_empty() {
                 return Ok(());
             }
-            if !self.is_manifest_verified.get() && self.verify_manifest().await.is_err() {
+            if self.verify_manifest().await.is_err() {
                 keys.truncate(self.count_replaced_objects(&keys).await?);
             }
             self.is_deletion_blocked.set(keys.is_empty());
@@ -100,7 +100,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let missing_object = self
             .retry_request(async || Ok(self.context.find_missing_object(group, &manifest).await?))
             .await?;
-        self.is_manifest_verified.set(missing_object.is_none());
         missing_object.map_or(Ok(()), |object| {
             self.context.missing_objects.add_candidate(group, object);
             Err(MaintenanceError::DeletionSuspended)

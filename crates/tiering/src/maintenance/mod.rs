@@ -141,7 +141,6 @@ impl Maintenance {
             limits: self,
             context: &self.context,
             led_group,
-            is_manifest_verified: Cell::new(false),
             is_deletion_blocked: Cell::new(false),
         };
         if let Some(source) = self.context.config.restore_source {
@@ -162,8 +161,6 @@ struct GroupTask<'a, Host> {
     limits: &'a Maintenance,
     context: &'a Arc<TieringContext>,
     led_group: LedGroup,
-    /// Whether the last [`Self::verify_manifest`] has found every object.
-    is_manifest_verified: Cell<bool>,
     /// Whether the first queued object may be the only copy of its bytes. A merge would then only add a copy.
     is_deletion_blocked: Cell<bool>,
 }

@@ -8,7 +8,7 @@ use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership};
 use crate::UploadHistory;
 
 /// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
-const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
+pub const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
 /// The same for a copy that a command would discard. Covers the timeout of one of its PUTs.
 pub const DISCARDING_CHALLENGE_DURATION: Duration = Duration::from_secs(15);
 /// A takeover delay that only an operator's claim ends.
@@ -17,6 +17,8 @@ const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_HEARTBEATS_PER_TAKEOVER_DELAY: u32 = 4;
 /// A PUT of an ended session can land late, so this many sessions are kept beyond those in the bucket.
 const RETAINED_SESSION_COUNT: usize = 64;
+/// The low bits of a heartbeat's sequence number are random, so that two copies of one session write different keys.
+const NONCE_BITS: u32 = 24;
 const _: () = assert!(2 * Arbiter::CHECK_INTERVAL.as_millis() < CHALLENGE_DURATION.as_millis());
 
 /// A cluster's own heartbeats, which its metadata group replicates.
@@ -67,6 +69,7 @@ impl Lineage {
         session_id: OwnerSessionId,
         discarded: Vec<Heartbeat>,
         listing: &OwnerListing,
+        nonce: u64,
     ) {
         let mut later_count = self.sessions.len();
         self.sessions.retain(|last| {
@@ -76,7 +79,8 @@ impl Lineage {
         });
         self.sessions.retain(|last| discarded.iter().all(|newer| newer.session_id != last.session_id));
         self.sessions.extend(discarded);
-        let sequence = self.sessions.iter().map(|last| last.sequence).max().unwrap_or(0) + 1;
+        let count = self.sessions.iter().map(|last| last.sequence >> NONCE_BITS).max().unwrap_or(0) + 1;
+        let sequence = (count << NONCE_BITS) | (nonce % (1 << NONCE_BITS));
         self.sessions.retain(|last| last.session_id != session_id);
         self.sessions.push(Heartbeat { epoch, sequence, session_id });
     }
@@ -198,12 +202,14 @@ impl Arbiter {
     }
 
     /// `listing` must have started after `lineage` was read. `has_new_progress` asks for a heartbeat.
+    /// `nonce` must differ in a copy of the process's memory.
     pub fn plan_action(
         &mut self,
         mut lineage: Lineage,
         continuity: Continuity,
         listing: &OwnerListing,
         has_new_progress: bool,
+        nonce: u64,
     ) -> OwnershipAction {
         let last = lineage.get_last_heartbeat();
         let is_running = continuity == Continuity::Running && last.epoch == self.epoch;
@@ -218,7 +224,9 @@ impl Arbiter {
         let has_conflict = !conflicting.is_empty() && !is_claimed;
         // A forced recovery has replaced these voters, and erases whatever they acknowledge.
         let is_replaced = conflicting.iter().any(|heartbeat| heartbeat.epoch > self.epoch);
-        if has_conflict && (!is_running || is_replaced) {
+        // A copy of this process's memory is ahead. Both would upload under the same keys.
+        let is_duplicated = conflicting.iter().any(|heartbeat| heartbeat.session_id == self.session_id);
+        if has_conflict && (!is_running || is_replaced || is_duplicated) {
             self.challenge_age = None;
             return OwnershipAction::Announce(Ownership::Superseded);
         }
@@ -269,7 +277,7 @@ impl Arbiter {
             return OwnershipAction::Announce(ownership);
         }
         lineage.remaining_delay = remaining_delay;
-        lineage.add_heartbeat(self.epoch, self.session_id, discarded, listing);
+        lineage.add_heartbeat(self.epoch, self.session_id, discarded, listing, nonce);
         (self.heartbeat_age, self.challenge_age, self.claimed_heartbeats) = (Duration::ZERO, None, None);
         OwnershipAction::Heartbeat(lineage, ownership)
     }
@@ -278,6 +286,46 @@ impl Arbiter {
         match has_conflict {
             true => MAX_HEARTBEAT_INTERVAL.min(self.takeover_delay / MIN_HEARTBEATS_PER_TAKEOVER_DELAY),
             false => MAX_HEARTBEAT_INTERVAL,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the announced state, after storing any heartbeat in `bucket`.
+    fn run_check(
+        (arbiter, lineage): &mut (Arbiter, Lineage),
+        listing: &OwnerListing,
+        bucket: &mut OwnerListing,
+        nonce: u64,
+    ) -> Ownership {
+        match arbiter.plan_action(lineage.clone(), Continuity::Running, listing, true, nonce) {
+            OwnershipAction::Heartbeat(next_lineage, ownership) => {
+                bucket.heartbeats.push(next_lineage.get_last_heartbeat());
+                *lineage = next_lineage;
+                ownership
+            }
+            OwnershipAction::Announce(ownership) => ownership,
+            action => panic!("{action:?}"),
+        }
+    }
+
+    #[test]
+    fn supersede_one_of_two_coordinators_with_the_same_memory() {
+        for is_concurrent in [false, true] {
+            let mut original = (Arbiter::new(0, Duration::MAX, OwnerSessionId(1)), Lineage::default());
+            let mut bucket = OwnerListing::default();
+            run_check(&mut original, &bucket.clone(), &mut bucket, 1);
+            let (mut copy, listing) = (original.clone(), bucket.clone());
+            run_check(&mut original, &listing, &mut bucket, 3);
+            if is_concurrent {
+                run_check(&mut copy, &listing, &mut bucket, 2);
+            }
+            let states =
+                [&mut copy, &mut original].map(|cluster| run_check(cluster, &bucket.clone(), &mut bucket, 4));
+            assert_eq!(states, [Ownership::Superseded, Ownership::Owner]);
         }
     }
 }

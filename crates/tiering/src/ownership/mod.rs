@@ -14,7 +14,9 @@ mod records;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::arbiter::{Arbiter, Continuity, DISCARDING_CHALLENGE_DURATION, Lineage, OwnershipAction};
+pub use self::arbiter::{
+    Arbiter, CHALLENGE_DURATION, Continuity, DISCARDING_CHALLENGE_DURATION, Lineage, OwnershipAction,
+};
 pub use self::records::{
     Heartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
 };
@@ -38,6 +40,8 @@ pub enum Ownership {
     Contested,
     /// Another copy had run since this one's state was saved.
     Superseded,
+    /// The bucket lacks a heartbeat that this cluster has written to it.
+    RolledBack,
 }
 
 impl Ownership {
@@ -46,7 +50,7 @@ impl Ownership {
         match self {
             Self::Owner => WriteAccess::Delete,
             Self::Waiting | Self::Unclaimed | Self::Contested => WriteAccess::Upload,
-            Self::Superseded => WriteAccess::None,
+            Self::Superseded | Self::RolledBack => WriteAccess::None,
         }
     }
 
@@ -72,6 +76,11 @@ impl Ownership {
                 "another copy of this cluster has used its bucket since these disks were written, so reads \
                  and writes are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`; \
                  if that copy is lost, `tailwater cluster restore` on empty nodes keeps all that it has uploaded",
+            ),
+            Self::RolledBack => Some(
+                "the bucket has returned to an earlier state, so nothing is uploaded or deleted, and after a restart \
+                 of all nodes no request is answered; restore its latest state, or run `tailwater cluster claim-bucket \
+                 --accept-loss`",
             ),
         }
     }

@@ -23,7 +23,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 pub struct Heartbeat {
     /// The epoch of the metadata group.
     pub epoch: u32,
-    /// Counts the heartbeats of the lineage.
+    /// Grows with each heartbeat of the lineage.
     pub sequence: u64,
     /// The writer's session.
     pub session_id: OwnerSessionId,

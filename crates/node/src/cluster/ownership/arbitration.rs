@@ -7,8 +7,9 @@ use tailwater_raft::get_epoch;
 use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
-    Arbiter, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, ProposalResult, RequestError, get_answer_delay, get_transfer_timeout, retry_with_limit,
+    Arbiter, CHALLENGE_DURATION, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords,
+    OwnerSessionId, Ownership, OwnershipAction, ProposalResult, RequestError, WriteAccess, get_answer_delay,
+    get_transfer_timeout, retry_with_limit,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
@@ -49,6 +50,10 @@ struct Arbitration<'a> {
     arbiter: Arbiter,
     listing_time: Instant,
     heartbeat_time: Instant,
+    /// When the PUT of this term's first heartbeat had succeeded.
+    first_heartbeat_time: Option<Instant>,
+    /// See [`CheckResult::allows_deletion`].
+    allows_deletion: bool,
     announcement: Option<(CheckResult, Instant)>,
 }
 
@@ -70,6 +75,8 @@ impl OwnershipService {
                 ),
                 listing_time: Instant::now(),
                 heartbeat_time: Instant::now(),
+                first_heartbeat_time: None,
+                allows_deletion: false,
                 announcement: None,
             };
             arbitration.run_checks().await;
@@ -149,7 +156,7 @@ impl Arbitration<'_> {
     async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
         let service = self.service;
         let mut continuity = service.find_continuity(&lineage).await;
-        let listing_time = Instant::now();
+        let (listing_time, saved_heartbeat) = (Instant::now(), service.binding.get_saved_heartbeat());
         let listing = self.records.list_records_with_hedge().await?;
         let listing_duration = listing_time.elapsed();
         // A prefix without heartbeats may be an absent mount.
@@ -167,6 +174,17 @@ impl Arbitration<'_> {
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
         self.start_requested_claim(&lineage, &listing).await?;
+        let answer_timeout = CHALLENGE_DURATION + get_answer_delay(listing_duration);
+        self.allows_deletion |=
+            self.first_heartbeat_time.is_some_and(|time| listing_time >= time + answer_timeout);
+        let (has_foreign_heartbeat, allows_deletion) =
+            (self.arbiter.has_conflict(&lineage, &listing), self.allows_deletion);
+        let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion };
+        let is_claiming = self.arbiter.is_claiming();
+        // A heartbeat would hide the rollback, and uploads would be lost when the bucket's latest state returns.
+        if !is_claiming && listing.heartbeats.iter().copied().max() < saved_heartbeat {
+            return self.confirm_and_announce(build_result(Ownership::RolledBack), &lineage).await;
+        }
         // Until a heartbeat shows that the restore has ended, this cluster cannot be restored itself.
         let descriptor = &service.cluster.descriptor;
         let is_restoring =
@@ -174,7 +192,6 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        let has_foreign_heartbeat = self.arbiter.has_conflict(&lineage, &listing);
         let may_be_outdated = !has_foreign_heartbeat
             && service.ownership.get_serving_permit() != ServingPermit::Granted
             && self.arbiter.may_continue_copy(&lineage)
@@ -185,11 +202,12 @@ impl Arbitration<'_> {
         } else {
             Some(false)
         };
-        let is_claiming = self.arbiter.is_claiming();
-        let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat };
         let action = match is_outdated {
             Some(true) => OwnershipAction::Announce(Ownership::Superseded),
-            Some(false) => self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress),
+            Some(false) => {
+                let nonce = (service.node.environment.generate_nonce)();
+                self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress, nonce)
+            }
             None => OwnershipAction::Wait,
         };
         match action {
@@ -201,10 +219,7 @@ impl Arbitration<'_> {
                 self.listing_time = Instant::now();
             }
             OwnershipAction::Announce(ownership) => {
-                if self.announcement.is_none_or(|(announced, _)| announced.ownership != ownership) {
-                    self.commit_lineage(&lineage).await?;
-                }
-                self.announce_ownership(build_result(ownership), &lineage);
+                self.confirm_and_announce(build_result(ownership), &lineage).await?;
                 self.issue_permits(&lineage, &listing);
                 if ownership != Ownership::Superseded
                     && lineage.iter_replaced_heartbeats(&listing).next().is_some()
@@ -232,6 +247,7 @@ impl Arbitration<'_> {
                 ));
                 self.records.put_heartbeat(&lineage).await?;
                 self.heartbeat_time = Instant::now();
+                self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
                 self.announce_ownership(build_result(ownership), &lineage);
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&lineage, &self.records.list_records().await?);
@@ -283,10 +299,23 @@ impl Arbitration<'_> {
         }
     }
 
+    /// Commits `lineage` before a change of the state, which shows that this node is still the coordinator.
+    async fn confirm_and_announce(
+        &mut self,
+        result: CheckResult,
+        lineage: &Lineage,
+    ) -> Result<(), CheckError> {
+        if self.announcement.is_none_or(|(announced, _)| announced.ownership != result.ownership) {
+            self.commit_lineage(lineage).await?;
+        }
+        self.announce_ownership(result, lineage);
+        Ok(())
+    }
+
     /// An unchanged state is repeated at most once in each report interval.
     fn announce_ownership(&mut self, mut result: CheckResult, lineage: &Lineage) {
         let report_time = self.service.ownership.knowledge.lock().missing_heartbeat_time;
-        let has_other_bucket = result.ownership != Ownership::Superseded
+        let has_other_bucket = result.ownership.get_write_access() != WriteAccess::None
             && report_time.is_some_and(|time| time.elapsed() < MISSING_HEARTBEAT_LIFETIME);
         if has_other_bucket {
             result.ownership = Ownership::Contested;

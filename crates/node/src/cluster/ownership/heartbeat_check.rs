@@ -1,6 +1,6 @@
 //! Looks for the announced heartbeat in this node's own bucket. A copy of the bucket has the catalog, but not that.
 
-use tailwater_tiering::{Heartbeat, OwnerRecords};
+use tailwater_tiering::{Heartbeat, OwnerRecords, Ownership};
 
 use super::{OwnershipMessage, OwnershipService};
 
@@ -19,7 +19,11 @@ impl OwnershipService {
             let Some((coordinator, heartbeat, branch_id)) = state.knowledge.lock().announced_heartbeat else {
                 continue;
             };
-            if saved_heartbeat.replace(heartbeat) != Some(heartbeat) {
+            // Until the other nodes could report it as missing, it may be only in the coordinator's copy of the bucket.
+            let is_confirmed = (state.knowledge.lock().announcement).is_some_and(|(result, _)| {
+                result.allows_deletion && result.ownership != Ownership::Contested
+            });
+            if is_confirmed && saved_heartbeat.replace(heartbeat) != Some(heartbeat) {
                 self.binding.save_heartbeat(heartbeat).await;
             }
             found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);

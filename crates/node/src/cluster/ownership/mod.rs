@@ -46,6 +46,9 @@ pub(super) struct CheckResult {
     ownership: Ownership,
     /// Whether the listing has a heartbeat of another copy. Otherwise only WAL positions can supersede the cluster.
     has_foreign_heartbeat: bool,
+    /// Whether a running original has had time to answer the coordinator's first heartbeat. Until then, the
+    /// coordinator may be that of a copy which has learned the session from the original's nodes.
+    allows_deletion: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub(super) enum OwnershipMessage {
 struct OwnershipKnowledge {
     announcement: Option<(CheckResult, Instant)>,
     first_announcement_time: Option<Instant>,
+    /// When the node last began to lead a group for the first time in this run.
+    first_leadership_time: Option<Instant>,
     /// With the coordinator that announced it.
     announced_heartbeat: Option<(NodeId, Heartbeat, BranchId)>,
     /// Whether the last check has found the announced heartbeat in this node's bucket.
@@ -152,7 +157,7 @@ impl BucketOwnership {
         Some(self.knowledge.lock().announced_heartbeat?.2)
     }
 
-    /// Returns the last heartbeat that a coordinator has announced while the cluster was not superseded.
+    /// Returns the last heartbeat that a coordinator has announced while the cluster could write to the bucket.
     pub(crate) fn get_announced_heartbeat(&self) -> Option<Heartbeat> {
         Some(self.knowledge.lock().announced_heartbeat?.1)
     }
@@ -167,6 +172,12 @@ impl BucketOwnership {
     /// Returns whether this node's bucket has the coordinator's heartbeat, and no node has reported another bucket.
     pub(crate) fn has_shared_bucket(&self) -> bool {
         self.knowledge.lock().has_shared_bucket()
+    }
+
+    /// Suspends deletions until the next announcement. The last one may be from the original of this copy, and
+    /// precede the election in which the copy split off.
+    pub(crate) fn record_first_leadership(&self) {
+        self.knowledge.lock().first_leadership_time = Some(Instant::now());
     }
 
     /// `leadership_duration` is how long the node has led some group with a verified catalog.
@@ -192,7 +203,11 @@ impl BucketOwnership {
             None => default_access,
         };
         node_access.min(match knowledge.announcement {
-            Some((result, time)) if time.elapsed() < ANNOUNCEMENT_LIFETIME => {
+            Some((result, time))
+                if result.allows_deletion
+                    && time.elapsed() < ANNOUNCEMENT_LIFETIME
+                    && Some(time) > knowledge.first_leadership_time =>
+            {
                 result.ownership.get_write_access()
             }
             Some((result, _)) => result.ownership.get_write_access().min(WriteAccess::Upload),
@@ -320,7 +335,7 @@ impl OwnershipService {
             }
         }
         self.ownership.set_permit_denied(ownership == Ownership::Superseded);
-        if ownership != Ownership::Superseded {
+        if ownership.get_write_access() != WriteAccess::None {
             self.ownership.join_session(heartbeat.session_id);
             state.knowledge.lock().announced_heartbeat = Some((source, heartbeat, branch_id));
             state.heartbeat_announced.notify_one();

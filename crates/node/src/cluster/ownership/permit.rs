@@ -5,13 +5,13 @@
 //! | `cluster init` | | No |
 //! | `cluster resume` | The bucket shows no other copy, or does not answer | No |
 //! | A running peer | It has a permit | No |
-//! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session | Yes |
+//! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session and no rollback | Yes |
 //! | The coordinator | A listing after its own heartbeat shows no foreign one, so of two copies at most one succeeds | Yes |
 
 use std::time::Duration;
 
 use tailwater_placement::MemberState;
-use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId};
+use tailwater_tiering::{Arbiter, Heartbeat, OwnerRecords, OwnerSessionId};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -148,7 +148,10 @@ impl OwnershipService {
             sleep(RETRY_INTERVAL).await;
         }
         if may_inherit() {
-            let inherited = if self.find_unknown_session().await {
+            let saved_heartbeat = self.binding.get_saved_heartbeat();
+            let last_heartbeat = self.find_last_heartbeat().await;
+            // A bucket that is rolled back may have lost the heartbeats of another copy.
+            let inherited = if self.is_unknown_session(last_heartbeat) || last_heartbeat < saved_heartbeat {
                 ServingPermit::Pending
             } else {
                 ServingPermit::Granted
@@ -164,17 +167,21 @@ impl OwnershipService {
         };
         loop {
             sleep(Arbiter::CHECK_INTERVAL).await;
-            if may_revoke() && self.find_unknown_session().await && may_revoke() {
+            if may_revoke() && self.is_unknown_session(self.find_last_heartbeat().await) && may_revoke() {
                 self.ownership.change_permit(|_| Some(ServingPermit::Pending));
             }
         }
     }
 
-    /// Returns whether the last heartbeat is of a session that this directory does not know. Waits for the bucket.
-    async fn find_unknown_session(&self) -> bool {
+    /// Waits for the bucket.
+    async fn find_last_heartbeat(&self) -> Option<Heartbeat> {
         let records = OwnerRecords::new(&self.tiering);
         let listing = retry_request(|| records.list_records_with_hedge()).await;
-        let last_heartbeat = listing.heartbeats.into_iter().max();
+        listing.heartbeats.into_iter().max()
+    }
+
+    /// Returns whether `last_heartbeat` is of a session that this directory does not know.
+    fn is_unknown_session(&self, last_heartbeat: Option<Heartbeat>) -> bool {
         last_heartbeat
             .is_some_and(|last| !self.ownership.knowledge.lock().local.sessions.contains(&last.session_id))
     }

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use tailwater_tiering::{
-    Arbiter, Continuity, Lineage, OwnerListing, OwnerSessionId, Ownership, OwnershipAction,
-};
-use tailwater_types::{OffsetToken, Outcome};
-use tokio::time::sleep;
+use tailwater_tiering::Ownership;
+use tailwater_types::{OffsetToken, Operation, Outcome, ReadRequest, ReadStart};
+use tokio::time::{sleep, timeout};
 
+use super::reachable::start_copies_that_hear_originals;
 use super::{
     STREAM_COUNT, copy_machines, create_cluster_without_heartbeats, create_tiered_cluster, wait_for_ownership,
 };
 use crate::cluster::{Process, run_test};
 use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
+use crate::identity::copy_to_new_machine;
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
@@ -54,25 +54,14 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "two copies own the bucket")]
-fn notice_copy_of_coordinator_with_its_memory() {
-    let write_heartbeat = |arbiter: &mut Arbiter, lineage: Lineage, listing: &mut OwnerListing| match arbiter
-        .plan_action(lineage, Continuity::Running, listing, true)
-    {
-        OwnershipAction::Heartbeat(lineage, ownership) => {
-            listing.heartbeats.push(lineage.get_last_heartbeat());
-            (lineage, ownership)
-        }
-        action => panic!("{action:?}"),
-    };
-    let (mut original, mut listing) = (Arbiter::new(0, Duration::MAX, OwnerSessionId(1)), Default::default());
-    let (lineage, _) = write_heartbeat(&mut original, Lineage::default(), &mut listing);
-    // Both copies act on the same listing, and so write the same key.
-    let (mut copy, mut copy_listing) = (original.clone(), listing.clone());
-    let (copy_lineage, _) = write_heartbeat(&mut copy, lineage.clone(), &mut copy_listing);
-    write_heartbeat(&mut original, lineage, &mut listing);
-    let (_, ownership) = write_heartbeat(&mut copy, copy_lineage, &mut listing);
-    assert_ne!(ownership, Ownership::Owner, "two copies own the bucket");
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_copy_that_has_heard_its_original() {
+    run_test(async |mut launcher| {
+        let (originals, _, copies) = start_copies_that_hear_originals(&mut launcher).await;
+        let end = append_text(&originals[0], "new").await.unwrap();
+        launcher.clear_faults();
+        assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
+    });
 }
 
 /// An idle cluster of release 0.1 sends no request to the bucket, so this test needs no process for it.
@@ -122,5 +111,63 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
             end.offset,
             "an acknowledged append is cut"
         );
+    });
+}
+
+/// See journal/bugs/recovery-beside-undetected-copy.md.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn cut_overwritten_append_beside_undetected_copy_of_voter() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let (name, mut leader_index) = (build_name(0), 0);
+        for (index, process) in processes.iter().enumerate() {
+            let statuses = process.node.list_group_statuses().await;
+            if statuses.iter().any(|status| status.group == name.get_group(8) && status.is_available) {
+                leader_index = index;
+            }
+        }
+        let (leader, leader_id) = (processes.remove(leader_index), leader_index as u32 + 1);
+        // No position is published after the copy.
+        store.state.lock().is_down = true;
+        let copied_id = processes[0].node.get_config().node_id.0;
+        let copy = copy_to_new_machine(&machines[copied_id as usize - 1]);
+        let links = (1..=3).filter(|&id| id != leader_id).flat_map(|id| [(id, leader_id), (leader_id, id)]);
+        launcher.add_faults(|faults| faults.cut_links.extend(links));
+        timeout(Duration::from_secs(5), append_text(&leader, "old")).await.ok();
+        append_text(&processes[0], "new").await.unwrap();
+
+        drop((leader, processes));
+        launcher.clear_faults();
+        store.state.lock().is_down = false;
+        let survivor = launcher.start_node(leader_id, &machines[leader_index]).unwrap();
+        let _copy = launcher.start_node(copied_id, &copy).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        recover_groups(&launcher, &survivor).await;
+        let start = ReadStart::Beginning;
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        let page = survivor.wait_for_router().await.submit_read(request).await.unwrap().unwrap();
+        assert!(!page.data.ends_with(b"old"), "an offset has two values");
+    });
+}
+
+/// See journal/bugs/copy-after-last-publication.md.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_tiered_cluster(&mut launcher).await;
+        let survivor = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        recover_groups(&launcher, &survivor).await;
+        survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
+        create_streams(&survivor, 0..1).await;
+        sleep(Duration::from_secs(20)).await;
+        let copy = copy_to_new_machine(&machines[0]);
+        let end = append_text(&survivor, "new").await.unwrap();
+        drop(survivor);
+        let copy = launcher.start_node(1, &copy).unwrap();
+        assert_ne!(append_text(&copy, "old").await, Some(end), "an offset has two values");
     });
 }

@@ -1,0 +1,117 @@
+//! A bucket that returns to an earlier state at the same address.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tailwater_node::ClaimError;
+use tailwater_tiering::Ownership;
+use tokio::time::sleep;
+
+use super::{STREAM_COUNT, assert_no_answer, wait_for_ownership};
+use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::restore::{copy_objects, enable_frequent_erasure};
+use crate::restore_branches::append_and_upload;
+use crate::store_binding::{copy_bucket, wait_until_trimmed};
+use crate::{check_streams, create_streams};
+
+async fn list_paths(store: &InMemory) -> Vec<Path> {
+    store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
+}
+
+/// Returns a running cluster whose bucket has just lost all uploads, and the bucket's state before that.
+async fn roll_back_bucket(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>, InMemory) {
+    enable_frequent_erasure(launcher);
+    let (machines, processes) = launcher.create_cluster().await;
+    let earlier_state = launcher.object_store.fork();
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    wait_until_trimmed(&processes).await;
+    sleep(Duration::from_secs(6)).await;
+    let latest_state = launcher.object_store.fork();
+    replace_bucket(launcher, &earlier_state).await;
+    (machines, processes, latest_state)
+}
+
+async fn replace_bucket(launcher: &Launcher, state: &InMemory) {
+    for path in list_paths(&launcher.object_store).await {
+        launcher.object_store.delete(&path).await.unwrap();
+    }
+    copy_bucket(state, &launcher.object_store).await;
+}
+
+#[test]
+fn answer_nothing_after_restart_on_rolled_back_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, _, latest_state) = roll_back_bucket(&mut launcher).await;
+        let paths = list_paths(&launcher.object_store).await;
+        let processes = launcher.start_nodes(&machines);
+        assert_no_answer(&processes[0]).await;
+        assert_eq!(list_paths(&launcher.object_store).await, paths);
+        copy_bucket(&latest_state, &launcher.object_store).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// The operator discards the outdated bucket, and with it all that the cluster would have uploaded there.
+#[test]
+fn keep_appends_on_nodes_while_bucket_is_rolled_back() {
+    run_test(async |mut launcher| {
+        let (_machines, processes, latest_state) = roll_back_bucket(&mut launcher).await;
+        sleep(Duration::from_secs(2)).await;
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        replace_bucket(&launcher, &latest_state).await;
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        wait_until_trimmed(&processes).await;
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn upload_to_rolled_back_bucket_after_operator_accepts_loss() {
+    for restarts in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes, _) = roll_back_bucket(&mut launcher).await;
+            if restarts {
+                drop(processes);
+                processes = launcher.start_nodes(&machines);
+            }
+            sleep(Duration::from_secs(5)).await;
+            let restriction = processes[0].node.get_bucket_ownership().unwrap().describe_restriction();
+            assert!(restriction.is_some_and(|text| text.contains("--accept-loss")), "{restriction:?}");
+            let result = processes[0].node.claim_intact_bucket().await;
+            assert!(matches!(result, Err(ClaimError::MissingObjects { .. })), "{result:?}");
+            assert!(processes[0].node.claim_bucket());
+            wait_for_ownership(&processes, Ownership::Owner).await;
+            create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            wait_until_trimmed(&processes).await;
+        });
+    }
+}
+
+/// No heartbeat reports a merge, so only the missing object shows this rollback.
+#[test]
+fn keep_inputs_of_merge_that_running_cluster_has_lost() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        launcher.lifecycle.gc_grace = Duration::from_secs(15);
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0].node.initialize_cluster(1, None).await.unwrap();
+        create_streams(&processes[0], 0..1).await;
+        for is_output_lost in [false, true] {
+            for _ in 0..2 {
+                append_and_upload(&processes[0], 0..1, "more").await;
+            }
+            let mut objects = copy_objects(&launcher, 0).await;
+            let (output, _) = objects.pop_last().unwrap();
+            if is_output_lost {
+                launcher.object_store.delete(&output).await.unwrap();
+            }
+            sleep(Duration::from_secs(25)).await;
+            let (last_input, _) = objects.pop_last().unwrap();
+            assert_eq!(copy_objects(&launcher, 0).await.contains_key(&last_input), is_output_lost);
+        }
+    });
+}
