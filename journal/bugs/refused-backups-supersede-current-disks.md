@@ -16,6 +16,6 @@ wrote later generations to the third node's real disk.
 replicas on the current disks. In the tester's script, `cluster recover` then changes only that group, and the stream has the append. A fix would have to decide both without a
 coordinator, and was not tried.
 
-**Cost.** Elections follow a claim by about a second. Groups whose nodes all restart in between need `cluster recover`.
+**Cost.** Elections follow a claim by about a second. A restart in between [was a bug](claim-forgotten-after-restart.md).
 
 **Tests.** `elect_no_leader_in_superseded_cluster_until_claim` fails without the fix. `elect_coordinator_on_current_disks_after_start_on_backups` is expected to fail.

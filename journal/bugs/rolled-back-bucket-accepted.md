@@ -1,14 +1,20 @@
-# Open: nodes serve from a bucket that is rolled back at the same address
+# Nodes uploaded to a bucket that was rolled back at the same address
 
 **Found by** the project's journal, as the remainder of [the outdated copy at a new address](outdated-bucket-accepted.md).
 
-**How it shows.** The nodes start and acknowledge appends, but reads of the bytes that were uploaded after the bucket's state fail with
-`StorageUnavailable`. `cluster status` reports the missing objects, the groups keep every object that may replace them, and copying them back
-repairs the streams.
+**How it showed.** On in-memory nodes, the cluster kept uploading and trimming. When the bucket's latest state returned, those uploads were gone, and their streams unreadable.
+A running leader also deleted the inputs of a merge whose output the bucket had lost.
 
-**Cause.** `wait_for_cluster_store` compares the bucket with the saved heartbeat only if `url` or `endpoint` has changed.
+**Cause.** Only a changed `url` or `endpoint` made a node compare the bucket with its saved heartbeat. A leader checked its manifest once in each term.
 
-**Not fixed.** No fix was tried. A refusal would keep new uploads out of the outdated bucket, but no node can recover bytes that only the
-lost objects held.
+**Fix** (f0f1394). The coordinator compares each listing with its saved heartbeat. If the bucket is behind, it announces `rolled_back` and writes no heartbeat, no node
+uploads or deletes, and a restart inherits no permit. That ends by itself with the latest state, or with `cluster claim-bucket`. A leader checks its manifest before each batch of deletions.
 
-**Test.** `keep_nodes_from_starting_on_bucket_rolled_back_at_same_url` in `crates/node/tests/lifecycle/store_binding.rs` is expected to fail.
+Refusing to start was rejected: it would miss a running cluster, and stop reads of hot bytes without saving any.
+
+**Failed attempt.** Nodes first saved every announced heartbeat. A coordinator with the old URL of a moved bucket then left the right bucket `rolled_back`, which two
+existing tests showed. They now save one only after the other nodes have had time to report it as missing.
+
+**Cost.** One LIST for each batch of deletions: at most six for each group and hour with the default settings. A rollback that keeps the last heartbeat is only reported as missing objects.
+
+**Tests.** All four in `crates/node/tests/lifecycle/ownership/rollback.rs` fail without the fix.

@@ -24,3 +24,5 @@ still need a claim.
 rollbacks made a current cluster `superseded`, as swarm seed 2273 did. Since 5c622fc, each run checks its positions once, however long that takes. The
 coordinator waits for those results, and announces `superseded` only if every reachable voter is outdated. `cluster resume` again counts peers without a
 saved heartbeat, so its test has its first timing back. The snapshots' test now has a slow store and an absent voter, and fails without that change.
+
+That rule [let snapshots serve](snapshots-beside-current-voter.md), and is replaced.

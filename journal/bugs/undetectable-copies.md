@@ -10,7 +10,7 @@ case. Each case below has an expected failure in `crates/node/tests/lifecycle/ow
 | Old machines that restart without the bucket look like a crash in an outage | True, but such a crash [can wait](old-machines-serve-without-bucket.md) |
 | Snapshots as new as the last heartbeat look like a power loss | False for those that [lack a published position](snapshots-newer-than-heartbeat.md) |
 | A running majority never learns of a recovery | False [once it reaches the bucket](old-voters-serve-after-recovery.md) |
-| The upgrade can miss a copy that runs release 0.1 | [Narrowed](upgrade-samples-64-groups.md) |
+| The upgrade can miss a copy that runs release 0.1 | [Narrowed](upgrade-samples-64-groups.md). A claim [searches all objects](legacy-search-ends-early.md) |
 
 ## What cannot
 
@@ -33,10 +33,10 @@ have no evidence either, and the documented return after a power loss would end.
 
 ## What is open without a proof
 
-Neither case was reproduced on real processes, and no fix was built.
-
-- **A snapshot with the machines' memory** continues the coordinator's session. Both copies then write heartbeats under the same keys, and each takes the
-  other's for its own. Randomness that the hypervisor renews, drawn for each heartbeat, could reveal it; the node's generator is in the copied memory.
-- **Copies that reach the original's nodes** can receive its announcement, split off, and delete until their next check, for at most 30 s. Deleting only
-  after a challenge by each new coordinator would narrow that. This case has no test of its own.
-- The search for recent uploads of release 0.1 ends after a million objects.
+- **A snapshot with the machines' memory** is a paused cluster until it reads the bucket, so the first row above covers its appends. It now
+  [stops at its next listing or heartbeat](memory-snapshot-shares-session.md). Until then it can delete objects, and upload under keys that the original has used. Create-only
+  PUTs would prevent the overwriting. They were not built, because every upload would then fail on a store that refuses `If-None-Match`. No test can copy a node's memory,
+  so this has no expected failure of its own.
+- **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), but they keep the permit that a peer gave them, and acknowledge appends after they have split off.
+  To each copy, that looks like a reboot beside running peers that then failed, in which a unanimous election must serve without the bucket. Dropping the permit
+  once the bucket shows the conflict was not built: it would stop a running cluster beside a drill.
