@@ -89,7 +89,7 @@ impl JoinedNode {
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.node.environment.disk)?;
         }
 
-        let wal = SharedWal::new(queue, self.node.config.worker_count);
+        let wal = SharedWal::new(queue, writer.get_synced_position().run_id, self.node.config.worker_count);
         let wal_committer = WalCommitter {
             writer: Some(writer),
             shared: wal.clone(),

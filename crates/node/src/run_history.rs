@@ -217,7 +217,7 @@ impl PositionRecords {
     /// directory's, so it is omitted.
     async fn put_own_position(
         &self,
-        sequence: u64,
+        position: WalPosition,
         branch_id: BranchId,
     ) -> object_store::Result<(Path, ReplicaGenerations)> {
         // A replica that rejoins between the two calls is omitted, and not listed with its earlier generation.
@@ -227,14 +227,13 @@ impl PositionRecords {
             generations.remove(&status.group);
         }
         let content = GENERATIONS_FORMAT.encode(&generations);
-        let position = WalPosition { run_id: self.node.environment.run_id, sequence };
         let path = self.put_position(self.node.config.node_id, position, branch_id, content.into()).await?;
         Ok((path, generations))
     }
 
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
-    async fn publish_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<()> {
-        let (path, generations) = self.put_own_position(sequence, branch_id).await?;
+    async fn publish_position(&self, position: WalPosition, branch_id: BranchId) -> object_store::Result<()> {
+        let (path, generations) = self.put_own_position(position, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
         // Until a replica has rejoined, only the position of an earlier run shows a backup of it as outdated.
         let has_all_replicas = map.iter_groups().all(|(group, placement)| {
@@ -372,8 +371,9 @@ impl PositionPublisher {
         let (mut published, mut was_voting) = ((self.shared.wal.recovered_sequence, Instant::now()), false);
         loop {
             sleep(POLL_INTERVAL).await;
-            let sequence = self.shared.wal.synced_sequence.load(Ordering::Acquire);
-            let is_voting = (sequence > published.0 || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
+            let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
+            let is_voting = (position.sequence > published.0
+                || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
                 && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
                 && self.is_voting().await;
             if !std::mem::replace(&mut was_voting, is_voting) || !is_voting {
@@ -381,9 +381,9 @@ impl PositionPublisher {
             }
             self.has_voted.store(true, Ordering::Relaxed);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
-            let publication = self.position_records.publish_position(sequence, branch_id);
+            let publication = self.position_records.publish_position(position, branch_id);
             if let Ok(Ok(())) = timeout(get_transfer_timeout(0), publication).await {
-                (published, was_voting) = ((sequence, Instant::now()), false);
+                (published, was_voting) = ((position.sequence, Instant::now()), false);
                 sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
             }
         }
@@ -394,9 +394,9 @@ impl PositionPublisher {
         if self.has_voted.load(Ordering::Relaxed)
             && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
         {
-            let sequence = self.shared.wal.synced_sequence.load(Ordering::Acquire);
+            let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
-            let put = self.position_records.put_own_position(sequence, branch_id);
+            let put = self.position_records.put_own_position(position, branch_id);
             if !matches!(timeout(LAST_PUBLICATION_TIMEOUT, put).await, Ok(Ok(_))) {
                 tracing::warn!("cannot publish the last WAL position");
             }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tailwater_replication::{WalSink, encode_empty_batch};
-use tailwater_storage::{WalQueue, WalWriter};
-use tailwater_types::LatencyHistogram;
+use tailwater_storage::{WalPosition, WalQueue, WalWriter};
+use tailwater_types::{LatencyHistogram, RunId};
 use tokio::time::Instant;
 
 use crate::mailbox::Event;
@@ -19,6 +19,8 @@ pub(crate) struct SharedWal {
     pub queue: WalQueue,
     /// No batch above this existed when the workers started.
     pub recovered_sequence: u64,
+    /// The run that wrote that batch.
+    recovered_run_id: RunId,
     pub synced_sequence: AtomicU64,
     pub sync_count: AtomicU64,
     pub sync_durations: LatencyHistogram,
@@ -29,10 +31,11 @@ pub(crate) struct SharedWal {
 
 impl SharedWal {
     /// Everything in `queue` must be synced.
-    pub fn new(queue: WalQueue, worker_count: usize) -> Arc<Self> {
+    pub fn new(queue: WalQueue, recovered_run_id: RunId, worker_count: usize) -> Arc<Self> {
         let recovered_sequence = queue.get_next_sequence() - 1;
         Arc::new(Self {
             recovered_sequence,
+            recovered_run_id,
             synced_sequence: AtomicU64::new(recovered_sequence),
             sync_count: AtomicU64::new(0),
             sync_durations: LatencyHistogram::default(),
@@ -40,6 +43,13 @@ impl SharedWal {
             final_write: Mutex::new(None),
             queue,
         })
+    }
+
+    /// Returns the last durable batch. The directory has no record of `run_id` until that run has written one.
+    pub fn get_synced_position(&self, run_id: RunId) -> WalPosition {
+        let sequence = self.synced_sequence.load(Ordering::Acquire);
+        let run_id = if sequence > self.recovered_sequence { run_id } else { self.recovered_run_id };
+        WalPosition { sequence, run_id }
     }
 
     /// Makes the committer run `final_write`. No batch is written or reported as synced after that.
