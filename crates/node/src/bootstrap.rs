@@ -271,7 +271,7 @@ impl EmptyNode {
         }
         // One node can be reached through several addresses.
         let mut nodes = BTreeMap::new();
-        for Introduction { node, cluster_id } in introductions {
+        for Introduction { node, cluster_id, .. } in introductions {
             if let Some(cluster_id) = cluster_id {
                 return Err(InitError::AlreadyInitialized { node_id: node.id, cluster_id });
             }

@@ -96,6 +96,7 @@ pub(crate) struct Introduction {
     pub node: NodeDescriptor,
     /// Absent while the node is empty.
     pub cluster_id: Option<ClusterId>,
+    pub admission_version: MapVersion,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

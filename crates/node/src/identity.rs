@@ -3,7 +3,7 @@
 //! A second copy replaces the file if it is corrupt or missing.
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{BootstrapLayout, ClusterDescriptor};
+use tailwater_placement::{BootstrapLayout, ClusterDescriptor, MapVersion};
 use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::NodeId;
 
@@ -13,7 +13,7 @@ const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TWID",
-    version: 2,
+    version: 3,
     corruption_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
 };
 
@@ -23,6 +23,8 @@ pub(crate) struct Identity {
     pub descriptor: ClusterDescriptor,
     /// Set on an initial voter until its initial replicas are durable, which is before it sends any message.
     pub needs_bootstrap: bool,
+    /// See [`tailwater_placement::Member::admission_version`].
+    pub admission_version: MapVersion,
 }
 
 /// Returns the number of replicas of each group in the cluster that `disk` belongs to, if any.
@@ -51,6 +53,11 @@ impl Identity {
     }
 
     fn decode(content: &[u8]) -> Result<Self, String> {
+        if let Ok((node_id, descriptor, needs_bootstrap)) =
+            (FileFormat { version: 2, ..FORMAT }).decode(content)
+        {
+            return Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0 });
+        }
         let Ok((node_id, fields, needs_bootstrap)) = (FileFormat { version: 1, ..FORMAT }).decode(content)
         else {
             return FORMAT.decode(content);
@@ -65,7 +72,7 @@ impl Identity {
             restore_source,
             bootstrap_layout,
         };
-        Ok(Self { node_id, descriptor, needs_bootstrap })
+        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0 })
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
@@ -92,6 +99,8 @@ mod tests {
         let identity = Identity::decode(&content).unwrap();
         assert_eq!(identity.descriptor.bootstrap_layout, BootstrapLayout::Ring);
         assert_eq!((identity.descriptor.group_count, identity.needs_bootstrap), (24, true));
+        let content = FileFormat { version: 2, ..FORMAT }.encode(&(NodeId(2), &identity.descriptor, true));
+        assert_eq!(Identity::decode(&content).as_ref(), Ok(&identity));
         assert_eq!(Identity::decode(&FORMAT.encode(&identity)), Ok(identity));
     }
 }

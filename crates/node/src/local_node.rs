@@ -1,11 +1,12 @@
 //! What every phase and service of a node builds on.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tailwater_placement::{ClusterDescriptor, NodeDescriptor};
+use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
 use tailwater_types::{ClusterId, UnixMillis};
 
 use crate::control::Introduction;
@@ -20,6 +21,8 @@ pub(crate) struct LocalNode {
     pub addresses: AddressBook,
     /// See [`crate::Node::set_memory_low`].
     pub is_memory_low: AtomicBool,
+    /// That of the identity file, once there is one.
+    pub admission_version: OnceLock<MapVersion>,
     random: Mutex<StdRng>,
 }
 
@@ -29,6 +32,7 @@ impl LocalNode {
             workers: Workers { mailboxes: Mailboxes::new(config.worker_count) },
             addresses: AddressBook::default(),
             is_memory_low: AtomicBool::new(false),
+            admission_version: OnceLock::new(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,
@@ -52,6 +56,10 @@ impl LocalNode {
         descriptor.find_node(self.config.node_id).is_some_and(|node| node.run_id == self.environment.run_id)
     }
 
+    pub fn get_admission_version(&self) -> MapVersion {
+        self.admission_version.get().copied().unwrap_or_default()
+    }
+
     /// `cluster_id` is absent while the node is empty.
     pub fn build_introduction(&self, cluster_id: Option<ClusterId>) -> Introduction {
         let node = NodeDescriptor {
@@ -60,6 +68,6 @@ impl LocalNode {
             zone: self.config.zone.clone(),
             address: self.config.address.clone(),
         };
-        Introduction { node, cluster_id }
+        Introduction { node, cluster_id, admission_version: self.get_admission_version() }
     }
 }

@@ -50,6 +50,7 @@ impl Node {
                 return Err(NodeError::WrongNode { saved_node_id, node_id });
             }
             Some(identity) => {
+                local.admission_version.get_or_init(|| identity.admission_version);
                 let map = load_saved_map(&*local.environment.disk, &identity.descriptor);
                 Phase::Joined(JoinedNode::new(&local, identity, map))
             }
@@ -100,10 +101,14 @@ impl Node {
             }
             let (cluster_id, is_initial_voter) =
                 (descriptor.cluster_id, local.is_initial_voter_of(&descriptor));
+            let node_id = local.config.node_id;
+            let member = map.as_ref().and_then(|map| map.members.get(&node_id));
+            let admission_version = member.map_or(0, |member| member.admission_version);
             let identity =
-                Identity { node_id: local.config.node_id, descriptor, needs_bootstrap: is_initial_voter };
+                Identity { node_id, descriptor, needs_bootstrap: is_initial_voter, admission_version };
             identity.save(&*local.environment.disk)?;
             tracing::info!(%cluster_id, is_initial_voter, "joined cluster");
+            local.admission_version.get_or_init(|| admission_version);
             let joined = JoinedNode::new(local, identity, map.map(CachedMap::new));
             *node.phase.lock() = Phase::Joined(joined);
             node.joined.notify_one();

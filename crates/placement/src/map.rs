@@ -42,6 +42,9 @@ pub struct Member {
     pub state: MemberState,
     /// The version of the last change.
     pub version: MapVersion,
+    /// The version in which it joined. Zero for a founder, and in maps of earlier releases. A data directory with
+    /// a lower one belongs to a removed node with the same ID.
+    pub admission_version: MapVersion,
 }
 
 /// Where one group should be. The group's own Raft configuration is the truth about where it is.
@@ -128,7 +131,7 @@ impl ClusterMap {
     pub fn create_initial(descriptor: &ClusterDescriptor) -> Self {
         let members = descriptor.nodes.iter().map(|node| {
             let (zone, address) = (node.zone.clone(), node.address.clone());
-            (node.id, Member { zone, address, state: MemberState::Active, version: 1 })
+            (node.id, Member { zone, address, state: MemberState::Active, version: 1, admission_version: 0 })
         });
         let build_entry = |voters: &NodeList| GroupPlacement {
             voters: voters.clone(),
@@ -165,6 +168,11 @@ impl ClusterMap {
     /// Returns the state of `node`. A node that is not listed counts as removed.
     pub fn get_member_state(&self, node: NodeId) -> MemberState {
         self.members.get(&node).map_or(MemberState::Removed, |member| member.state)
+    }
+
+    /// Returns whether `node` has joined again since its admission in `admission_version`.
+    pub fn is_readmitted(&self, node: NodeId, admission_version: MapVersion) -> bool {
+        self.members.get(&node).is_some_and(|member| member.admission_version > admission_version)
     }
 
     /// Returns the nodes that may hold a replica.

@@ -27,9 +27,9 @@ pub enum MemberChangeError {
     /// The node is not in the cluster.
     #[error("node {0} is not a member of the cluster")]
     UnknownNode(NodeId),
-    /// Two machines with one ID could vote twice, so an ID is reused only at its address.
+    /// Two machines with one ID could vote twice, so a member's ID is reused only at its address.
     #[error(
-        "node.id {node} belongs to the current or removed node at {address}; give a new node a new node.id, \
+        "node.id {node} belongs to the node at {address}; give a new node a new node.id, \
          and a replacement the same peer.advertise"
     )]
     AddressConflict {
@@ -65,9 +65,10 @@ impl ClusterMap {
             MemberChange::Join(node) => {
                 if !check_address(find_member(node.id), node)? {
                     let (zone, address) = (node.zone.clone(), node.address.clone());
+                    let admission_version = changes.version;
                     changes.set_member(
                         node.id,
-                        Member { zone, address, state: MemberState::Active, version: 0 },
+                        Member { zone, address, state: MemberState::Active, version: 0, admission_version },
                     );
                 }
                 return Ok(());
@@ -104,10 +105,10 @@ impl ClusterMap {
 }
 
 fn check_address(member: Option<&Member>, node: &NodeDescriptor) -> Result<bool, MemberChangeError> {
-    match member {
+    match member.filter(|member| member.state != MemberState::Removed) {
         Some(member) if member.address != node.address => {
             Err(MemberChangeError::AddressConflict { node: node.id, address: member.address.clone() })
         }
-        _ => Ok(member.is_some_and(|member| member.state != MemberState::Removed)),
+        member => Ok(member.is_some()),
     }
 }

@@ -14,6 +14,7 @@ const LOAD_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 struct NodeObservation {
+    admission_version: MapVersion,
     /// The last sign of life, or else when the planner first saw the node in the map.
     last_contact_at: Duration,
     /// The first sign of life since the node was last down.
@@ -54,11 +55,14 @@ impl Observations {
         self.now = now;
         self.silence_timeout = MISSED_REPORT_COUNT * get_report_interval(map.iter_members().count());
         self.groups.resize(map.groups.len(), None);
-        self.nodes.retain(|node, _| map.members.contains_key(node));
+        self.nodes.retain(|&node, known| {
+            map.members.contains_key(&node) && !map.is_readmitted(node, known.admission_version)
+        });
         let removed_members = map.members.iter().filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
-        for &node in map.members.keys() {
+        for (&node, member) in &map.members {
             let unobserved = NodeObservation {
+                admission_version: member.admission_version,
                 last_contact_at: now,
                 up_since: None,
                 report: None,

@@ -162,7 +162,7 @@ impl Planner {
             if (state, zone, address) != (member.state, &member.zone, &member.address) {
                 changes.set_member(
                     node,
-                    Member { zone: zone.clone(), address: address.clone(), state, version: 0 },
+                    Member { zone: zone.clone(), address: address.clone(), state, ..*member },
                 );
             }
         }

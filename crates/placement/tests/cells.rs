@@ -39,8 +39,13 @@ fn apply_goal(map: &mut ClusterMap, group_step: usize) -> usize {
 
 fn add_nodes(map: &mut ClusterMap, zones: &str) {
     for zone in zones.chars() {
-        let member =
-            Member { zone: zone.into(), address: String::new(), state: MemberState::Active, version: 0 };
+        let member = Member {
+            zone: zone.into(),
+            address: String::new(),
+            state: MemberState::Active,
+            version: 0,
+            admission_version: 0,
+        };
         map.members.insert(NodeId(map.members.len() as u32), member);
     }
 }

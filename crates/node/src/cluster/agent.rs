@@ -66,7 +66,10 @@ impl ClusterAgent {
     pub(super) async fn receive_cluster_messages(&self, mut inbox: Receiver<(NodeId, Bytes)>) {
         while let Some((source, payload)) = inbox.recv().await {
             match codec::decode(&payload) {
-                Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version }) => {
+                // An answer would reach its successor. The sender polls for the map instead, and then exits.
+                Ok(ClusterMessage::Report { admission_version, .. })
+                    if self.cluster.get_map().is_readmitted(source, admission_version) => {}
+                Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version, .. }) => {
                     if self.cluster.coordination.lock().is_some() {
                         self.routes.collect_routes(source, &report, endpoint, route_version);
                     }
@@ -139,7 +142,13 @@ impl ClusterAgent {
             );
             self.cluster.send_cluster_message(
                 destination,
-                &ClusterMessage::Report { report, map_checksum: cached.checksum, endpoint, route_version },
+                &ClusterMessage::Report {
+                    report,
+                    map_checksum: cached.checksum,
+                    endpoint,
+                    route_version,
+                    admission_version: self.node.get_admission_version(),
+                },
             );
 
             // The jitter spreads the reports that one announcement has synchronized.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_placement::{ClusterDescriptor, ClusterMap};
+use tailwater_placement::{ClusterDescriptor, ClusterMap, Member};
 use tailwater_replication::ZoneMap;
 use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::codec::compute_checksum;
@@ -20,7 +20,9 @@ use crate::worker_request::WorkerRequest;
 
 const PATH: &str = "cluster-map";
 /// Also the format of the map in the metadata group's log.
-const FORMAT: FileFormat = FileFormat { magic: *b"TWCM", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWCM", version: 2, corruption_message: "it is damaged" };
+/// Its members have no admission version.
+const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A map with its encoding.
@@ -39,7 +41,15 @@ impl CachedMap {
     }
 
     pub fn decode(encoding: &[u8]) -> Result<Self, String> {
-        FORMAT.decode(encoding).map(Self::new)
+        let Ok((version, replica_count, members, groups)) =
+            FORMAT_V1.decode::<(_, _, Vec<(_, (_, _, _, _))>, _)>(encoding)
+        else {
+            return FORMAT.decode(encoding).map(Self::new);
+        };
+        let members = members.into_iter().map(|(node, (zone, address, state, version))| {
+            (node, Member { zone, address, state, version, admission_version: 0 })
+        });
+        Ok(Self::new(ClusterMap { version, replica_count, members: members.collect(), groups }))
     }
 }
 
@@ -123,5 +133,29 @@ impl ClusterView {
             }
             sleep(MIN_SAVE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tailwater_placement::{GroupPlacement, MemberState};
+    use tailwater_types::{NodeId, NodeList};
+
+    use super::*;
+
+    #[test]
+    fn decode_map_of_version_1() {
+        let members = BTreeMap::from([(NodeId(2), ("zone", "host:1", MemberState::Draining, 6_u64))]);
+        let voters = [NodeId(2)].into_iter().collect();
+        let groups = vec![GroupPlacement { voters, previous_nodes: NodeList::new(), version: 5 }];
+        let map = CachedMap::decode(&FORMAT_V1.encode(&(7_u64, 1_u8, members, &groups))).unwrap().map;
+        let (zone, address) = ("zone".into(), "host:1".into());
+        let member = Member { zone, address, state: MemberState::Draining, version: 6, admission_version: 0 };
+        assert_eq!(
+            *map,
+            ClusterMap { version: 7, replica_count: 1, members: [(NodeId(2), member)].into(), groups }
+        );
     }
 }

@@ -14,6 +14,7 @@ use crate::control::{ControlRequest, Introduction};
 type ChangeResult = Result<(), MemberChangeError>;
 
 const ADDRESS_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
+const READMISSION_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 
 impl ClusterView {
     /// Makes one attempt. A request is forwarded at most once.
@@ -81,10 +82,25 @@ impl ClusterView {
     }
 
     pub(crate) fn record_address(&self, introduction: &Introduction) {
-        let Introduction { node, cluster_id } = introduction;
-        if *cluster_id == Some(self.descriptor.cluster_id) && self.get_map().members.contains_key(&node.id) {
+        let (Introduction { node, cluster_id, admission_version }, map) = (introduction, self.get_map());
+        if *cluster_id == Some(self.descriptor.cluster_id)
+            && map.members.contains_key(&node.id)
+            && !map.is_readmitted(node.id, *admission_version)
+        {
             self.node.addresses.set_address(node.id, &node.address);
         }
+    }
+
+    /// Fails once the map shows that another data directory has joined with this removed node's ID.
+    pub(super) async fn watch_for_readmission(&self) -> Result<(), NodeError> {
+        let node_id = self.node.config.node_id;
+        while !self.get_map().is_readmitted(node_id, self.node.get_admission_version()) {
+            sleep(READMISSION_CHECK_INTERVAL).await;
+        }
+        Err(NodeError::Identity(format!(
+            "node {node_id} was removed, and another node has joined with its ID; to use this machine again, \
+             empty the directory and choose a new node.id"
+        )))
     }
 
     /// Returns to a member's address in the map once the member answers there, and not at the address that it has

@@ -52,6 +52,7 @@ enum ClusterMessage {
         map_checksum: u32,
         endpoint: Endpoint,
         route_version: RouteVersion,
+        admission_version: MapVersion,
     },
     /// An answer, or the coordinator's announcement of a change.
     Update(MapUpdate),
@@ -102,7 +103,8 @@ pub(crate) async fn run_cluster_service(
         );
         Ok(())
     };
-    futures::try_join!(run_infallible_tasks, cluster.introduce_to_seeds()).map(drop)
+    futures::try_join!(run_infallible_tasks, cluster.introduce_to_seeds(), cluster.watch_for_readmission())
+        .map(drop)
 }
 
 impl ClusterView {

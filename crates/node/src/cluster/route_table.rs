@@ -208,8 +208,13 @@ mod tests {
 
     #[test]
     fn eject_at_most_a_quarter_of_the_nodes_by_rank() {
-        let member =
-            Member { zone: String::new(), address: String::new(), state: MemberState::Active, version: 1 };
+        let member = Member {
+            zone: String::new(),
+            address: String::new(),
+            state: MemberState::Active,
+            version: 1,
+            admission_version: 0,
+        };
         let build_map = |node_count| {
             let members = (1..=node_count).map(|id| (NodeId(id), member.clone())).collect();
             ClusterMap { members, ..ClusterMap::default() }

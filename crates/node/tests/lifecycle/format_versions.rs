@@ -14,8 +14,8 @@ use crate::{build_name, check_streams, create_streams};
 
 const VERSION_MESSAGE: &str = "it has format version 3; this release supports version 2";
 
-fn encode_version_2(magic: &[u8; 4]) -> Vec<u8> {
-    FileFormat { magic: *magic, version: 2, corruption_message: "" }.encode(&"fields of version 2")
+fn encode_version_3(magic: &[u8; 4]) -> Vec<u8> {
+    FileFormat { magic: *magic, version: 3, corruption_message: "" }.encode(&"fields of version 3")
 }
 
 /// Uploads one stream, stops the cluster, and stores `content` at `suffix` below the cluster's prefix.
@@ -42,11 +42,11 @@ fn refuse_unknown_version_of_identity() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
-        let format = FileFormat { magic: *b"TWID", version: 3, corruption_message: "" };
-        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 3"));
+        let format = FileFormat { magic: *b"TWID", version: 4, corruption_message: "" };
+        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 4"));
         ["identity", "identity.backup"].iter().for_each(|path| disk.replace_file(path, &content).unwrap());
         let message = launcher.start_node(1, &machines[0]).err().unwrap().to_string();
-        let expected_cause = "it has format version 3; this release supports version 2";
+        let expected_cause = "it has format version 4; this release supports version 3";
         assert!(message.contains("`identity`") && message.ends_with(expected_cause), "{message}");
         assert_eq!(disk.read_file("identity").unwrap(), Some(content));
     });
@@ -58,7 +58,7 @@ fn ignore_unknown_version_of_cached_cluster_map() {
         let (machines, processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..10).await;
         drop(processes);
-        machines[0].disk.replace_file("cluster-map", &encode_version_2(b"TWCM")).unwrap();
+        machines[0].disk.replace_file("cluster-map", &encode_version_3(b"TWCM")).unwrap();
         check_streams(&launcher.start_nodes(&machines)[0], 10).await;
     });
 }
