@@ -4,8 +4,8 @@
 //! [`crate::Node::initialize_cluster`] checks that all seeds are empty and records their run IDs in the
 //! descriptor. The node with the lowest ID saves it first, which decides between concurrent attempts.
 //! A node that finds its *current* run ID there has never stored anything for this cluster, and
-//! starts verified replicas. Any other empty node is new or has lost data, and gets its replicas from
-//! the groups' leaders.
+//! starts verified replicas. After a restart it is still a [founder](crate::founder). Any other empty node is
+//! new or has lost data, and gets its replicas from the groups' leaders.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -107,7 +107,7 @@ impl EmptyNode {
             for (address, result) in addresses.iter().zip(results) {
                 let Ok(Some(descriptor)) = result else { continue };
                 descriptor.validate()?;
-                if self.node.is_initial_voter_of(&descriptor) {
+                if self.node.is_founder_of(&descriptor).await? {
                     return Ok((descriptor, None));
                 }
                 if let Some(map) = self.request_admission(address, &descriptor).await? {
@@ -269,6 +269,8 @@ impl EmptyNode {
                 }
             }
         }
+        // The seeds may omit this node, which must save its run too.
+        self.node.call_node::<Introduction>(&self.node.config.address, &request).await.ok();
         // One node can be reached through several addresses.
         let mut nodes = BTreeMap::new();
         for Introduction { node, cluster_id, .. } in introductions {

@@ -27,6 +27,9 @@ impl Node {
             |cluster_id, node| find_running(cluster_id).filter(|_| local.config.node_id == node);
         let response = match codec::decode(request).map_err(|error| error.to_string())? {
             ControlRequest::Introduce(introduction) => {
+                if own_cluster_id.is_none() && introduction.cluster_id.is_none() {
+                    self.prepare_founding().await.map_err(|error| error.to_string())?;
+                }
                 cluster.inspect(|cluster| cluster.record_address(&introduction));
                 codec::encode(&local.build_introduction(own_cluster_id))
             }

@@ -24,6 +24,7 @@ mod duplicates;
 mod erasure;
 mod error;
 mod forced_recovery;
+mod founder;
 mod handover;
 mod health;
 mod identity;

@@ -92,15 +92,14 @@ impl Node {
         map: Option<ClusterMap>,
     ) -> Result<ClusterId, NodeError> {
         descriptor.validate()?;
-        let node = self.clone();
+        let (node, is_initial_voter) = (self.clone(), self.local.is_founder_of(&descriptor).await?);
         // One blocking task saves and publishes, so a cancelled caller cannot separate the two.
         let save_identity = move || {
             let (_guard, local) = (node.identity_lock.lock(), &node.local);
             if let Some(existing) = node.get_descriptor() {
                 return Ok(existing.cluster_id);
             }
-            let (cluster_id, is_initial_voter) =
-                (descriptor.cluster_id, local.is_initial_voter_of(&descriptor));
+            let cluster_id = descriptor.cluster_id;
             let node_id = local.config.node_id;
             let member = map.as_ref().and_then(|map| map.members.get(&node_id));
             let admission_version = member.map_or(0, |member| member.admission_version);
@@ -125,6 +124,16 @@ impl Node {
         let parts = joined.recover_replicas(claim)?;
         *self.phase.lock() = Phase::Running(joined, parts.node.clone());
         Ok(parts)
+    }
+
+    /// Must precede each introduction of an empty node to `cluster init` or `cluster restore`.
+    pub(crate) async fn prepare_founding(self: &Arc<Self>) -> std::io::Result<()> {
+        let node = self.clone();
+        let save_run = move || {
+            let _guard = node.identity_lock.lock();
+            if node.get_joined().is_none() { node.local.save_founder_run() } else { Ok(()) }
+        };
+        self.local.environment.executor.run(Priority::Checkpoint, save_run).await
     }
 
     pub(crate) fn require_empty(&self) -> Result<EmptyNode, InitError> {

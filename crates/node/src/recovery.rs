@@ -86,6 +86,7 @@ impl JoinedNode {
             self.replay_wal(identity, checkpoint, claim)?;
         self.ownership.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
         if identity.needs_bootstrap {
+            set_flag_file(&*self.node.environment.disk, crate::founder::PATH, false);
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.node.environment.disk)?;
         }
 
