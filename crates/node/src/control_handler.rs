@@ -86,6 +86,10 @@ impl Node {
                 let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
                 codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, state)))
             }
+            ControlRequest::GetWitnessedPosition { cluster_id, node, admission_version } => codec::encode(
+                &find_cluster(cluster_id)
+                    .and_then(|cluster| cluster.find_witnessed_position(node, admission_version)),
+            ),
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {
                     Some(running) => running.disk_trust.list_generations(node).await,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_replication::{DirectoryState, VoteRestriction};
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_types::GroupId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
@@ -106,9 +106,14 @@ impl DirectoryCheck {
     }
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
+    /// For sole voters, the first check also asks the node's witnesses.
     async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
+        let has_suspended_voter = self.progress.lock().1;
         if !delay.is_zero() {
             sleep(delay).await;
+        } else if has_suspended_voter && self.cluster.find_lacked_position(&self.run_history).await.is_some()
+        {
+            self.run_history.save_outdated(&self.node, true).await;
         }
         let (state, records) = self.find_state().await;
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
@@ -142,8 +147,18 @@ impl DirectoryCheck {
         self.suspected_replicas.lock().clone()
     }
 
-    /// Returns whether a replica depends on an answer that the bucket has not given yet.
-    pub(crate) fn is_pending(&self) -> bool {
+    /// Returns whether the directory is current, or no replica depends on that.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.progress.lock().0 == DirectoryState::Current
+    }
+
+    /// Returns whether a replica depends on an answer that the bucket has not given yet. Briefly waits for a
+    /// check that has only begun.
+    pub(crate) async fn is_pending(&self) -> bool {
+        let deadline = Instant::now() + POLL_INTERVAL;
+        while self.progress.lock().0 == DirectoryState::Unchecked && Instant::now() < deadline {
+            sleep(CLAIM_POLL_INTERVAL).await;
+        }
         matches!(self.progress.lock().0, DirectoryState::Unchecked | DirectoryState::Unknown)
     }
 

@@ -211,12 +211,14 @@ impl DuplicateDetector {
         let state = RunState {
             run_id: self.node.environment.run_id,
             is_starting: incumbents.is_none(),
-            receives_heartbeats: incumbents.is_some_and(Incumbents::has_recent_heartbeat),
+            // Without replication peers, both processes would yield.
+            receives_heartbeats: incumbents.is_some_and(Incumbents::has_recent_heartbeat)
+                || self.cluster.collect_replication_peers().is_empty(),
         };
         self.node.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, state }).await.ok()?
     }
 
     fn list_asked_peers(&self) -> Vec<String> {
-        self.cluster.list_replication_peers().into_iter().take(ASKED_PEER_COUNT).collect()
+        self.cluster.list_witness_addresses().into_iter().take(ASKED_PEER_COUNT).collect()
     }
 }

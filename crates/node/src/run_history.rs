@@ -21,7 +21,7 @@ use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
-use crate::cluster::{BucketOwnership, ClusterView};
+use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
 use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::store_binding::StoreBinding;
@@ -386,6 +386,19 @@ impl PositionPublisher {
                 (published, was_voting) = ((position.sequence, Instant::now()), false);
                 sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
             }
+        }
+    }
+
+    /// Returns once the node has a serving permit and is voting in two polls. Needs no bucket.
+    pub(crate) async fn wait_until_voting(&self) {
+        let mut was_voting = false;
+        loop {
+            let is_voting =
+                self.ownership.get_serving_permit() == ServingPermit::Granted && self.is_voting().await;
+            if std::mem::replace(&mut was_voting, is_voting) && is_voting {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 

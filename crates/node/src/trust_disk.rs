@@ -103,12 +103,13 @@ impl TrustRequester {
 /// Answers a [`TrustRequester`] from this node's replicas.
 pub(crate) struct DiskTrust {
     node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
     run_history: Arc<RunHistory>,
 }
 
 impl DiskTrust {
     pub(crate) fn new(joined: &JoinedNode, run_history: &Arc<RunHistory>) -> Self {
-        Self { node: joined.node.clone(), run_history: run_history.clone() }
+        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), run_history: run_history.clone() }
     }
 
     /// Returns the generation of `node` in each of this node's logs.
@@ -161,6 +162,11 @@ impl DiskTrust {
             {
                 return Err(format!("a peer knows a later generation of its replica of group {group}"));
             }
+        }
+        if let Some(WalPosition { sequence, run_id }) =
+            self.cluster.find_lacked_position(&self.run_history).await
+        {
+            return Err(format!("it lacks WAL batch {sequence} of run {run_id}, which a peer has heard of"));
         }
         let replica_count = self.node.workers.call_all(WorkerRequest::TrustDisk).await.into_iter().sum();
         tracing::warn!(replica_count, "an operator has stated that this disk is current");

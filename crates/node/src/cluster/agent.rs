@@ -15,6 +15,7 @@ use super::{
 };
 use crate::JoinedNode;
 use crate::control::ControlRequest;
+use crate::duplicates::Incumbents;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 
@@ -63,7 +64,11 @@ impl ClusterAgent {
         }
     }
 
-    pub(super) async fn receive_cluster_messages(&self, mut inbox: Receiver<(NodeId, Bytes)>) {
+    pub(super) async fn receive_cluster_messages(
+        &self,
+        mut inbox: Receiver<(NodeId, Bytes)>,
+        incumbents: &Incumbents,
+    ) {
         while let Some((source, payload)) = inbox.recv().await {
             match codec::decode(&payload) {
                 // An answer would reach its successor. The sender polls for the map instead, and then exits.
@@ -86,6 +91,9 @@ impl ClusterAgent {
                 Ok(ClusterMessage::Routes(changes)) => self.routes.apply_route_changes(source, changes),
                 Ok(ClusterMessage::Ownership(message)) => {
                     self.ownership_service.receive_ownership_message(source, message)
+                }
+                Ok(ClusterMessage::Presence(presence)) => {
+                    self.cluster.record_presence(source, presence, incumbents)
                 }
                 Err(error) => tracing::warn!(%source, %error, "ignoring a control message"),
             }

@@ -83,6 +83,7 @@ impl ClusterView {
             hint: Mutex::default(),
             report_requested: Notify::new(),
             coordination: Mutex::default(),
+            witnessed_positions: Mutex::default(),
         }
     }
 

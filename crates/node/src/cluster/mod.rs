@@ -9,6 +9,7 @@ mod hint;
 mod map_cache;
 mod members;
 mod ownership;
+mod presence;
 mod report;
 mod route_table;
 mod routes;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterDescriptor, MapChanges, MapVersion, NodeReport};
+use tailwater_storage::WalPosition;
 use tailwater_streams::ClusterMetadata;
 use tailwater_types::{Bytes, Message, NodeId, Term, codec};
 use tokio::sync::Notify;
@@ -59,6 +61,7 @@ enum ClusterMessage {
     Ownership(ownership::OwnershipMessage),
     /// The coordinator's changes to the route table.
     Routes(RouteTable),
+    Presence(presence::Presence),
 }
 
 /// What one node can tell another about the map.
@@ -80,6 +83,8 @@ pub(crate) struct ClusterView {
     report_requested: Notify,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
+    /// The last WAL position that each node has sent to this one, with the sender's admission version.
+    witnessed_positions: Mutex<BTreeMap<NodeId, (MapVersion, WalPosition)>>,
 }
 
 pub(crate) async fn run_cluster_service(
@@ -89,7 +94,8 @@ pub(crate) async fn run_cluster_service(
     let RunningNode { agent, cluster, .. } = running;
     let run_infallible_tasks = async {
         futures::join!(
-            agent.receive_cluster_messages(inbox),
+            agent.receive_cluster_messages(inbox, &running.shared.incumbents),
+            presence::send_presence(running),
             running.coordinator.run_coordinator(),
             running.ownership_service.run_ownership_tasks(),
             agent.send_reports(),

@@ -335,7 +335,7 @@ impl ForcedRecovery {
 
     pub(crate) async fn handle_recovery_request(&self, request: RecoveryRequest) -> RecoveryResponse {
         // A plan must not count a replica as intact that the check is about to find outdated.
-        if self.directory_check.is_pending() {
+        if self.directory_check.is_pending().await {
             return RecoveryResponse::Starting;
         }
         let RecoveryRequest { epoch, forced_groups, group_epochs, .. } = request;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_node::{DUPLICATE_PATH, NodeError, TrustDiskError};
+use tailwater_node::{DUPLICATE_PATH, MemberChange, NodeError, TrustDiskError};
 use tailwater_storage::Disk;
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
@@ -394,5 +394,50 @@ fn return_to_the_address_in_the_map_after_a_duplicate_has_exited() {
         for process in [&processes[0], &processes[2]] {
             assert_eq!(process.node.get_addresses().find_address(NodeId(2)).as_deref(), Some("a2"));
         }
+    });
+}
+
+#[test]
+fn refuse_second_process_of_node_without_replication_peers() {
+    for replica_count in [1, 3] {
+        run_test(async |mut launcher| {
+            launcher.seed_count = 4;
+            let machines: [Machine; 4] = Default::default();
+            let mut processes: Vec<_> =
+                (1..).zip(&machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect();
+            processes[0].node.initialize_cluster(8, Some(replica_count)).await.unwrap();
+            if replica_count > 1 {
+                processes[0].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+            }
+            sleep(Duration::from_secs(20)).await;
+            let copy = launcher.start_node_at(4, "copy", &copy_to_new_machine(&machines[3])).unwrap();
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!((processes[3].task.is_finished(), copy.task.is_finished()), (false, true));
+
+            // If a partition lets both start, one of them exits after it.
+            launcher.add_faults(|faults| faults.cut_off_process = Some(processes[3].node.clone()));
+            let copy = launcher.start_node_at(4, "copy", &copy_to_new_machine(&machines[3])).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            launcher.clear_faults();
+            sleep(Duration::from_secs(15)).await;
+            let original = processes.pop().unwrap();
+            assert_ne!(original.task.is_finished(), copy.task.is_finished());
+        });
+    }
+}
+
+/// The second run has no replica, and so no reason to write to the WAL.
+#[test]
+fn accept_own_position_of_idle_run() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = crate::membership::grow_cluster(&mut launcher, 4).await;
+        processes[&1].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        for run_seconds in [65, 2] {
+            processes.remove(&4);
+            processes.insert(4, launcher.start_node(4, &machines[3]).unwrap());
+            sleep(Duration::from_secs(run_seconds)).await;
+        }
+        processes[&1].node.trust_disk(NodeId(4), false).await.unwrap();
     });
 }

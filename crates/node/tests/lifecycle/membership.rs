@@ -1,15 +1,18 @@
 //! Joining, leaving, and service without the metadata group.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::{MemberChange, MemberChangeError, NodeError};
+use tailwater_tiering::Ownership;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::ownership::wait_for_ownership;
 use crate::{build_name, check_streams, create_streams};
 
 const GROUP_COUNT: u32 = 8;
@@ -237,5 +240,71 @@ fn delete_leftover_position_of_drained_node() {
         let count_keys = async || launcher.object_store.list(Some(&prefix.as_str().into())).count().await;
         assert_eq!(count_keys().await, 2);
         wait_until(async || count_keys().await == 1).await;
+    });
+}
+
+/// Removes node 4 of four. Its process keeps running.
+async fn remove_node_4(launcher: &mut Launcher) -> (Machine, BTreeMap<u32, Process>) {
+    let (machines, processes) = grow_cluster(launcher, 4).await;
+    processes[&1].node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
+    wait_until(async || processes[&1].node.get_cluster_status().await.nodes.len() == 3).await;
+    (machines[3].clone(), processes)
+}
+
+#[test]
+fn admit_removed_id_at_another_address_and_stop_its_old_directory() {
+    for is_old_process_running in [false, true] {
+        run_test(async |mut launcher| {
+            let (old_machine, mut processes) = remove_node_4(&mut launcher).await;
+            let old_process = processes.remove(&4).filter(|_| is_old_process_running);
+            let machine = Machine::default();
+            let process = launcher.start_node_at(4, "elsewhere", &machine).unwrap();
+            let get_member = || processes[&1].node.get_cluster_map().unwrap().members[&NodeId(4)].clone();
+            wait_until(async || process.task.is_finished() || get_member().address == "elsewhere").await;
+            assert!(!process.task.is_finished(), "the empty node was refused");
+            let expected_member = get_member();
+
+            // The old directory also starts while its successor is down.
+            let _process = Some(process).filter(|_| is_old_process_running);
+            let mut old_process =
+                old_process.unwrap_or_else(|| launcher.start_node(4, &old_machine).unwrap());
+            let message = (&mut old_process.task).await.unwrap().unwrap_err().to_string();
+            assert!(message.contains("was removed"), "{message}");
+            assert_eq!(get_member(), expected_member);
+
+            drop(_process);
+            let process = launcher.start_node_at(4, "elsewhere", &machine).unwrap();
+            wait_until(async || {
+                !process.node.list_group_statuses().await.is_empty() && process.is_ready().await
+            })
+            .await;
+            check_streams(&process, 40).await;
+        });
+    }
+}
+
+/// The other founders restart before they have saved the descriptor.
+#[test]
+fn finish_init_after_restart_of_all_nodes() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 3] = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        processes.iter().for_each(|process| process.task.abort());
+        tokio::select! {
+            biased;
+            _ = processes[0].node.initialize_cluster(8, None) => panic!("the command was not interrupted"),
+            () = std::future::poll_fn(|_| match processes[0].node.get_descriptor() {
+                Some(_) => Poll::Ready(()),
+                None => Poll::Pending,
+            }) => {}
+        }
+        assert!(processes[1..].iter().all(|process| process.node.get_descriptor().is_none()));
+        drop(processes);
+
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+        create_streams(&processes[1], 0..20).await;
+        wait_for_ownership(&processes, Ownership::Waiting).await;
     });
 }

@@ -250,3 +250,28 @@ fn refuse_to_trust_copy_from_before_crash() {
         assert_no_quorum(&[&second, &third]).await;
     });
 }
+
+/// Node 3 lacks the streams, because it cannot sync its WAL, but it keeps running.
+#[test]
+fn refuse_to_trust_copy_that_lacks_position_known_to_peer() {
+    for is_latest in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            sleep(Duration::from_secs(3)).await;
+            let copy = copy_to_new_machine(&machines[1]);
+            launcher.add_faults(|faults| faults.hung_wal_nodes.extend([3]));
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_millis(200)).await;
+            processes.drain(..2);
+            let machine = if is_latest { copy_to_new_machine(&machines[1]) } else { copy };
+            let _process = launcher.start_node(2, &machine).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            match processes[0].node.trust_disk(NodeId(2), false).await {
+                Ok(_) => assert!(is_latest),
+                Err(error) => {
+                    assert!(!is_latest && error.to_string().contains("a peer has heard"), "{error}")
+                }
+            }
+        });
+    }
+}

@@ -216,6 +216,21 @@ fn lead_no_group_on_old_directory_of_removed_node() {
     });
 }
 
+#[test]
+fn lead_no_group_on_copy_that_lacks_position_known_to_peer() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_millis(200)).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        assert_no_quorum(&[&processes[index]]).await;
+        assert_remedy(&processes[0], "has served from a later data directory").await;
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
 /// Expected to fail. See journal/bugs/copy-after-last-publication.md.
 #[test]
 #[should_panic(expected = "is_available: true")]

@@ -1,0 +1,134 @@
+//! Each node tells its *witnesses* which run it is, and where its WAL ends.
+//!
+//! The witnesses are its replication peers or, without any, its two neighbors in the order of IDs. They keep the last
+//! position in memory, which reveals a copy from after the last publication in the bucket. Without replication
+//! peers, the message also takes the place of the heartbeats by which [`crate::duplicates`] finds a second process.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tailwater_placement::{MapVersion, MemberState};
+use tailwater_storage::WalPosition;
+use tailwater_types::{NodeId, RunId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{ClusterMessage, ClusterView};
+use crate::RunningNode;
+use crate::control::ControlRequest;
+use crate::duplicates::Incumbents;
+use crate::run_history::RunHistory;
+
+const SEND_INTERVAL: Duration = Duration::from_millis(100);
+/// An unchanged position is repeated, so that a witness which has missed it does not keep a replaced directory's.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Below the timeout of the control call of `cluster trust-disk`, which includes the query.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Presence {
+    run_id: RunId,
+    admission_version: MapVersion,
+    /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
+    position: Option<WalPosition>,
+    replaces_heartbeat: bool,
+}
+
+impl ClusterView {
+    /// Returns the witnesses in ascending order of ID. A removed node has none.
+    fn collect_witnesses(&self) -> BTreeSet<NodeId> {
+        let (peers, map, own_id) =
+            (self.collect_replication_peers(), self.get_map(), self.node.config.node_id);
+        if !peers.is_empty() || map.get_member_state(own_id) == MemberState::Removed {
+            return peers;
+        }
+        let members = map.members.range(own_id..).chain(map.members.range(..own_id));
+        let mut nodes = members
+            .filter(|(node, member)| **node != own_id && member.state == MemberState::Active)
+            .map(|(node, _)| *node);
+        nodes.next().into_iter().chain(nodes.next_back()).collect()
+    }
+
+    pub(crate) fn list_witness_addresses(&self) -> Vec<String> {
+        self.collect_witnesses()
+            .into_iter()
+            .filter_map(|node| self.node.addresses.find_address(node))
+            .collect()
+    }
+
+    pub(super) fn record_presence(&self, source: NodeId, presence: Presence, incumbents: &Incumbents) {
+        if self.get_map().is_readmitted(source, presence.admission_version) {
+            return;
+        }
+        if presence.replaces_heartbeat {
+            incumbents.record_heartbeat(source, presence.run_id);
+        }
+        if let Some(position) = presence.position {
+            self.witnessed_positions.lock().insert(source, (presence.admission_version, position));
+        }
+    }
+
+    /// Answers [`ControlRequest::GetWitnessedPosition`].
+    pub(crate) fn find_witnessed_position(
+        &self,
+        node: NodeId,
+        admission_version: MapVersion,
+    ) -> Option<WalPosition> {
+        let (sender_version, position) = *self.witnessed_positions.lock().get(&node)?;
+        (sender_version >= admission_version).then_some(position)
+    }
+
+    /// Returns a position of this node that a reachable witness knows, and that `history` lacks.
+    pub(crate) async fn find_lacked_position(&self, history: &RunHistory) -> Option<WalPosition> {
+        let request = ControlRequest::GetWitnessedPosition {
+            cluster_id: self.descriptor.cluster_id,
+            node: self.node.config.node_id,
+            admission_version: self.node.get_admission_version(),
+        };
+        let addresses = self.list_witness_addresses();
+        let calls = addresses.iter().map(|address| {
+            timeout(QUERY_TIMEOUT, self.node.call_node::<Option<WalPosition>>(address, &request))
+        });
+        let mut positions = join_all(calls).await.into_iter().flatten().flatten().flatten();
+        positions.find(|&position| history.lacks_position(self.node.environment.run_id, position))
+    }
+}
+
+pub(super) async fn send_presence(running: &RunningNode) {
+    let RunningNode { node, cluster, shared, .. } = running;
+    let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
+    let has_voted = AtomicBool::new(false);
+    let wait_for_vote = async {
+        while !running.directory_check.has_ended() {
+            sleep(SEND_INTERVAL).await;
+        }
+        running.position_publisher.wait_until_voting().await;
+        has_voted.store(true, Ordering::Relaxed);
+    };
+    let send_messages = async {
+        let (mut map_version, mut witnesses, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
+        let (mut sent_position, mut sent_time) = (None, Instant::now());
+        loop {
+            let current_version = cluster.get_map().version;
+            if std::mem::replace(&mut map_version, current_version) != current_version {
+                witnesses = cluster.collect_witnesses();
+                replaces_heartbeat = cluster.collect_replication_peers().is_empty();
+            }
+            let position = has_voted.load(Ordering::Relaxed).then(|| shared.wal.get_synced_position(run_id));
+            if replaces_heartbeat || position != sent_position || sent_time.elapsed() >= REPEAT_INTERVAL {
+                let message = ClusterMessage::Presence(Presence {
+                    run_id,
+                    admission_version,
+                    position,
+                    replaces_heartbeat,
+                });
+                witnesses.iter().for_each(|&witness| cluster.send_cluster_message(witness, &message));
+                (sent_position, sent_time) = (position, Instant::now());
+            }
+            sleep(SEND_INTERVAL).await;
+        }
+    };
+    futures::join!(wait_for_vote, send_messages);
+}
