@@ -47,7 +47,7 @@ pub struct NodeUsage {
     pub worker_count: usize,
     /// Replicas of groups that own streams.
     pub replica_count: usize,
-    /// Replicas whose disk may be outdated, as after a reboot.
+    /// Replicas whose disk may be outdated, as after a reboot, unless an operator has trusted it.
     pub unverified_replica_count: usize,
     /// Replicas whose disk is known to be empty, corrupt or outdated.
     pub lost_replica_count: usize,

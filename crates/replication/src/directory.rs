@@ -126,6 +126,11 @@ impl Shard {
         self.set_directory_state(DirectoryState::Unchecked, VoteRestriction::All);
     }
 
+    /// Returns whether [`Self::trust_disk`] was called in this run.
+    pub fn is_disk_trusted(&self) -> bool {
+        self.context.directory.is_trusted
+    }
+
     /// Returns this shard's part of the directory's generations.
     pub fn list_own_generations(&self) -> ReplicaGenerations {
         self.groups.iter().map(|group| (group.id, get_generation(group.replica.get_hard_state()))).collect()

@@ -85,10 +85,11 @@ pub struct ShardSummary {
 pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
     let mut summary =
         ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
+    let is_disk_trusted = context.shard.is_disk_trusted();
     for status in context.shard.iter_group_statuses() {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
         summary.unverified_replica_count +=
-            usize::from(status.trust == Trust::Unverified && !status.is_superseded);
+            usize::from(status.trust == Trust::Unverified && !status.is_superseded && !is_disk_trusted);
         summary.lost_replica_count += usize::from(status.trust == Trust::Lost || status.is_superseded);
         summary
             .groups_with_leader
@@ -266,11 +267,19 @@ impl Reporter {
         if self.directory_check.is_outdated() {
             lost_replica_count += std::mem::take(&mut unverified_replica_count);
         }
+        let replica_count = summaries.iter().map(|summary| summary.replica_count).sum();
+        // No leader creates a sole voter's replica on an empty disk.
+        let is_sole_voter = |placement: &&GroupPlacement| {
+            placement.voters[..] == [self.node.config.node_id] && !placement.is_moving()
+        };
+        let stream_groups = &map.groups[..map.get_metadata_group().0 as usize];
+        lost_replica_count +=
+            stream_groups.iter().filter(is_sole_voter).count().saturating_sub(replica_count);
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, &summaries).is_none(),
             awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
             worker_count: summaries.len(),
-            replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
+            replica_count,
             unverified_replica_count,
             lost_replica_count,
             missing_object_count: shared.tiering.count_missing_objects(),

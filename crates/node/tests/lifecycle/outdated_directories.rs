@@ -275,3 +275,16 @@ fn refuse_to_trust_copy_that_lacks_position_known_to_peer() {
         });
     }
 }
+
+#[test]
+fn name_recovery_as_remedy_once_disk_is_trusted() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.clear();
+        let process = launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        process.node.trust_disk(NodeId(2), false).await.unwrap();
+        let remedies = process.node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("cluster recover") && !remedies.contains("trust-disk"), "{remedies}");
+    });
+}

@@ -310,3 +310,13 @@ fn lead_with_reused_id_before_first_publication() {
         create_streams(&processes[index], STREAM_COUNT..2 * STREAM_COUNT).await;
     });
 }
+
+#[test]
+fn name_recovery_as_remedy_for_empty_disk() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        restart_node(&mut launcher, &mut processes, index, &Machine::default());
+        sleep(Duration::from_secs(10)).await;
+        assert_remedy(&processes[0], "cluster recover").await;
+    });
+}
