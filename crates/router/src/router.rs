@@ -27,6 +27,8 @@ pub struct RouterStats {
     pub subscription_count: usize,
     /// Tails that are open or being opened.
     pub tail_count: usize,
+    /// Those of them that are open.
+    pub open_tail_count: usize,
     /// Bytes in the subscriptions' windows.
     pub window_bytes: usize,
 }
@@ -159,6 +161,7 @@ impl Router {
             request_bytes: self.requests.get_reserved_bytes(),
             subscription_count: self.tails.get_subscription_count(),
             tail_count: self.tails.get_tail_count(),
+            open_tail_count: self.tails.get_open_tail_count(),
             window_bytes: self.tails.get_window_bytes(),
         }
     }

@@ -166,6 +166,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("change_log_bytes", "Row keys on disk for delta snapshots.", stats.store.change_log_bytes),
         ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
+        ("http_tails", "Open SSE responses and waiting long-polls.", sum_routers(|r| r.open_tail_count)),
         ("router_requests", "Requests that wait for a leader's reply.", sum_routers(|r| r.request_count)),
         (
             "router_subscriptions",
@@ -204,7 +205,6 @@ fn add_budget_metrics(output: &mut Exposition, server: &Server) {
         let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
         output.add_metric(name, help, workers.map(|metrics| get_value(&metrics.budgets) as u64).sum());
     };
-    add_sum("http_tails", "Open SSE responses and waiting long-polls.", ClientBudgets::get_tail_count);
     add_sum(
         "http_request_buffer_bytes",
         "Bytes held for requests and their bodies.",

@@ -245,14 +245,9 @@ fn learn_closure_that_happened_while_node_was_cut_off() {
 
 #[test]
 fn release_waiting_readers_on_deletion_soft_deletion_and_expiry() {
-    let options = ClusterOptions::default().with_setting("http.long_poll_timeout", "50s");
-    let cluster = start_cluster(options.with_setting("node.threads", "1"));
+    let cluster = start_with_long_polls();
     let assert_released = |url: &str, action: &dyn Fn()| {
-        let [long_poll, events] = wait_on_node(&cluster, url, "now", || {
-            // A tail counts while it opens, when a soft deletion still gives it 410. One worker opens tails in order.
-            read_stream(url, "offset=0&live=long-poll");
-            action();
-        });
+        let [long_poll, events] = wait_on_node(&cluster, url, "now", action);
         assert_problem(&long_poll, 404, "stream_not_found");
         assert!(!events.get_text().contains("streamClosed"));
     };

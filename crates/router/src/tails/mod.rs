@@ -107,6 +107,10 @@ impl Tails {
         self.readers.len() + self.joins.len()
     }
 
+    pub fn get_open_tail_count(&self) -> usize {
+        self.readers.len()
+    }
+
     pub fn get_window_bytes(&self) -> usize {
         self.window_memory.get_byte_count()
     }
