@@ -45,6 +45,6 @@ mod versions;
 pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
 pub use leader::FollowerStatus;
 pub use log::{Log, get_entry_bytes};
-pub use quorum::{can_elect_unanimously, get_members, has_quorum, is_member, is_voter};
+pub use quorum::{can_elect_unanimously, get_members, get_quorum_value, has_quorum, is_member, is_voter};
 pub use replica::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, Unsaved, requires_saved_state};
 pub use saved::{HardState, SavedReplica};

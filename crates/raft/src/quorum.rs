@@ -55,7 +55,7 @@ pub fn can_elect_unanimously(membership: &Membership, get_trust: impl Fn(NodeId)
 }
 
 /// Returns the greatest value that a majority of each voter set has reached.
-pub(crate) fn get_quorum_value<T: Copy + Ord + Default>(
+pub fn get_quorum_value<T: Copy + Ord + Default>(
     membership: &Membership,
     get_value: impl Fn(NodeId) -> T,
 ) -> T {

@@ -18,6 +18,7 @@ use crate::catch_up_budget::CatchUpBudget;
 use crate::checkpoint::CheckpointState;
 use crate::directory::DirectoryDependents;
 use crate::health::FailureDetector;
+use crate::leader_clock::PostponementBudget;
 use crate::leader_state::LeaderState;
 use crate::leadership::Timers;
 use crate::log_cache::LogShare;
@@ -52,6 +53,7 @@ pub(crate) struct Context {
     pub(crate) catch_up_budget: CatchUpBudget,
     pub(crate) transfer_budget: TransferBudget,
     pub(crate) parking_budget: ParkingBudget,
+    pub(crate) postponement_budget: PostponementBudget,
     pub(crate) page_windows: PageWindows,
     pub(crate) directory: DirectoryDependents,
     pub(crate) output: Output,
@@ -76,6 +78,7 @@ impl Context {
             catch_up_budget: CatchUpBudget::default(),
             transfer_budget: TransferBudget::default(),
             parking_budget: ParkingBudget::default(),
+            postponement_budget: PostponementBudget::default(),
             page_windows: PageWindows::default(),
             directory: DirectoryDependents::default(),
             output: Output::default(),

@@ -2,18 +2,20 @@
 //!
 //! The *service clock* follows the leader's monotonic clock while the group accepts writes. A new leader
 //! continues from the last entry in its log. So the clock counts neither an outage nor a step of any wall
-//! clock, and an election loses only the time since that entry.
+//! clock, and an election loses only the time since that entry. A timer starts on the leader's own count, and fires
+//! on the part of it that the [`QuorumClock`] confirms.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::time::Duration;
 
 use tailwater_raft::has_quorum;
 use tailwater_streams::{Command, GroupTime, LogRecord, MAX_CLOCK_SPREAD_MS, ServiceMillis};
-use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, StreamName, UnixMillis};
+use tailwater_types::{GroupId, LogIndex, Membership, Payload, QuorumTime, StreamName, UnixMillis};
 
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
 use crate::group::{Context, Group};
+use crate::quorum_clock::{MAX_ANCHOR_LAG_MS, QuorumClock};
 
 /// A longer interval between two checks means that the leader was paused, and is not counted.
 const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
@@ -29,8 +31,14 @@ const DELAYING_SILENCE: Range<Duration> = Duration::from_millis(350)..Duration::
 const SILENCE_RESET_INTERVAL: Duration = Duration::from_mins(1);
 /// A router reports a request within this time after the previous attempt of its client was refused.
 const DELAY_REPORT_PAUSE: Duration = Duration::from_secs(4);
-/// The bounds of [`ServiceClock::wall_credit_ms`]. They limit the effect of a step of the quorum's wall time.
-const WALL_CREDIT_RANGE_MS: RangeInclusive<i64> = -1000..=250;
+/// Exceeds [`DELAY_REPORT_PAUSE`], so that not every report needs another entry.
+const POSTPONEMENT_MS: u32 = 5_000;
+/// A shard may postpone the timers of this many streams in a burst, and regains some in each tick.
+const MAX_POSTPONEMENT_BURST_COUNT: usize = 1024;
+const POSTPONEMENTS_PER_TICK: usize = 10;
+/// The clock skips an interval while more of its time is unconfirmed. This exceeds the age and jitter of heartbeats.
+const MAX_UNCONFIRMED_MS: u64 = 400;
+const _: () = assert!(MAX_UNCONFIRMED_MS + (MAX_CHECK_INTERVAL.as_millis() as u64) < MAX_ANCHOR_LAG_MS);
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -53,27 +61,25 @@ struct ServiceClock {
     last_activity_time: Duration,
     /// While present, the clock stands still. The first successful check from this instant on restarts it.
     stopped_until: Option<Duration>,
-    /// The quorum's wall time at `checked_at`, once there has been a check.
-    checked_wall_time: Option<UnixMillis>,
-    /// How much further that wall time has advanced than this clock. Negative if this node's clock runs fast.
-    wall_credit_ms: i64,
+    quorum: QuorumClock,
     /// The last check that found a silent voter, and the total time of the recent such checks.
     last_silence: Option<(Duration, Duration)>,
 }
 
 impl ServiceClock {
-    fn start(time: ServiceMillis, now: Duration) -> Self {
+    fn start(time: ServiceMillis, membership: &Membership, context: &Context) -> Self {
+        let mut quorum = QuorumClock::start(time);
+        quorum.anchor_followers(time, membership, context);
         let time = time.to_duration();
         Self {
             checked_time: time,
-            checked_at: now,
+            checked_at: context.now,
             used_time: time,
             saved_time: time,
             last_activity_time: time,
             stopped_until: None,
-            checked_wall_time: None,
+            quorum,
             last_silence: None,
-            wall_credit_ms: *WALL_CREDIT_RANGE_MS.end(),
         }
     }
 
@@ -94,9 +100,10 @@ impl ServiceClock {
         &mut self,
         is_available: bool,
         has_silent_voter: bool,
-        wall_time: UnixMillis,
-        now: Duration,
+        membership: &Membership,
+        context: &Context,
     ) {
+        let now = context.now;
         if !is_available || now.saturating_sub(self.checked_at) > MAX_CHECK_INTERVAL {
             self.stop_until(now + REFUSAL_PAUSE);
         } else if has_silent_voter && self.record_silence(now) {
@@ -105,7 +112,7 @@ impl ServiceClock {
             self.read_time(now);
             self.stopped_until.take_if(|end| *end <= now);
         }
-        self.limit_rate(wall_time, now);
+        self.limit_rate(membership, context);
         (self.checked_time, self.checked_at) = (self.used_time, now);
     }
 
@@ -119,15 +126,12 @@ impl ServiceClock {
         total <= DELAYING_SILENCE.end
     }
 
-    /// Skips the next interval if the clock has advanced further than the quorum's `wall_time`.
-    fn limit_rate(&mut self, wall_time: UnixMillis, now: Duration) {
-        let Some(previous_time) = self.checked_wall_time.replace(wall_time) else { return };
-        let counted_ms = (self.used_time.as_millis() - self.checked_time.as_millis()) as i64;
-        self.wall_credit_ms = (self.wall_credit_ms - counted_ms)
-            .saturating_add(wall_time.0.wrapping_sub(previous_time.0) as i64)
-            .clamp(*WALL_CREDIT_RANGE_MS.start(), *WALL_CREDIT_RANGE_MS.end());
-        if self.wall_credit_ms < 0 {
-            self.stop_until(now);
+    /// Skips the next interval if the clock has advanced further than those of a quorum.
+    fn limit_rate(&mut self, membership: &Membership, context: &Context) {
+        let time = UnixMillis::from_duration(self.used_time);
+        self.quorum.anchor_followers(time, membership, context);
+        if time - self.quorum.confirm_time(time, membership, context) > MAX_UNCONFIRMED_MS {
+            self.stop_until(context.now);
         }
     }
 
@@ -150,26 +154,6 @@ pub(crate) struct LeaderClock {
 }
 
 impl LeaderClock {
-    #[inline]
-    pub(crate) fn read_time(&mut self, now: Duration) -> GroupTime {
-        let age_ms = now.saturating_sub(self.estimated_at).as_millis() as u64;
-        let wall = QuorumTime { earliest: self.wall_time.earliest.saturating_add(age_ms), ..self.wall_time };
-        GroupTime { wall, service: self.service.as_mut().map(|clock| clock.read_time(now)) }
-    }
-
-    /// Returns the time of an entry that the caller proposes. `is_activity` is whether it can restart a timer.
-    #[inline]
-    pub(crate) fn assign_entry_time(&mut self, is_activity: bool, now: Duration) -> GroupTime {
-        let time = self.read_time(now);
-        if let Some(clock) = &mut self.service {
-            clock.saved_time = clock.used_time;
-            if is_activity {
-                clock.last_activity_time = clock.used_time;
-            }
-        }
-        time
-    }
-
     /// Stops the service clock, because a request that would have restarted a timer was refused.
     pub(crate) fn record_refusal(&mut self, now: Duration) {
         if let Some(clock) = &mut self.service {
@@ -178,7 +162,50 @@ impl LeaderClock {
     }
 }
 
+/// Limits the entries that postpone timers. During overload, they would displace appends.
+#[derive(Debug, Default)]
+pub(crate) struct PostponementBudget {
+    recent_count: usize,
+}
+
+impl PostponementBudget {
+    pub(crate) fn handle_tick(&mut self) {
+        self.recent_count = self.recent_count.saturating_sub(POSTPONEMENTS_PER_TICK);
+    }
+
+    fn try_reserve_entries(&mut self, entry_count: usize) -> bool {
+        let is_available = self.recent_count + entry_count <= MAX_POSTPONEMENT_BURST_COUNT;
+        self.recent_count += if is_available { entry_count } else { 0 };
+        is_available
+    }
+}
+
 impl Group {
+    #[inline]
+    pub(crate) fn read_time(&mut self, context: &Context) -> GroupTime {
+        let clock = &mut self.leader.clock;
+        let age_ms = context.now.saturating_sub(clock.estimated_at).as_millis() as u64;
+        let wall =
+            QuorumTime { earliest: clock.wall_time.earliest.saturating_add(age_ms), ..clock.wall_time };
+        let Some(clock) = &mut clock.service else { return wall.into() };
+        let own_time = clock.read_time(context.now);
+        let time = clock.quorum.confirm_time(own_time, self.replica.get_log().get_membership(), context);
+        GroupTime { wall, service: Some(time), service_spread_ms: own_time - time }
+    }
+
+    /// Returns the time of an entry that the caller proposes. `is_activity` is whether it can restart a timer.
+    #[inline]
+    pub(crate) fn assign_entry_time(&mut self, is_activity: bool, context: &Context) -> GroupTime {
+        let time = self.read_time(context);
+        if let Some(clock) = &mut self.leader.clock.service {
+            clock.saved_time = clock.used_time;
+            if is_activity {
+                clock.last_activity_time = clock.used_time;
+            }
+        }
+        time
+    }
+
     /// A replica campaigns only while this is known.
     pub(crate) fn estimate_wall_time(&self, context: &Context) -> Option<QuorumTime> {
         context.wall_clocks.estimate_quorum_time(self.replica.get_log().get_membership(), context.now)
@@ -193,7 +220,8 @@ impl Group {
                 LogRecord::decode(record).ok()?.time.service
             });
         let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
-        self.leader.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
+        self.leader.clock.service =
+            last_time.map(|time| ServiceClock::start(time, log.get_membership(), context));
         self.leader.clock.waiting_index = None;
         // Unlike a transfer, an election after a leader's silence ends an outage.
         if self.has_silent_voter(context) {
@@ -216,7 +244,8 @@ impl Group {
         if self.leader.clock.service.is_none()
             && (time.spread_ms <= MAX_CLOCK_SPREAD_MS || self.is_empty(context))
         {
-            self.leader.clock.service = Some(ServiceClock::start(time.earliest, context.now));
+            self.leader.clock.service =
+                Some(ServiceClock::start(time.earliest, self.replica.get_log().get_membership(), context));
         }
     }
 
@@ -248,11 +277,11 @@ impl Group {
                 && context.health.get_silence(node, now) >= DELAYING_SILENCE.start
         });
         let Some(clock) = &mut self.leader.clock.service else { return };
-        // Writes wait behind a backlog however long and often it occurs, and so would their router's report.
+        // Even heartbeats and reports of delayed requests wait behind a large message that a voter relays.
         if has_congested_link {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
-        clock.record_check(is_available, has_silent_voter, self.leader.clock.wall_time.earliest, now);
+        clock.record_check(is_available, has_silent_voter, log.get_membership(), context);
         let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
@@ -261,17 +290,36 @@ impl Group {
         }
     }
 
-    /// Stops the service clock if a timer of one of `names` could fire before its request arrives. Other delayed
-    /// requests do not, so that a busy client does not stop the timers of all others. No `names` stands for any.
-    pub(crate) fn record_delayed_requests(&mut self, names: &[StreamName], context: &Context) {
+    /// Postpones each timer of `names` that could fire before its request arrives, so that a delayed client does not
+    /// stop the timers of all others. Stops the service clock if that is not possible. No `names` stands for any.
+    pub(crate) fn record_delayed_requests(
+        &mut self,
+        names: &[StreamName],
+        is_write: bool,
+        context: &mut Context,
+    ) {
         if self.get_led_term().is_none() || !context.machines.get_header(self.id).has_short_timers() {
             return;
         }
+        let can_propose = self.replica.accepts_proposals()
+            && !self.leader.proposals.is_full()
+            && !context.health.is_disk_stalled()
+            && self.check_availability(true, context).is_none();
         let Some(clock) = &mut self.leader.clock.service else { return };
         let horizon = clock.read_time(context.now).saturating_add(DELAY_REPORT_PAUSE.as_millis() as u64);
-        if names.is_empty() || names.iter().any(|name| context.machines.may_time_out(self.id, name, horizon))
-        {
-            clock.stop_until(context.now + DELAY_REPORT_PAUSE);
+        let due_names: Vec<_> = names
+            .iter()
+            .filter(|name| context.machines.may_time_out(self.id, name, is_write, horizon))
+            .collect();
+        let can_postpone = |budget: &mut PostponementBudget| {
+            due_names.is_empty() || (can_propose && budget.try_reserve_entries(due_names.len()))
+        };
+        if names.is_empty() || !can_postpone(&mut context.postponement_budget) {
+            return clock.stop_until(context.now + DELAY_REPORT_PAUSE);
+        }
+        for name in due_names {
+            let command = Command::PostponeTimers { name: name.clone(), is_write, delay_ms: POSTPONEMENT_MS };
+            self.propose_command(command, None, context);
         }
     }
 
@@ -302,6 +350,6 @@ impl Shard {
     /// Returns the time of `group`, if this node leads it.
     pub fn read_group_time(&mut self, group: GroupId) -> Option<GroupTime> {
         let group = self.groups.get_mut(group).filter(|group| group.get_led_term().is_some())?;
-        Some(group.leader.clock.read_time(self.context.now))
+        Some(group.read_time(&self.context))
     }
 }

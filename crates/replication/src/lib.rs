@@ -37,6 +37,7 @@ mod page_window;
 mod parking;
 mod proposals;
 mod queries;
+mod quorum_clock;
 mod reads;
 mod recovery;
 mod repair;

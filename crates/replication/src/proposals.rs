@@ -162,7 +162,7 @@ impl Group {
                 Some(tailwater_types::IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
         }
         context.machines.prefetch_write_rows(self.id, &write.command);
-        let time = self.leader.clock.assign_entry_time(true, context.now);
+        let time = self.assign_entry_time(true, context);
         self.append_proposal(Proposed::Write(time, write), context);
     }
 
@@ -175,8 +175,7 @@ impl Group {
     ) -> LogIndex {
         context.machines.prefetch_rows(self.id, &command);
         let is_activity = matches!(command, Command::Stream(_) | Command::Renew { .. });
-        let record =
-            LogRecord { time: self.leader.clock.assign_entry_time(is_activity, context.now), command };
+        let record = LogRecord { time: self.assign_entry_time(is_activity, context), command };
         self.append_proposal(Proposed::Maintenance { record, proposal_id }, context)
     }
 

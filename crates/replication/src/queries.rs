@@ -74,7 +74,7 @@ impl Group {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
             return Ok(());
         }
-        let mut time = self.leader.clock.read_time(context.now);
+        let mut time = self.read_time(context);
         if matches!(*pending.query, Query::ListStreams { .. }) {
             // The next leader continues from the saved time, so only that proves that a TTL has ended.
             let saved_time = context.machines.get_header(self.id).service_time;

@@ -129,7 +129,8 @@ impl Group {
                 context.config.read_budget_bytes,
             );
         }
-        match context.machines.plan_read(self.id, &read.request, self.leader.clock.read_time(context.now)) {
+        let time = self.read_time(context);
+        match context.machines.plan_read(self.id, &read.request, time) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.

@@ -116,9 +116,9 @@ impl Shard {
                     group.leader.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
                 }
             }
-            Message::DelayedRequests { group, names } => {
-                if let Some(group) = self.groups.get_mut(group) {
-                    group.record_delayed_requests(&names, &self.context);
+            Message::DelayedRequests { group, is_write, names } => {
+                if let Some(group) = self.groups.mark_ready(group) {
+                    group.record_delayed_requests(&names, is_write, &mut self.context);
                 }
             }
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, heartbeat),

@@ -10,7 +10,7 @@ use tailwater_types::{Membership, NodeId, QuorumTime, UnixMillis};
 use crate::config::TICK_INTERVAL;
 
 /// Added to the upper time bound, which is computed from delayed heartbeats.
-const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
+pub(crate) const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
 /// Heartbeats that are delayed by up to this long cannot make the upper bound early.
 const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
 /// A peer is asked for its clock once its last report is this old.
@@ -50,6 +50,11 @@ impl WallClocks {
 
     pub(crate) fn get_longest_retention_ms(&self) -> u64 {
         self.reports.values().map(|report| report.retention_ms).max().unwrap_or_default()
+    }
+
+    /// Returns a time that the clock of `node` has reached, however fast this node's clock runs.
+    pub(crate) fn find_reported_time(&self, node: NodeId) -> Option<UnixMillis> {
+        Some(self.reports.get(&node)?.wall_time)
     }
 
     /// Returns what the clock of `node` shows at `now`.

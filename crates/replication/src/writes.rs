@@ -33,7 +33,9 @@ impl Group {
             if command.operation.get_byte_count() <= SMALL_BODY_BYTES {
                 self.leader.clock.record_refusal(context.now);
             }
-            self.record_delayed_requests(std::slice::from_ref(&command.name), context);
+            if command.operation.can_restart_timers() {
+                self.record_delayed_requests(std::slice::from_ref(&command.name), true, context);
+            }
             return context.send_reply(requester, Reply::Refused(refusal));
         }
         if self.is_out_of_order(&command, context) {

@@ -83,6 +83,15 @@ pub enum Command {
     SetLineage(Bytes),
     /// Only saves the entry's service time, from which the next leader continues.
     SaveServiceTime,
+    /// Keeps a stream from timing out within `delay_ms`, because one of its requests is delayed.
+    PostponeTimers {
+        /// The stream.
+        name: StreamName,
+        /// Whether the request would also restart a writer timeout.
+        is_write: bool,
+        /// Counts from the entry's time.
+        delay_ms: u32,
+    },
 }
 
 /// The payload of a log entry.
@@ -100,7 +109,8 @@ impl LogRecord {
         if let Command::Stream(command) = &self.command { Some(command) } else { None }
     }
 
-    /// Appends the wall time, the command and, if there is a service time, its distance from the wall time.
+    /// Appends the wall time, the command and, if there is a service time, its distance from the wall time
+    /// and its spread, unless that is zero.
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         encode_record(self.time, &self.command, output);
     }
@@ -158,16 +168,20 @@ impl<'a> AppendRecord<'a> {
 
 /// `suffix` is what follows the command.
 #[inline]
-fn decode_time(wall: QuorumTime, suffix: &[u8]) -> Result<GroupTime, codec::DecodeError> {
-    let lag_ms: Option<i64> = if suffix.is_empty() { None } else { Some(codec::decode(suffix)?) };
+fn decode_time(wall: QuorumTime, mut suffix: &[u8]) -> Result<GroupTime, codec::DecodeError> {
+    let lag_ms: Option<i64> = if suffix.is_empty() { None } else { Some(codec::decode_next(&mut suffix)?) };
     let service = lag_ms.map(|lag_ms| UnixMillis(wall.earliest.0.wrapping_sub(lag_ms.cast_unsigned())));
-    Ok(GroupTime { wall, service })
+    let service_spread_ms = if suffix.is_empty() { 0 } else { codec::decode(suffix)? };
+    Ok(GroupTime { wall, service, service_spread_ms })
 }
 
-fn encode_record(GroupTime { wall, service }: GroupTime, command: &impl Serialize, output: &mut Vec<u8>) {
-    codec::encode_into(&(wall, command), output);
-    if let Some(service) = service {
-        codec::encode_into(&wall.earliest.0.wrapping_sub(service.0).cast_signed(), output);
+fn encode_record(time: GroupTime, command: &impl Serialize, output: &mut Vec<u8>) {
+    codec::encode_into(&(time.wall, command), output);
+    if let Some(service) = time.service {
+        codec::encode_into(&time.wall.earliest.0.wrapping_sub(service.0).cast_signed(), output);
+        if time.service_spread_ms > 0 {
+            codec::encode_into(&time.service_spread_ms, output);
+        }
     }
 }
 

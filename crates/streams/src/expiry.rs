@@ -46,7 +46,7 @@ impl Transition<'_> {
     }
 
     #[inline]
-    fn record_idle_deadline(&mut self, stream: &StreamRow) {
+    pub fn record_idle_deadline(&mut self, stream: &StreamRow) {
         if stream.idle_deadline > self.header.last_idle_deadline && self.time.service.is_some() {
             self.header.last_idle_deadline = stream.idle_deadline;
         }

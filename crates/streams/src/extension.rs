@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Bytes, CloseReason, Incarnation, Lineage, Outcome, StreamError, StreamOffset, TailEvent, UnixMillis,
-    Visibility,
+    Bytes, CloseReason, Expiry, Incarnation, Lineage, Outcome, StreamError, StreamOffset, TailEvent,
+    UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
@@ -81,11 +81,15 @@ impl StreamRow {
         }
     }
 
-    /// Returns whether the stream's TTL or timer ends by `time`, unless a request restarts it.
-    pub fn has_timeout_by(&self, time: UnixMillis) -> bool {
-        let ttl_deadline =
-            matches!(self.expiry, tailwater_types::Expiry::IdleSeconds(_)).then_some(self.idle_deadline);
-        ttl_deadline.into_iter().chain(self.get_timer_deadline()).any(|deadline| deadline <= time)
+    /// Returns whether a TTL or timer that a request would restart ends before `time`.
+    pub fn has_timeout_by(&self, time: UnixMillis, is_write: bool) -> bool {
+        let ttl_deadline = matches!(self.expiry, Expiry::IdleSeconds(_)).then_some(self.idle_deadline);
+        ttl_deadline.into_iter().chain(self.find_restarted_deadline(is_write)).any(|deadline| deadline < time)
+    }
+
+    /// Returns the deadline of the timer, unless that is a writer timeout and the request is no write.
+    fn find_restarted_deadline(&self, is_write: bool) -> Option<UnixMillis> {
+        self.get_timer_deadline().filter(|_| is_write || self.get_visibility() != Visibility::Visible)
     }
 
     /// Returns when a stalled copy is aborted, a stream without appends is closed, or the bytes of a
@@ -104,6 +108,24 @@ impl StreamRow {
 }
 
 impl Transition<'_> {
+    /// Moves the deadlines that are less than `delay_ms` ahead to that time. Their index rows follow lazily.
+    pub fn postpone_timers(&mut self, row: &mut Option<StreamRow>, is_write: bool, delay_ms: u32) -> bool {
+        self.remove_if_expired(row, None);
+        let time = self.time.get_timer_bounds().get_latest().saturating_add(delay_ms.into());
+        let Some(stream) = row.as_mut().filter(|stream| stream.has_timeout_by(time, is_write)) else {
+            return false;
+        };
+        if matches!(stream.expiry, Expiry::IdleSeconds(_)) {
+            stream.idle_deadline = stream.idle_deadline.max(time);
+            self.record_idle_deadline(stream);
+        }
+        if let Some(deadline) = stream.find_restarted_deadline(is_write) {
+            stream.lifecycle.last_append_time += time.saturating_distance_from(deadline);
+        }
+        self.is_row_changed = true;
+        true
+    }
+
     /// Acts if the stream has a timer whose deadline has passed.
     pub fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
         self.remove_if_expired(row, None);

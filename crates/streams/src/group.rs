@@ -118,7 +118,9 @@ impl Group {
     pub fn prefetch_rows(&self, cache: &mut RowCache, command: &Command) {
         match command {
             Command::Stream(command) => self.prefetch_write_rows(cache, command),
-            Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
+            Command::Renew { name } | Command::Expire { name, .. } | Command::PostponeTimers { name, .. } => {
+                _ = self.find_stream_slot(cache, name);
+            }
             Command::RestoreRun(restored) => _ = self.find_stream_slot(cache, &restored.run.name),
             _ => {}
         }
@@ -212,6 +214,11 @@ impl Group {
             Command::Expire { name, retention_ms } => {
                 return self.maintain_stream(cache, name, record.time, |change, row| {
                     change.expire_stream(row, *retention_ms)
+                });
+            }
+            Command::PostponeTimers { name, is_write, delay_ms } => {
+                return self.maintain_stream(cache, name, record.time, |change, row| {
+                    change.postpone_timers(row, *is_write, *delay_ms)
                 });
             }
             Command::Seal { segment_id } => self.seal_segment(*segment_id),

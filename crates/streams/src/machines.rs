@@ -232,10 +232,19 @@ impl StateMachines {
         self.groups.get(group.0 as usize)?.as_deref()
     }
 
-    /// Returns whether the TTL or timer of `name` ends by the service time `time`, or its row is not cached.
-    pub fn may_time_out(&self, group: GroupId, name: &StreamName, time: ServiceMillis) -> bool {
+    /// Returns whether a TTL or timer that a request of `name` would restart ends before the service time `time`,
+    /// or its row is not cached.
+    pub fn may_time_out(
+        &self,
+        group: GroupId,
+        name: &StreamName,
+        is_write: bool,
+        time: ServiceMillis,
+    ) -> bool {
         match self.find_open_group(group).and_then(|group| self.cache.peek_stream_row(group.owner, name)) {
-            Some(Row::Stream(row)) => row.as_ref().is_some_and(|stream| stream.has_timeout_by(time)),
+            Some(Row::Stream(row)) => {
+                row.as_ref().is_some_and(|stream| stream.has_timeout_by(time, is_write))
+            }
             _ => true,
         }
     }

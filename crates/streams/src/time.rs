@@ -13,13 +13,15 @@ pub struct GroupTime {
     /// Decides `Stream-Expires-At` and erasure.
     pub wall: QuorumTime,
     /// Decides the inactivity timers: `Stream-TTL`, retention, and the writer and copy timeouts.
-    /// Absent until the group's service clock has started.
+    /// Absent until the group's service clock has started. A timer fires once this has reached its deadline.
     pub service: Option<ServiceMillis>,
+    /// The time after `service` that the leader has counted, and no quorum has confirmed. Timers start at its end.
+    pub service_spread_ms: u64,
 }
 
 impl From<QuorumTime> for GroupTime {
     fn from(wall: QuorumTime) -> Self {
-        Self { wall, service: None }
+        Self { wall, service: None, service_spread_ms: 0 }
     }
 }
 
@@ -27,7 +29,7 @@ impl GroupTime {
     /// Returns the time for inactivity timers.
     #[inline]
     pub fn get_timer_bounds(self) -> QuorumTime {
-        self.service.map_or(self.wall, |earliest| QuorumTime { earliest, spread_ms: 0 })
+        self.service.map_or(self.wall, |earliest| QuorumTime { earliest, spread_ms: self.service_spread_ms })
     }
 
     /// Returns an upper bound of the wall-clock time that is as long ago as `time`.
@@ -39,6 +41,7 @@ impl GroupTime {
 
     /// Returns an upper bound of the service time that is as long ago as `time`.
     pub(crate) fn convert_to_service_time(self, time: UnixMillis) -> ServiceMillis {
-        self.service.map_or(time, |now| now.saturating_sub(self.wall.earliest.saturating_distance_from(time)))
+        let age_ms = self.wall.earliest.saturating_distance_from(time);
+        self.service.map_or(time, |_| self.get_timer_bounds().get_latest().saturating_sub(age_ms))
     }
 }

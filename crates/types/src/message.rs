@@ -1,7 +1,12 @@
 //! Messages between workers, on the same node or on different nodes.
 //!
-//! Messages from one worker to one worker arrive in order. Whenever some may have been lost, the
-//! transport reports a link reset for the sending node to every worker of the receiving node.
+//! Messages from one worker to one worker arrive in order, with two exceptions. [`Message::DelayedRequests`] overtakes
+//! all others. And a large Raft message, write, push, reply or snapshot message can be overtaken, except by a Raft
+//! message of its group, a write to its stream, a push or [`Message::SubscriptionsLost`] of its group, a reply to its
+//! attempt, or a snapshot message, respectively.
+//!
+//! Whenever some may have been lost, the transport reports a link reset for the sending node to every worker of the
+//! receiving node.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -256,11 +261,13 @@ pub enum Message {
         /// The content.
         payload: Bytes,
     },
-    /// To the shard that owns `group`: a router holds or has refused requests that would restart timers.
+    /// To the shard that owns `group`: requests that would restart timers are unanswered, or were refused.
     DelayedRequests {
         /// The group.
         group: GroupId,
-        /// The streams of those requests. Empty if they were too many to list.
+        /// Whether those requests would also restart a writer timeout.
+        is_write: bool,
+        /// Their streams. Empty if they are unknown, or too many to list.
         names: Vec<crate::StreamName>,
     },
 }

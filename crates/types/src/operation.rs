@@ -149,6 +149,14 @@ impl Operation {
         name.as_str().len() + metadata_bytes + self.get_byte_count()
     }
 
+    /// Returns whether the operation shows that its stream is in use.
+    pub fn can_restart_timers(&self) -> bool {
+        match self {
+            Self::Conditional(_, mutation) => !matches!(**mutation, Mutation::Delete),
+            _ => !matches!(self, Self::Delete | Self::CheckTimer),
+        }
+    }
+
     /// Returns whether the operation stores bytes or creates a stream.
     pub fn adds_data(&self) -> bool {
         match self {

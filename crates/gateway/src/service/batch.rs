@@ -58,9 +58,10 @@ impl Dispatcher {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         let budgets = &self.service.metrics.budgets;
         let budget = if class == ClientClass::Quiet { &budgets.uploads } else { &budgets.bulk_uploads };
-        let reservation = budget
-            .try_reserve_bytes(items.len() * RESULT_BYTES)
-            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
+        let Some(reservation) = budget.try_reserve_bytes(items.len() * RESULT_BYTES) else {
+            items.iter().flatten().for_each(|(head, _)| self.service.router.record_refusal(&head.name));
+            return Err(Problem::new(ErrorCode::Overloaded, "too many batches are in progress"));
+        };
         let (reservation, (sender, mut lines)) = (Rc::new(reservation), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
             self.submit_in_parts(items, deadline, sender, &reservation).await;

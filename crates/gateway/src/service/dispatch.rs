@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tailwater_access::Grant;
+use tailwater_access::{Grant, Selector};
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ByteString, ClusterId, GroupId};
+use tailwater_types::{ByteString, ClusterId, GroupId, StreamName};
 
-use super::authorization::{authorize_batch, authorize_route};
+use super::authorization::{authorize_batch, authorize_route, iter_writable_selectors};
 use super::deadline::Deadline;
 use super::routes::ROUTES_PATH;
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
@@ -23,7 +23,9 @@ use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
+use crate::protocol::request::{
+    AppendHead, ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name,
+};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 use crate::{AdminHandler, AdminRequest, Credentials};
 
@@ -148,10 +150,25 @@ impl Dispatcher {
         }
     }
 
-    /// Tells the leader that `request`, if it is an append, waits or is refused for lack of upload memory.
+    /// Tells the leaders that `request` waits or is refused for lack of upload memory.
     pub fn report_delay(&self, request: &ParsedRequest) {
-        if let Ok(Route::Stream(StreamRequest::Append(head))) = &request.route {
-            self.service.router.record_refusal(&head.name);
+        let router = &self.service.router;
+        match &request.route {
+            Ok(Route::Stream(
+                StreamRequest::Append(AppendHead { name, .. }) | StreamRequest::Create { name, .. },
+            )) => {
+                router.record_refusal(name);
+            }
+            // The names are in the body, so each stream that the client may append to counts.
+            Ok(Route::Batch(Some(grant))) => {
+                iter_writable_selectors(grant).for_each(|selector| match selector {
+                    Selector::Stream(name) => {
+                        StreamName::parse(name).iter().for_each(|name| router.record_refusal(name))
+                    }
+                    Selector::Prefix(_) => router.record_unknown_refusal(),
+                })
+            }
+            _ => {}
         }
     }
 

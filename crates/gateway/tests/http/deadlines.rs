@@ -196,10 +196,9 @@ fn report_appends_that_wait_for_upload_memory_or_for_the_scheduler() {
                     assert!(tokio::time::timeout(Duration::from_secs(3), later_appends).await.is_err());
                     assert!(server.is_reported_as_delayed("s"));
                     // A batch's names are known only once its body has arrived.
-                    assert!(
-                        server.is_reported_as_delayed("item")
-                            || max_buffered_body_bytes == 2 * MAX_APPEND_BYTES
-                    );
+                    let is_body_paused = max_buffered_body_bytes == 2 * MAX_APPEND_BYTES;
+                    assert_eq!(server.has_report_of_unknown_streams(), is_body_paused);
+                    assert!(server.is_reported_as_delayed("item") || is_body_paused);
                 };
                 tokio::select! {
                     _ = futures::future::join(small_appends, earlier_appends) => panic!("no append is waiting"),

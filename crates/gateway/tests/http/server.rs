@@ -36,7 +36,8 @@ struct Hooks {
     get_reply_delay: Box<dyn FnMut(&Request) -> Duration>,
     has_leader: bool,
     /// The streams whose requests the router has reported as delayed.
-    delayed_names: Vec<StreamName>,
+    /// An empty list stands for all streams.
+    delay_reports: Vec<Vec<StreamName>>,
 }
 
 impl TestServer {
@@ -51,7 +52,11 @@ impl TestServer {
     }
 
     pub fn is_reported_as_delayed(&self, name: &str) -> bool {
-        self.hooks.borrow().delayed_names.iter().any(|delayed_name| delayed_name.as_str() == name)
+        self.hooks.borrow().delay_reports.iter().flatten().any(|delayed_name| delayed_name.as_str() == name)
+    }
+
+    pub fn has_report_of_unknown_streams(&self) -> bool {
+        self.hooks.borrow().delay_reports.iter().any(Vec::is_empty)
     }
 
     /// Leaves the group without a leader.
@@ -101,7 +106,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
         filter_read: Box::new(|result| result),
         get_reply_delay: Box::new(|_| Duration::ZERO),
         has_leader: true,
-        delayed_names: Vec::new(),
+        delay_reports: Vec::new(),
     }));
     spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), hooks.clone()));
     let echo_body = |request: AdminRequest| {
@@ -208,7 +213,7 @@ impl Leader {
                     _ => self.delayed_output.push((Instant::now() + delay, message)),
                 }
             }
-            Message::DelayedRequests { names, .. } => self.hooks.borrow_mut().delayed_names.extend(names),
+            Message::DelayedRequests { names, .. } => self.hooks.borrow_mut().delay_reports.push(names),
             Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
             _ => {}
         }

@@ -6,7 +6,7 @@ use tailwater_replication::{Job, NodeCondition};
 use tailwater_streams::{Command, RowSource};
 use tailwater_types::{
     Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, OffsetToken, Operation, Query, Reply,
-    Request, StreamError, StreamId, StreamOffset,
+    Request, StreamCommand, StreamError, StreamId, StreamOffset,
 };
 
 use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
@@ -214,6 +214,51 @@ fn renew_ttl_at_trim_fork_duplicate_and_repeated_creation() {
     }
 }
 
+fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
+    let names = vec![build_name(name)];
+    cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, is_write, names });
+}
+
+#[test]
+fn fire_timer_while_another_stream_of_its_group_is_delayed_indefinitely() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        let mut cluster = start_timer(timer);
+        let create = Create {
+            content_type: "application/octet-stream".into(),
+            expiry: Expiry::IdleSeconds(1),
+            data: Bytes::new(),
+            close: None,
+            writer_timeout_seconds: Some(1),
+        };
+        let call_other = |cluster: &mut TestCluster, operation| {
+            let command =
+                StreamCommand { name: build_name("other"), session: None, condition: None, operation };
+            cluster.call_node(1, Request::Write(command))
+        };
+        call_other(&mut cluster, Operation::Create(create));
+        for _ in 0..TIMEOUT_SECONDS + 3 {
+            report_delay(&mut cluster, "other", true);
+            cluster.advance_time(Duration::from_secs(1));
+            call_other(&mut cluster, Operation::CheckTimer);
+        }
+        assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped");
+        let reply = cluster.call_node(1, build_read("other", false));
+        assert!(matches!(&reply, Reply::Read(Ok(page)) if page.info.close_reason.is_none()), "{reply:?}");
+    }
+}
+
+#[test]
+fn postpone_ttl_but_no_writer_timeout_for_delayed_read() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        let mut cluster = start_timer(timer);
+        for _ in 0..TIMEOUT_SECONDS + 3 {
+            report_delay(&mut cluster, "stream", false);
+            cluster.advance_time(Duration::from_secs(1));
+        }
+        assert_eq!(has_fired(&mut cluster, timer), timer == Timer::WriterTimeout, "{timer:?}");
+    }
+}
+
 #[test]
 fn ignore_time_in_which_a_router_delays_a_request_of_the_stream() {
     for timer in [Timer::Ttl, Timer::WriterTimeout] {
@@ -221,8 +266,7 @@ fn ignore_time_in_which_a_router_delays_a_request_of_the_stream() {
             let mut cluster = start_timer(timer);
             cluster.call_node(1, build_read("other", false));
             for _ in 0..TIMEOUT_SECONDS + 5 {
-                let names = vec![build_name(name)];
-                cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, names });
+                report_delay(&mut cluster, name, true);
                 cluster.advance_time(Duration::from_secs(1));
             }
             assert_eq!(
@@ -249,6 +293,32 @@ fn count_no_more_time_than_the_quorum_when_the_clock_of_the_leader_runs_fast() {
             }
             assert_eq!(has_fired(&mut cluster, timer), should_fire, "{timer:?}");
         }
+    }
+}
+
+#[test]
+fn fire_no_timer_early_at_any_rate_and_start_of_a_fast_clock() {
+    let start_times_ms = (0..500).step_by(100).chain([15_000, 19_000, 19_700]);
+    for (start_time_ms, lost_ms_per_tick) in
+        start_times_ms.flat_map(|time| [1, 7, 12].map(|lost| (time, lost)))
+    {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        let mut follower_offset_ms = 100_000;
+        [2, 3].into_iter().for_each(|id| cluster[id].clock_offset_ms = follower_offset_ms);
+        cluster.advance_time(Duration::from_millis(1_000 + start_time_ms % 500));
+        cluster.append_bytes(1, 0, 1);
+        // The followers have the true time, from which the leader's clock departs at `start_time_ms`.
+        let mut true_time_ms = 0;
+        while true_time_ms + 20 < TIMEOUT.as_millis() as u64 {
+            let lost_ms = if true_time_ms >= start_time_ms { lost_ms_per_tick } else { 0 };
+            (follower_offset_ms, true_time_ms) = (follower_offset_ms - lost_ms, true_time_ms + 20 - lost_ms);
+            [2, 3].into_iter().for_each(|id| cluster[id].clock_offset_ms = follower_offset_ms);
+            cluster.advance_time(Duration::from_millis(20));
+        }
+        let case = format!("{lost_ms_per_tick} ms for each tick, from {start_time_ms} ms");
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer fired early at {case}");
+        cluster.advance_time(Duration::from_secs(3));
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer did not fire at {case}");
     }
 }
 
@@ -314,16 +384,19 @@ fn ignore_every_backlog_on_the_link_of_a_voter() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
 
-/// Expected to fail. See journal/bugs/congested-link-stops-timers.md.
+/// The transport lets heartbeats and reports pass the large messages of a congested link.
 #[test]
-#[should_panic(expected = "the timer has stopped")]
 fn fire_timer_while_the_link_of_one_follower_stays_congested() {
     let mut cluster = start_timer(Timer::WriterTimeout);
-    cluster.isolate_node(3);
-    for _ in 0..(3 * TIMEOUT).as_millis() / 100 {
+    cluster.drop_packets(|packet| {
+        packet.source == 3 && matches!(packet.message, tailwater_types::Message::Raft { .. })
+    });
+    for index in 0..(TIMEOUT + Duration::from_secs(1)).as_millis() / 100 {
         cluster.advance_time(Duration::from_millis(100));
         let now = cluster.now;
         cluster[1].shard.handle_link_backlog(tailwater_types::NodeId(3), true, now);
+        // The row of a stream that no request has reached is not cached.
+        report_delay(&mut cluster, &format!("upload-{index}"), true);
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }

@@ -264,7 +264,7 @@ impl Requests {
     ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
-        self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name))?;
+        self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
         let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
         // A producer tuple deduplicates attempts only within one incarnation.
         let has_implicit_condition = session.is_none() && condition.is_none();
@@ -293,7 +293,7 @@ impl Requests {
         let is_full = self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7;
         if is_full || self.check_admission(byte_count).is_err() {
             if read.renews_ttl {
-                self.record_refusal(&read.name);
+                self.record_refusal(&read.name, false);
             }
             return Err(RouteError::Unavailable(UnavailableCause::Overloaded));
         }

@@ -126,6 +126,7 @@ impl Generator {
         // The log starts like one of release 0.1, without service times.
         if self.log.len() >= ENTRY_COUNT / 2 {
             *self.time.service.get_or_insert(self.time.wall.earliest) += self.time.wall.spread_ms / 3;
+            self.time.service_spread_ms = self.time.wall.spread_ms % 7;
         }
         let record = LogRecord { time: self.time, command: self.generate_command(open_segment) };
         assert_eq!(LogRecord::decode(&record.encode()).as_ref(), Ok(&record));
