@@ -16,6 +16,10 @@ const HEADER_BYTES: usize = 8;
 const COMPRESSED_FLAG: u32 = 1 << 31;
 /// Set in the length, and flipped in the checksum, of a frame whose payload continues in the next frame.
 const CONTINUED_FLAG: u32 = 1 << 30;
+/// Like [`CONTINUED_FLAG`], for a *chunk*: a frame that holds the next bytes of a second sequence of frames.
+const CHUNK_FLAG: u32 = 1 << 29;
+/// Other messages wait for one chunk at most, besides those in the socket.
+pub(super) const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// A reader joins payloads of at most this many times its limit for one frame.
 const MAX_JOINED_FRAME_COUNT: usize = 16;
 /// Ends a connection on which no message was lost.
@@ -35,6 +39,11 @@ pub(super) fn build_protocol_error(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
 }
 
+fn build_header(payload: &[u8], flags: u32) -> [u8; HEADER_BYTES] {
+    let (length, checksum) = (payload.len() as u32 | flags, compute_checksum(payload) ^ flags);
+    (u64::from(checksum) << 32 | u64::from(length)).to_le_bytes()
+}
+
 /// Encodes values into frames, and holds the bytes until they are sent.
 #[derive(Default)]
 pub(super) struct FrameWriter {
@@ -43,18 +52,48 @@ pub(super) struct FrameWriter {
     sent_offset: usize,
     /// The end of the last complete frame. Any later bytes belong to the open frame.
     complete_offset: usize,
+    /// The first offset from `sent_offset` on at which a frame starts that continues no other, or `complete_offset`.
+    boundary_offset: usize,
 }
 
 impl FrameWriter {
+    /// Returns a writer whose open frame holds the encoded value `bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self { buffer: [&[0; HEADER_BYTES], bytes].concat(), ..Self::default() }
+    }
+
     /// Appends `value` to the open frame.
     pub fn push_value(&mut self, value: &impl Serialize) {
-        if self.buffer.len() == self.complete_offset {
+        self.push_value_or_divert(value, |_| false);
+    }
+
+    /// Like [`Self::push_value`], unless `divert` takes the encoded value, which it shows by returning true.
+    #[inline]
+    pub fn push_value_or_divert(&mut self, value: &impl Serialize, divert: impl FnOnce(&[u8]) -> bool) {
+        let previous_length = self.buffer.len();
+        if previous_length == self.complete_offset {
             self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
         }
+        let start_offset = self.buffer.len();
         codec::encode_into(value, &mut self.buffer);
-        if self.buffer.len() - self.complete_offset > TARGET_FRAME_BYTES {
+        if divert(&self.buffer[start_offset..]) {
+            self.buffer.truncate(previous_length);
+            self.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
+        } else if self.buffer.len() - self.complete_offset > TARGET_FRAME_BYTES {
             self.finish_frame();
         }
+    }
+
+    /// Moves up to `byte_count` unsent bytes of `source` into chunks. This writer must have no open frame.
+    pub fn take_chunks(&mut self, source: &mut Self, byte_count: usize) {
+        assert_eq!(self.complete_offset, self.buffer.len());
+        let byte_count = byte_count.min(source.get_unsent_bytes().len());
+        for chunk in source.get_unsent_bytes()[..byte_count].chunks(MAX_CHUNK_BYTES) {
+            self.buffer.extend(build_header(chunk, CHUNK_FLAG));
+            self.buffer.extend_from_slice(chunk);
+        }
+        self.complete_offset = self.buffer.len();
+        source.consume_bytes(byte_count);
     }
 
     /// Completes the open frame, if there is one.
@@ -65,8 +104,7 @@ impl FrameWriter {
             let payload = &remainder[..remainder.len().min(MAX_FRAME_BYTES)];
             let is_continued = payload.len() < remainder.len();
             let flags = if is_continued { CONTINUED_FLAG } else { 0 };
-            header[..4].copy_from_slice(&(payload.len() as u32 | flags).to_le_bytes());
-            header[4..].copy_from_slice(&(compute_checksum(payload) ^ flags).to_le_bytes());
+            header.copy_from_slice(&build_header(payload, flags));
             self.complete_offset += HEADER_BYTES + payload.len();
             if is_continued {
                 self.buffer.splice(self.complete_offset..self.complete_offset, [0; HEADER_BYTES]);
@@ -87,6 +125,13 @@ impl FrameWriter {
             source.consume_bytes(source.buffer.len());
         }
         source.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
+    }
+
+    /// Like [`Self::take_frames`], but places them before all frames of which nothing was sent.
+    pub fn insert_frames(&mut self, mut source: Self) {
+        source.finish_frame();
+        self.complete_offset += source.buffer.len();
+        self.buffer.splice(self.boundary_offset..self.boundary_offset, source.buffer);
     }
 
     /// Replaces the last `byte_count` bytes, which must be whole unsent frames, with one compressed frame.
@@ -116,10 +161,18 @@ impl FrameWriter {
     /// Records that the first `byte_count` unsent bytes were sent.
     pub fn consume_bytes(&mut self, byte_count: usize) {
         self.sent_offset += byte_count;
+        let mut is_continued = false;
+        while is_continued || self.boundary_offset < self.sent_offset {
+            let length = (&self.buffer[self.boundary_offset..]).get_u32_le();
+            is_continued = length & CONTINUED_FLAG != 0;
+            self.boundary_offset +=
+                HEADER_BYTES + (length & !(COMPRESSED_FLAG | CONTINUED_FLAG | CHUNK_FLAG)) as usize;
+        }
         // Moving only when at least half is sent keeps the copying linear in the bytes sent.
         if self.sent_offset >= self.get_queued_byte_count() {
             self.buffer.drain(..self.sent_offset);
             self.complete_offset -= self.sent_offset;
+            self.boundary_offset -= self.sent_offset;
             self.sent_offset = 0;
         }
         if self.buffer.is_empty() && self.buffer.capacity() > MAX_IDLE_BUFFER_BYTES {
@@ -140,6 +193,9 @@ pub(super) struct FrameReader {
     decompressor: Option<Decompressor>,
     /// The payloads of the frames with [`CONTINUED_FLAG`] since the last frame without it.
     continued_payload: BytesMut,
+    /// Reads the frames that arrive in chunks. Absent while it would be empty.
+    bulk_reader: Option<Box<FrameReader>>,
+    accepts_chunks: bool,
 }
 
 impl FrameReader {
@@ -151,6 +207,8 @@ impl FrameReader {
             decompressed_frames: BytesMut::new(),
             decompressor: None,
             continued_payload: BytesMut::new(),
+            bulk_reader: None,
+            accepts_chunks: true,
         }
     }
 
@@ -173,14 +231,38 @@ impl FrameReader {
         Ok(())
     }
 
-    /// Returns how much of an incomplete frame has arrived. Call it once [`Self::take_frame`] has returned `None`.
+    /// Returns how much of incomplete frames has arrived. Call it once [`Self::take_frame`] has returned `None`.
     pub fn get_partial_bytes(&self) -> usize {
-        self.buffer.len() + self.continued_payload.len()
+        let bulk_bytes = self.bulk_reader.as_ref().map_or(0, |reader| reader.get_partial_bytes());
+        self.buffer.len() + self.continued_payload.len() + bulk_bytes
+    }
+
+    /// Returns whether some chunks have arrived, and their frame has not.
+    pub fn has_partial_bulk_frame(&self) -> bool {
+        self.bulk_reader.is_some()
+    }
+
+    fn take_bulk_frame(&mut self) -> io::Result<Option<BytesMut>> {
+        let Some(reader) = &mut self.bulk_reader else { return Ok(None) };
+        let payload = reader.take_frame()?;
+        self.bulk_reader.take_if(|reader| reader.get_partial_bytes() + reader.decompressed_frames.len() == 0);
+        Ok(payload)
     }
 
     /// Removes the next frame and its continuations from the buffer and returns their payload, if it is complete.
     pub fn take_frame(&mut self) -> io::Result<Option<BytesMut>> {
-        while let Some((payload, is_continued)) = self.take_single_frame()? {
+        loop {
+            // A frame that a chunk has completed precedes the frames after that chunk.
+            if let Some(payload) = self.take_bulk_frame()? {
+                return Ok(Some(payload));
+            }
+            let Some((payload, flags)) = self.take_single_frame()? else { return Ok(None) };
+            if flags == CHUNK_FLAG {
+                let create_reader =
+                    || Box::new(Self { accepts_chunks: false, ..Self::new(self.max_payload_bytes) });
+                self.bulk_reader.get_or_insert_with(create_reader).buffer.extend_from_slice(&payload);
+                continue;
+            }
             self.continued_payload.unsplit(payload);
             let (length, limit) =
                 (self.continued_payload.len(), MAX_JOINED_FRAME_COUNT * self.max_payload_bytes);
@@ -189,15 +271,14 @@ impl FrameReader {
                     "message length {length} exceeds the limit of {limit}"
                 )));
             }
-            if !is_continued {
+            if flags != CONTINUED_FLAG {
                 return Ok(Some(std::mem::take(&mut self.continued_payload)));
             }
         }
-        Ok(None)
     }
 
-    /// Returns the payload of the next complete frame, and whether it has [`CONTINUED_FLAG`].
-    fn take_single_frame(&mut self) -> io::Result<Option<(BytesMut, bool)>> {
+    /// Returns the payload of the next complete frame, and its flag: [`CONTINUED_FLAG`], [`CHUNK_FLAG`] or zero.
+    fn take_single_frame(&mut self) -> io::Result<Option<(BytesMut, u32)>> {
         let is_nested = !self.decompressed_frames.is_empty();
         let buffer = if is_nested { &mut self.decompressed_frames } else { &mut self.buffer };
         let report_incomplete_frame = || match is_nested {
@@ -207,8 +288,9 @@ impl FrameReader {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return report_incomplete_frame() };
         let (length, expected_checksum) = (header.get_u32_le(), header.get_u32_le());
         let is_compressed = length & COMPRESSED_FLAG != 0 && !is_nested;
-        let flags = length & CONTINUED_FLAG;
-        let length = (length & !(if is_compressed { COMPRESSED_FLAG } else { CONTINUED_FLAG })) as usize;
+        let is_chunk = length & CHUNK_FLAG != 0 && self.accepts_chunks;
+        let flags = if is_chunk { CHUNK_FLAG } else { length & CONTINUED_FLAG };
+        let length = (length & !(if is_compressed { COMPRESSED_FLAG } else { flags })) as usize;
         if length > self.max_payload_bytes {
             let limit = self.max_payload_bytes;
             return Err(build_protocol_error(format!("frame length {length} exceeds the limit of {limit}")));
@@ -233,7 +315,7 @@ impl FrameReader {
         if compute_checksum(&payload) ^ flags != expected_checksum {
             return Err(build_protocol_error(format!("frame of {length} bytes has a wrong checksum")));
         }
-        Ok(Some((payload, flags != 0)))
+        Ok(Some((payload, flags)))
     }
 }
 
@@ -269,6 +351,24 @@ mod tests {
             }
         }
         assert!(values == expected_values);
+    }
+
+    #[test]
+    fn insert_frame_after_the_message_that_is_partly_sent() {
+        for first_length in [10, MAX_FRAME_BYTES + 10] {
+            let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::new(MAX_FRAME_BYTES));
+            let expected_values = ["x".repeat(first_length), "inserted".into(), "last".into()];
+            for value in [&expected_values[0], &expected_values[2]] {
+                writer.push_value(value);
+                writer.finish_frame();
+            }
+            reader.buffer.extend_from_slice(&writer.get_unsent_bytes()[..15]);
+            writer.consume_bytes(15);
+            writer.insert_frames(FrameWriter::from_bytes(&codec::encode(&expected_values[1])));
+            reader.buffer.extend_from_slice(writer.get_unsent_bytes());
+            let payloads = std::iter::from_fn(|| reader.take_frame().unwrap());
+            assert!(payloads.map(|payload| codec::decode::<String>(&payload).unwrap()).eq(expected_values));
+        }
     }
 
     #[test]

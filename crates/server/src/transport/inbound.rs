@@ -24,8 +24,9 @@ const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(10);
 /// Exceeds a frame of small messages.
 const LARGE_MESSAGE_BYTES: usize = 256 << 10;
 
-/// A period in which bytes keep arriving, and no heartbeat does.
+/// A period in which bytes keep arriving, and no heartbeat does, or a bulk message is always incomplete.
 struct Backlog {
+    /// The start of the period, or its last heartbeat.
     start_time: Instant,
     report_time: Instant,
 }
@@ -91,7 +92,7 @@ async fn read_messages(
     move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
-    let (mut read_count, mut backlog) = (0u32, None);
+    let (mut read_count, mut backlog) = (0u32, None::<Backlog>);
     loop {
         reader.fill_buffer(&mut stream).await?;
         read_count = read_count.wrapping_add(1);
@@ -108,7 +109,9 @@ async fn read_messages(
                 let previous_length = input.len();
                 let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
                 if matches!(message, Message::Heartbeat(_)) {
-                    backlog = None;
+                    backlog = backlog
+                        .filter(|_| reader.has_partial_bulk_frame())
+                        .map(|backlog| Backlog { start_time: Instant::now(), ..backlog });
                 }
                 dispatcher.dispatch_message(source, message, previous_length - input.len());
             }

@@ -15,11 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
 use super::compression::{Compressor, INPUT_BYTES_RANGE};
-use super::frame::{EMPTY_FRAME, FrameWriter};
+use super::frame::{EMPTY_FRAME, FrameWriter, MAX_CHUNK_BYTES};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
 use super::link_table::{LinkTable, OutboundConfig};
 use super::loss_meter::{LossMeter, count_retransmissions};
-use super::stream::{PeerStream, get_socket};
+use super::stream::{PeerStream, get_socket, limit_unsent_bytes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
@@ -28,11 +28,17 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a link checks for idleness and releases an empty buffer.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// No message can overtake the bytes in the socket, whose buffer would otherwise grow to several MiB.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 
 /// Shared by the sending workers, which also write to the socket, and by the link's task.
 #[derive(Default)]
 pub(super) struct Link {
     writer: FrameWriter,
+    /// Enters `writer` in chunks, so that later frames can overtake it.
+    bulk_queue: FrameWriter,
+    /// The bytes that have ever entered `bulk_queue`, or were dropped instead.
+    bulk_end_position: u64,
     stream: Option<PeerStream>,
     /// Set when a write fails or the queue overflows. No frame is queued until the task resets the link.
     error: Option<io::Error>,
@@ -55,20 +61,39 @@ impl Link {
     }
 
     pub fn get_queued_byte_count(&self) -> usize {
-        self.writer.get_queued_byte_count()
+        self.writer.get_queued_byte_count() + self.bulk_queue.get_queued_byte_count()
     }
 
-    /// Moves all of `frames` to the queue, unless that holds more than `limit_bytes`.
-    pub fn add_frames(&mut self, frames: &mut FrameWriter, limit_bytes: usize) {
+    /// Returns how many bytes have left the bulk queue.
+    pub fn get_bulk_start_position(&self) -> u64 {
+        self.bulk_end_position - self.bulk_queue.get_queued_byte_count() as u64
+    }
+
+    /// Moves all of `frames` and `bulk_frames` to the queues, unless those hold more than `limit_bytes`.
+    pub fn add_frames(
+        &mut self,
+        frames: &mut FrameWriter,
+        bulk_frames: &mut FrameWriter,
+        limit_bytes: usize,
+    ) {
         if self.get_queued_byte_count() > limit_bytes {
             self.discard_queue(limit_bytes);
         }
+        self.bulk_end_position += bulk_frames.get_queued_byte_count() as u64;
         if self.error.is_some() {
-            return *frames = FrameWriter::default();
+            return (*frames, *bulk_frames) = Default::default();
         }
         self.new_byte_count += frames.get_queued_byte_count();
         self.writer.take_frames(frames);
+        self.bulk_queue.take_frames(bulk_frames);
         self.idle_check_count = 0;
+    }
+
+    /// Queues `frames` ahead of all that can still be overtaken.
+    pub fn add_urgent_frames(&mut self, frames: FrameWriter) {
+        if self.error.is_none() {
+            self.writer.insert_frames(frames);
+        }
     }
 
     /// Writes as much as the socket accepts. The link's task connects if necessary, and writes the rest.
@@ -92,19 +117,21 @@ impl Link {
 
     pub fn discard_queue(&mut self, limit_bytes: usize) {
         self.error = Some(io::Error::other(format!("send queue exceeds {limit_bytes} bytes")));
-        (self.writer, self.new_byte_count) = Default::default();
+        (self.writer, self.bulk_queue, self.new_byte_count) = Default::default();
         if let Some(waker) = &self.task_waker {
             waker.wake_by_ref();
         }
     }
 
     fn set_stream(&mut self, stream: PeerStream, uses_compression: bool) {
+        limit_unsent_bytes(&stream, MAX_UNSENT_SOCKET_BYTES);
         self.allows_compression = uses_compression;
         (self.stream, self.compressor, self.loss_meter) = (Some(stream), None, LossMeter::default());
     }
 
     fn reset_state(&mut self) {
-        *self = Self { task_waker: self.task_waker.take(), ..Self::default() };
+        let (task_waker, bulk_end_position) = (self.task_waker.take(), self.bulk_end_position);
+        *self = Self { task_waker, bulk_end_position, ..Self::default() };
     }
 
     /// Writes queued frames until the socket would block.
@@ -118,7 +145,12 @@ impl Link {
             };
             self.writer.compress_last_frames(new_byte_count, compressor)?;
         }
-        while !self.writer.get_unsent_bytes().is_empty() {
+        // An equal share keeps the bulk queue moving while other frames saturate the link.
+        self.writer.take_chunks(&mut self.bulk_queue, new_byte_count);
+        while self.writer.get_queued_byte_count() + self.bulk_queue.get_queued_byte_count() > 0 {
+            if self.writer.get_queued_byte_count() == 0 {
+                self.writer.take_chunks(&mut self.bulk_queue, MAX_CHUNK_BYTES);
+            }
             let byte_count =
                 ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
             self.writer.consume_bytes(byte_count);
@@ -188,7 +220,7 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
 async fn wait_for_demand(link: &Mutex<Link>) {
     poll_fn(|_| {
         let link = link.lock();
-        let has_demand = link.writer.get_queued_byte_count() > 0 || link.error.is_some();
+        let has_demand = link.get_queued_byte_count() > 0 || link.error.is_some();
         if has_demand { Poll::Ready(()) } else { Poll::Pending }
     })
     .await
@@ -202,8 +234,8 @@ async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::R
             return Err(error);
         }
         let link = &mut *link.lock();
-        if link.writer.get_queued_byte_count() == 0 {
-            link.writer = FrameWriter::default();
+        if link.get_queued_byte_count() == 0 {
+            (link.writer, link.bulk_queue) = Default::default();
             link.idle_check_count += 1;
             if IDLE_CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
                 break link.stream.take().expect("the link has a connection");
@@ -248,7 +280,7 @@ mod tests {
 
         let mut frames = FrameWriter::default();
         frames.push_value(&"message");
-        link.add_frames(&mut frames, usize::MAX);
+        link.add_frames(&mut frames, &mut FrameWriter::default(), usize::MAX);
         link.start_write(&metrics);
         assert_eq!(metrics.sent_bytes.load(Ordering::Relaxed), 0);
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tailwater_gateway::WriteDelay;
-use tailwater_types::LossRate;
+use tailwater_types::{LossRate, Message};
 
 use super::frame::FrameWriter;
 use super::link::Link;
@@ -18,6 +18,10 @@ const MAX_DEFERRED_BYTES: usize = 48 << 10;
 #[derive(Default)]
 struct Batch {
     frames: FrameWriter,
+    urgent_frames: Option<FrameWriter>,
+    bulk_frames: FrameWriter,
+    /// The bytes that have ever entered `bulk_frames`.
+    bulk_end_position: u64,
     message_count: u32,
     carries_entries: bool,
     write_time: Option<Instant>,
@@ -43,9 +47,28 @@ impl LinkQueue {
         batch.message_count == message_count
     }
 
+    /// Takes `frames`, which hold one message, for the bulk queue. Returns whether they begin a batch, and the
+    /// position of their end.
+    pub fn add_bulk_frames(&self, frames: &mut FrameWriter) -> (bool, u64) {
+        frames.finish_frame();
+        let mut batch = self.batch.lock();
+        batch.bulk_end_position += frames.get_queued_byte_count() as u64;
+        batch.bulk_frames.take_frames(frames);
+        batch.message_count += 1;
+        (batch.message_count == 1, batch.bulk_end_position)
+    }
+
+    /// Adds a message that overtakes all others. Returns whether it begins a batch.
+    pub fn add_urgent_message(&self, message: &Message) -> bool {
+        let mut batch = self.batch.lock();
+        batch.urgent_frames.get_or_insert_default().push_value(message);
+        batch.message_count += 1;
+        batch.message_count == 1
+    }
+
     pub fn is_due(&self, delay: WriteDelay, now: Instant) -> bool {
         let batch = self.batch.lock();
-        batch.frames.get_queued_byte_count() >= MAX_DEFERRED_BYTES
+        batch.frames.get_queued_byte_count() + batch.bulk_frames.get_queued_byte_count() >= MAX_DEFERRED_BYTES
             || batch.write_time.is_none_or(|time| {
                 now.saturating_duration_since(time) >= delay.compute_interval(batch.message_count)
             })
@@ -62,7 +85,9 @@ impl LinkQueue {
         config.metrics.sent_message_count.fetch_add(batch.message_count.into(), Ordering::Relaxed);
         (batch.message_count, batch.write_time) = (0, Some(now));
         link.carries_entries = batch.carries_entries;
-        link.add_frames(&mut batch.frames, config.max_queued_bytes);
+        let Batch { frames, urgent_frames, bulk_frames, .. } = &mut *batch;
+        urgent_frames.take().into_iter().for_each(|frames| link.add_urgent_frames(frames));
+        link.add_frames(frames, bulk_frames, config.max_queued_bytes);
         drop(batch);
         link.start_write(&config.metrics);
         self.loss_rate.store(link.measure_loss(now).0, Ordering::Relaxed);

@@ -3,6 +3,7 @@
 //! A message connection carries data in one direction, from one worker or from all workers of a node
 //! to another node. A control connection carries one request and its response.
 
+mod bulk;
 mod compression;
 mod frame;
 mod handshake;

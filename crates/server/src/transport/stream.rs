@@ -92,6 +92,14 @@ pub(super) fn delay_acknowledgements(stream: &PeerStream) {
     }
 }
 
+/// Makes the socket refuse writes while it holds `byte_count` bytes that TCP has not yet sent.
+pub(super) fn limit_unsent_bytes(stream: &PeerStream, byte_count: u32) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket2::SockRef::from(get_socket(stream)).set_tcp_notsent_lowat(byte_count) {
+        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT on a peer connection");
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::net::{TcpListener, TcpSocket};

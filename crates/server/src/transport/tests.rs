@@ -1,13 +1,20 @@
 //! The transport between two nodes on loopback.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::poll_fn;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender};
-use tailwater_types::{ClusterId, GroupId, Message, NodeId, Outbox, StreamId, WorkerIndex};
+use tailwater_types::{
+    Append, BorrowedAppend, ClusterId, Entry, GroupId, LogIndex, LogPosition, Message, NodeId, Operation,
+    Outbox, Payload, Request, StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, Term,
+    WorkerIndex, WorkerSet,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -297,11 +304,15 @@ async fn deliver_message_that_exceeds_one_frame() {
     let test = async {
         let (address, mailboxes) = start_receiver().await;
         let (mut sender, _) = create_sender(CLUSTER, &address);
-        let payload = b"period of 18 bytes".repeat(frame::MAX_FRAME_BYTES / 16);
-        let messages = [build_message(0), Message::Snapshot(payload.into()), build_message(2)];
+        let payload = Bytes::from(b"period of 18 bytes".repeat(frame::MAX_FRAME_BYTES / 16));
+        let messages = [build_message(0), Message::Control(payload.clone()), build_message(2)];
         messages.iter().for_each(|message| sender.send(RECEIVER, message.clone()));
         sender.flush();
         assert!(wait_for_events(&mailboxes, 0, 3).await == messages.map(Some));
+        let bulk_messages = [Message::Snapshot(payload), Message::Snapshot(Bytes::new())];
+        bulk_messages.iter().for_each(|message| sender.send(RECEIVER, message.clone()));
+        sender.flush();
+        assert!(wait_for_events(&mailboxes, 0, 2).await == bulk_messages.map(Some));
     };
     LocalSet::new().run_until(test).await;
 }
@@ -352,4 +363,105 @@ async fn report_backlog_while_a_frame_is_incomplete() {
         assert!(matches!(events[0], Event::LinkBacklog { node: SENDER, is_large_message: false }));
     };
     LocalSet::new().run_until(test).await;
+}
+
+fn build_write(name: &str, byte_count: usize) -> Message {
+    let data = vec![7; byte_count].into();
+    let append = Append { media_type: None, data, producer: None, stream_sequence: None, close: None };
+    let (name, operation) = (StreamName::parse(name).unwrap(), Operation::Append(append));
+    let request = Box::new(Request::Write(StreamCommand { name, session: None, condition: None, operation }));
+    Message::Request { group: GroupId(0), worker: 0, request_id: 1, is_quiet: false, request }
+}
+
+/// Sends `messages` on an open connection, which is read only once all are queued. Returns their indexes in the order of arrival.
+async fn send_burst(messages: &[Message]) -> Vec<usize> {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, _) = create_sender(CLUSTER, &address);
+        sender.send(RECEIVER, build_message(0));
+        sender.flush();
+        wait_for_events(&mailboxes, 0, 1).await;
+        for message in messages {
+            sender.send(RECEIVER, message.clone());
+            sender.flush();
+        }
+        let events = wait_for_events(&mailboxes, 0, messages.len()).await;
+        let find_index =
+            |event: Option<Message>| messages.iter().position(|message| event.as_ref() == Some(message));
+        events.into_iter().map(|event| find_index(event).unwrap()).collect()
+    };
+    LocalSet::new().run_until(test).await
+}
+
+#[tokio::test]
+async fn let_only_other_streams_overtake_a_large_write() {
+    let messages = [build_write("a", 1), build_write("a", 8 << 20), build_write("a", 2), build_write("b", 3)];
+    assert_eq!(send_burst(&messages).await, [0, 3, 1, 2]);
+}
+
+#[tokio::test]
+async fn let_report_of_delays_overtake_many_small_writes() {
+    let mut messages: Vec<_> = (0..400).map(|index| build_write("a", 30_000 + index)).collect();
+    messages.push(Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() });
+    let mut indexes = send_burst(&messages).await;
+    let position = indexes.iter().position(|&index| index == 400).unwrap();
+    indexes.remove(position);
+    assert!(position < 200 && indexes.is_sorted(), "the report arrived after {position} writes");
+}
+
+#[tokio::test]
+async fn keep_order_of_each_stream_and_group_among_large_messages() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (table, _) = create_link_table(CLUSTER, &address, 2);
+        let mut senders = [(); 2].map(|()| TcpPeerSender::new(table.clone()));
+        let (mut random, mut messages) = (StdRng::seed_from_u64(1), Vec::new());
+        for _ in 0..100 {
+            let mut expected_messages = [const { Vec::new() }; 6];
+            for index in 0..30 {
+                let byte_count =
+                    index + if random.random_bool(0.2) { random.random_range(0..400_000) } else { 0 };
+                let key_index = random.random_range(0..expected_messages.len());
+                let message = build_keyed_message(key_index, byte_count);
+                expected_messages[key_index].push(message.clone());
+                senders[key_index % 2].send(RECEIVER, message);
+                if random.random_bool(0.3) {
+                    senders[key_index % 2].flush();
+                    tokio::task::yield_now().await;
+                }
+            }
+            senders.iter_mut().for_each(PeerSender::flush);
+            messages.extend(wait_for_events(&mailboxes, 0, 30).await.into_iter().flatten());
+            for message in messages.drain(..) {
+                let queue = expected_messages.iter_mut().find(|queue| queue.first() == Some(&message));
+                queue.expect("a message has overtaken one with its key").remove(0);
+            }
+            assert!(expected_messages.iter().all(Vec::is_empty));
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+/// Returns a write, a push or a Raft message for worker 0. Equal values of `key_index` give equal ordering keys.
+fn build_keyed_message(key_index: usize, byte_count: usize) -> Message {
+    let (group, data) = (GroupId(2 * key_index as u32), Bytes::from(vec![7; byte_count]));
+    match key_index / 2 {
+        0 => build_write(&key_index.to_string(), byte_count),
+        1 => {
+            let event = TailEvent::Appended { offset: StreamOffset::ZERO, data, close_reason: None };
+            Message::Push { workers: WorkerSet(1), group, stream_id: StreamId(1), event }
+        }
+        _ => {
+            let entries = VecDeque::from([Entry { term: Term(1), payload: Payload::Command(data) }]);
+            let append = BorrowedAppend {
+                term: Term(1),
+                previous: LogPosition::default(),
+                entries: entries.iter(),
+                commit_index: LogIndex::ZERO,
+                replicated_index: LogIndex::ZERO,
+                round: 1,
+            };
+            Message::Raft { group, message: append.into_message() }
+        }
+    }
 }
