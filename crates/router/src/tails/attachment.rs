@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, Message, NodeId};
 
 use super::subscription::Subscription;
-use super::{StreamKey, Tails};
+use super::{RETAINED_CAPACITY, StreamKey, Tails, shrink_sparse_map};
 use crate::config::Millis;
 use crate::requests::{Attempt, MAX_ATTEMPT_TIMEOUT, Requests};
 
@@ -51,6 +51,10 @@ impl Attachments {
             if self.endings.get(&stream) == Some(&number) {
                 self.endings.remove(&stream);
             }
+        }
+        shrink_sparse_map(&mut self.endings);
+        if self.ending_expiries.capacity() > RETAINED_CAPACITY.max(8 * self.ending_expiries.len()) {
+            self.ending_expiries.shrink_to(2 * self.ending_expiries.len());
         }
     }
 

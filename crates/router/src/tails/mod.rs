@@ -9,6 +9,7 @@ mod attachment;
 mod fan_out;
 mod fetch;
 mod join;
+mod paged_slab;
 mod reader;
 mod refresh;
 mod refresh_queue;
@@ -17,21 +18,24 @@ mod warm_up;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
-use slab::Slab;
 use tailwater_budget::{Budget, Reservation};
 use tailwater_types::{GroupId, StreamId, StreamName, StreamOffset};
 
 use self::attachment::Attachments;
 use self::fan_out::WakeQueue;
 use self::join::{Join, JoinBatch, JoinQueue};
+use self::paged_slab::PagedSlab;
 use self::reader::Reader;
 use self::refresh_queue::RefreshQueue;
 use self::subscription::Subscription;
 use crate::RouterConfig;
 use crate::config::Millis;
 use crate::requests::{Completion, Requests};
+
+const RETAINED_CAPACITY: usize = 4096;
 
 /// One incarnation of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -53,10 +57,10 @@ pub(crate) enum TailRead {
 pub(crate) struct Tails {
     now: Millis,
     window_budget_bytes: usize,
-    subscriptions: Slab<Subscription>,
+    subscriptions: PagedSlab<Subscription>,
     subscription_slots: FxHashMap<StreamKey, u32>,
-    readers: Slab<Reader>,
-    joins: Slab<Join>,
+    readers: PagedSlab<Reader>,
+    joins: PagedSlab<Join>,
     /// Has an entry for each name with an unfinished join read.
     join_queues: FxHashMap<StreamName, JoinQueue>,
     /// The slots of the readers that have asked for each unfinished fetch. Some may be stale.
@@ -73,15 +77,22 @@ pub(crate) struct Tails {
     is_draining: bool,
 }
 
+/// Releases the memory of a burst.
+fn shrink_sparse_map<K: Eq + Hash, V>(map: &mut FxHashMap<K, V>) {
+    if map.capacity() > RETAINED_CAPACITY.max(8 * map.len()) {
+        map.shrink_to(2 * map.len());
+    }
+}
+
 impl Tails {
     pub fn new(config: RouterConfig) -> Self {
         Self {
             now: 0,
             window_budget_bytes: config.get_window_budget_bytes(),
-            subscriptions: Slab::new(),
+            subscriptions: PagedSlab::new(),
             subscription_slots: FxHashMap::default(),
-            readers: Slab::new(),
-            joins: Slab::new(),
+            readers: PagedSlab::new(),
+            joins: PagedSlab::new(),
             join_queues: FxHashMap::default(),
             fetches: FxHashMap::default(),
             delayed_fetches: VecDeque::new(),
@@ -137,6 +148,9 @@ impl Tails {
         self.refresh_queue.refill_tokens();
         self.retry_delayed_fetches(requests);
         self.run_subscription_timers(requests);
+        shrink_sparse_map(&mut self.subscription_slots);
+        shrink_sparse_map(&mut self.join_queues);
+        shrink_sparse_map(&mut self.fetches);
     }
 
     /// Runs a bounded part of the deferred work.
@@ -162,9 +176,7 @@ mod tests {
 
     use super::*;
 
-    /// Expected to fail: see journal/bugs/tail-tables-never-shrink.md.
     #[test]
-    #[should_panic(expected = "the tables keep their peak capacity")]
     fn shrink_tables_after_a_burst_of_tails() {
         const TAIL_COUNT: usize = 10_000;
         let config = RouterConfig {
@@ -191,15 +203,18 @@ mod tests {
             tails.add_reader(slot, StreamOffset::ZERO, Bytes::new())
         };
         let reader_slots: Vec<_> = (1..=TAIL_COUNT).map(open_tail).collect();
-        reader_slots.into_iter().for_each(|slot| tails.remove_reader(slot));
+        // The last tail stays open, and has the highest slots.
+        reader_slots[..TAIL_COUNT - 1].iter().for_each(|&slot| tails.remove_reader(slot));
         for second in 1..=600 {
             tails.set_time(1000 * second);
             tails.advance_timers(&mut requests);
         }
-        assert_eq!((tails.get_tail_count(), tails.get_subscription_count()), (0, 0));
-        let capacities = [tails.readers.capacity(), tails.subscriptions.capacity()];
+        assert_eq!((tails.get_tail_count(), tails.get_subscription_count()), (1, 1));
+        assert_eq!(tails.get_reader_name(reader_slots[TAIL_COUNT - 1]).as_str(), format!("s{TAIL_COUNT}"));
+        let capacities =
+            [tails.readers.capacity(), tails.subscriptions.capacity(), tails.subscription_slots.capacity()];
         assert!(
-            capacities.iter().all(|&capacity| capacity < TAIL_COUNT),
+            capacities.iter().all(|&capacity| capacity < TAIL_COUNT / 2),
             "the tables keep their peak capacity"
         );
     }
