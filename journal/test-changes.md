@@ -420,3 +420,17 @@ Not yet checked by somebody else. Both replaced tests were expected to fail.
 | `notice_copy_of_coordinator_with_its_memory` | `supersede_one_of_two_coordinators_with_the_same_memory` has the same steps, with a different nonce in each copy. It requires `superseded`, not only another state than `owner` |
 
 `fail_only_after_undetectable_copy_of_survivor` is unchanged, and still only allows a violation. `refuse_appends_on_copy_of_survivor_from_after_last_publication` is the expected failure that requires one.
+
+## Waiting readers, timers and the order of peer messages
+
+Not yet checked by somebody else.
+
+| Test | Change |
+|---|---|
+| `release_waiting_readers_on_deletion_soft_deletion_and_expiry` | Restored to its text before 8e73609, with two workers. The metric `http_tails` now counts only open tails |
+| `fire_timer_while_the_link_of_one_follower_stays_congested` | Was expected to fail. It dropped all of the follower's messages, as the old transport held them. It now drops its Raft messages, adds reports of delayed uploads, and allows 1 s instead of 40 s. Two tests of the transport show that heartbeats and reports pass |
+| `shrink_tables_after_a_burst_of_tails` | Was expected to fail. Stricter: the last tail stays open, a third table is checked, and the limit is halved |
+| `deliver_message_that_exceeds_one_frame` | Its large message is now a `Control`, because other kinds may overtake a `Snapshot`. A large `Snapshot` must still precede the next one |
+| The two earlier tests of `crates/router/tests/router/delays.rs` | Unanswered requests are now reported. One test redirects its write at once, and the other drops its writes |
+| `report_appends_that_wait_for_upload_memory_or_for_the_scheduler` | Stricter: a paused batch must be reported too |
+| `tests/known-bugs/large_append_delays_other_streams.py` | Replaced by `let_only_other_streams_overtake_a_large_write`. The script also timed streams of the large append's own group, which wait 2.4 to 3.0 s for its commit, against its limit of 3 s |
