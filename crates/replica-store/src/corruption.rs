@@ -31,7 +31,7 @@ pub struct ScrubCursor {
 }
 
 impl HotFiles {
-    /// Reads and verifies a fragment of `segment_id`. Any failure is recorded as corruption.
+    /// Reads and verifies a fragment of `segment_id`. A lasting failure is recorded as corruption.
     pub(crate) fn read_fragment(
         &self,
         generation: Generation,
@@ -39,15 +39,18 @@ impl HotFiles {
         fragment: &FragmentRecord,
     ) -> Result<Vec<u8>, StoreError> {
         let FragmentRecord { file_id, offset, summary } = *fragment;
-        let result = self.read_range(file_id, offset, summary.byte_count as usize).and_then(|data| {
-            if compute_checksum(&data) == summary.checksum {
-                return Ok(data);
-            }
-            let path = get_file_path(file_id);
-            Err(StoreError::Corrupt(format!(
-                "the fragment at offset {offset} of {path} has a wrong checksum"
-            )))
-        });
+        // A retry blocks the thread, and cannot save the repair of a generation that is known to be corrupt.
+        let may_retry = !self.corrupt_segments.lock().contains_key(&generation);
+        let result =
+            self.read_range(file_id, offset, summary.byte_count as usize, may_retry).and_then(|data| {
+                if compute_checksum(&data) == summary.checksum {
+                    return Ok(data);
+                }
+                let path = get_file_path(file_id);
+                Err(StoreError::Corrupt(format!(
+                    "the fragment at offset {offset} of {path} has a wrong checksum"
+                )))
+            });
         if let Err(error) = &result {
             let mut corrupt_segments = self.corrupt_segments.lock();
             if corrupt_segments.get(&generation) < Some(&segment_id) {

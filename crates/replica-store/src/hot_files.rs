@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
+use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, retry_device_error};
 
 use crate::StoreError;
 use crate::corruption::CorruptSegments;
@@ -49,9 +49,11 @@ impl HotFiles {
         file_id: FileId,
         offset: u64,
         byte_count: usize,
+        may_retry: bool,
     ) -> Result<Vec<u8>, StoreError> {
         let mut buffer = vec![0; byte_count];
-        match self.open_file(file_id).and_then(|file| file.read_exact_at(&mut buffer, offset)) {
+        let mut read = || self.open_file(file_id)?.read_exact_at(&mut buffer, offset);
+        match if may_retry { retry_device_error(read) } else { read() } {
             Ok(()) => Ok(buffer),
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
                 let path = get_file_path(file_id);

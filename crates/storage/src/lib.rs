@@ -7,6 +7,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod descriptors;
+mod device_errors;
 mod disk;
 mod error;
 mod file_format;
@@ -14,6 +15,7 @@ mod marker;
 mod rows;
 mod wal;
 
+pub use device_errors::retry_device_error;
 pub use disk::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, LocalDisk, MemoryDisk};
 pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;

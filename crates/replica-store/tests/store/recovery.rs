@@ -146,6 +146,22 @@ fn assert_scrub_finds_corruption(storage: &Storage) {
 }
 
 #[test]
+fn report_only_lasting_read_error_as_corruption() {
+    for (failure_count, expected_groups) in [(1, &[][..]), (u64::MAX, &[GROUP])] {
+        let (storage, store, path) = save_fragment();
+        storage.disk.inject_bad_sector(&path, 0, failure_count).unwrap();
+        assert_eq!(
+            store
+                .open_view(GROUP)
+                .read_hot_range(SegmentId(0), StreamId(1), StreamOffset::ZERO..StreamOffset(100))
+                .is_ok(),
+            expected_groups.is_empty()
+        );
+        assert_eq!(store.list_corrupt_groups(), expected_groups);
+    }
+}
+
+#[test]
 fn detect_missing_hot_file() {
     let (storage, store, path) = save_fragment();
     storage.disk.remove_file(&path).unwrap();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::{Disk, DiskFile, split_path};
 use crate::descriptors::retry_descriptor_shortage;
+use crate::device_errors::PathError;
 
 const LOCK_FILE_NAME: &str = "LOCK";
 
@@ -67,7 +68,7 @@ fn create_root(directory: &Path) -> io::Result<PathBuf> {
 }
 
 fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
-    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    result.map_err(|cause| io::Error::new(cause.kind(), PathError { path: path.to_owned(), cause }))
 }
 
 fn build_open_options() -> OpenOptions {

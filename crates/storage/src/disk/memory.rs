@@ -46,6 +46,13 @@ impl DirectoryChange {
     }
 }
 
+#[derive(Clone)]
+struct BadSector {
+    inode: Inode,
+    offset: u64,
+    remaining_failure_count: u64,
+}
+
 #[derive(Clone, Default)]
 struct State {
     directories: BTreeSet<String>,
@@ -58,6 +65,7 @@ struct State {
     /// The failing operation class, and how many such operations succeed first.
     fault: Option<(DiskOperation, u64)>,
     injected_error_count: u64,
+    bad_sectors: Vec<BadSector>,
 }
 
 impl State {
@@ -166,9 +174,19 @@ impl MemoryDisk {
         self.state.lock().fault = Some((operation, success_count));
     }
 
-    /// Cancels [`Self::inject_error`].
+    /// Fails the next `failure_count` reads that include byte `offset` of the file at `path` with EIO.
+    pub fn inject_bad_sector(&self, path: &str, offset: u64, failure_count: u64) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let inode = state.find_inode(path)?;
+        state.bad_sectors.push(BadSector { inode, offset, remaining_failure_count: failure_count });
+        Ok(())
+    }
+
+    /// Cancels [`Self::inject_error`] and [`Self::inject_bad_sector`].
     pub fn clear_errors(&self) {
-        self.state.lock().fault = None;
+        let mut state = self.state.lock();
+        state.fault = None;
+        state.bad_sectors.clear();
     }
 
     /// Returns how many operations have failed because of [`Self::inject_error`].
@@ -320,6 +338,15 @@ impl MemoryFile {
 impl DiskFile for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.assert_alignment(buffer, offset);
+        for sector in &mut self.disk_state.lock().bad_sectors {
+            if Arc::ptr_eq(&sector.inode, &self.inode)
+                && (offset..offset + buffer.len() as u64).contains(&sector.offset)
+                && sector.remaining_failure_count > 0
+            {
+                sector.remaining_failure_count -= 1;
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+        }
         self.access_content(DiskOperation::Read, 0, |content| {
             let source = content.get_bytes().get(offset as usize..).unwrap_or_default();
             buffer.copy_from_slice(source.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);

@@ -10,6 +10,8 @@ use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
 
 pub const DIRECTORY: &str = "wal";
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Has [`TEMPORARY_SUFFIX`], so that the next start removes it.
+pub const PROBE_PATH: &str = "wal/probe.tmp";
 /// Zeroing uses small writes so that a concurrent commit does not queue behind a large one.
 const ZEROING_CHUNK_BYTES: usize = 256 << 10;
 /// Spare files that stay unused for this many maintenance calls are removed.

@@ -4,6 +4,7 @@
 //! stores all pending batches as one frame with one write and one sync. A background thread calls
 //! [`WalQueue::maintain_files`]. The format and recovery rules are in `docs/formats.md`.
 
+mod file_reader;
 mod files;
 mod frame;
 mod queue;

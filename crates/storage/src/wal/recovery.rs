@@ -8,6 +8,7 @@ use std::io;
 
 use tailwater_types::Trust;
 
+use super::file_reader::FileReader;
 use super::files::{self, FileName, FileSets};
 use super::scan::{self, Scan, StoredFrame};
 use super::{WalOptions, frame};
@@ -27,9 +28,10 @@ impl RecoveredLog {
     pub fn load(disk: &dyn Disk, options: &WalOptions, marker: Option<WalPosition>) -> io::Result<Self> {
         let replay_from_sequence = options.replay_from_sequence.max(1);
         let names = files::prepare_directory(disk)?;
-        let scan = scan::scan_files(disk, &names, replay_from_sequence)?;
+        let reader = FileReader::new(disk);
+        let scan = scan::scan_files(&reader, &names, replay_from_sequence)?;
         let chain = find_chain(&scan.frames, replay_from_sequence);
-        let loss_reason = find_loss_reason(disk, &scan, &chain, marker)?;
+        let loss_reason = find_loss_reason(&reader, &scan, &chain, marker)?;
         let trust = match (loss_reason, marker) {
             (Some(_), _) => Trust::Lost,
             (None, Some(_)) => Trust::Verified,
@@ -55,7 +57,7 @@ impl RecoveredLog {
         first_sequence: u64,
         mut visitor: impl FnMut(u64, &[u8]),
     ) -> io::Result<u64> {
-        let mut buffer = AlignedBuffer::default();
+        let (reader, mut buffer) = (FileReader::new(disk), AlignedBuffer::default());
         let mut batch_count = 0;
         let mut visit_batch = |sequence: u64, batch: &[u8]| {
             if sequence >= first_sequence {
@@ -65,7 +67,7 @@ impl RecoveredLog {
         };
         for frames in self.chain.chunk_by(|left, right| left.file == right.file) {
             let name = frames[0].file;
-            let content = scan::read_file(disk, name, name.length, &mut buffer)?;
+            let content = reader.read_file(name, name.length, &mut buffer)?;
             for StoredFrame { header, offset, .. } in frames {
                 let bytes = content.get(*offset..).unwrap_or_default();
                 frame::decode_batches(header, bytes, &mut visit_batch).ok_or_else(|| {
@@ -97,7 +99,7 @@ fn find_chain(frames: &[StoredFrame], replay_from_sequence: u64) -> Vec<StoredFr
 }
 
 fn find_loss_reason(
-    disk: &dyn Disk,
+    reader: &FileReader,
     scan: &Scan,
     chain: &[StoredFrame],
     marker: Option<WalPosition>,
@@ -122,7 +124,7 @@ fn find_loss_reason(
             true => continue,
             false => 0,
         };
-        if scan::is_successor_corrupt(disk, name, offset, last_sequence)? {
+        if scan::is_successor_corrupt(reader, name, offset, last_sequence)? {
             return Ok(Some("the end of the WAL is damaged"));
         }
     }

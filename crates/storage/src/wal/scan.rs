@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::io;
 
+use super::file_reader::FileReader;
 use super::files::FileName;
 use super::frame::{self, FrameHeader, SECTOR_BYTES, Sector};
-use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk};
+use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT};
 
 /// A frame whose first sector is valid.
 #[derive(Debug, Clone, Copy)]
@@ -14,20 +15,6 @@ pub struct StoredFrame {
     pub file: FileName,
     pub offset: usize,
     pub is_complete: bool,
-}
-
-/// Syncs a file and reads up to `limit` bytes. Returns fewer whole blocks if it was truncated.
-pub fn read_file<'a>(
-    disk: &dyn Disk,
-    name: FileName,
-    limit: usize,
-    buffer: &'a mut AlignedBuffer,
-) -> io::Result<&'a [u8]> {
-    let file = disk.open_direct_file(&name.get_path())?;
-    let length = file.get_length()?.min(limit.min(name.length) as u64) as usize;
-    let content = buffer.get_slice(length - length % DIRECT_IO_ALIGNMENT);
-    file.read_exact_at(content, 0)?;
-    Ok(content)
 }
 
 /// What a scan found.
@@ -41,11 +28,11 @@ pub struct Scan {
 
 /// Collects frames from the newest file to the one that holds `replay_from_sequence`. Older files are
 /// only checked for corruption, which would look like the loss of the log's next frame once they are recycled.
-pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64) -> io::Result<Scan> {
+pub fn scan_files(reader: &FileReader, names: &[FileName], replay_from_sequence: u64) -> io::Result<Scan> {
     let mut buffer = AlignedBuffer::default();
     let mut ordered_files = Vec::new();
     for &name in names {
-        let header = frame::decode_header(read_file(disk, name, DIRECT_IO_ALIGNMENT, &mut buffer)?)?;
+        let header = frame::decode_header(reader.read_file(name, DIRECT_IO_ALIGNMENT, &mut buffer)?)?;
         // A file without a readable first frame has an unknown age, so its frames are always collected.
         ordered_files.push((Reverse(header.map_or(u64::MAX, |header| header.id.first_sequence)), name));
     }
@@ -53,7 +40,7 @@ pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64
     let mut scan = Scan::default();
     let mut has_first_frame = false;
     for (_, name) in ordered_files {
-        let content = read_file(disk, name, name.length, &mut buffer)?;
+        let content = reader.read_file(name, name.length, &mut buffer)?;
         let (frames, is_corrupt) = scan_content(name, content)?;
         scan.corrupt_files.extend(is_corrupt.then_some(name));
         if has_first_frame {
@@ -95,13 +82,13 @@ fn scan_content(file: FileName, content: &[u8]) -> io::Result<(Vec<StoredFrame>,
 /// A torn write leaves only valid new, valid stale and unused sectors. Reaching a stale or unused
 /// sector before a corrupt or missing one proves that no complete frame was written here.
 pub fn is_successor_corrupt(
-    disk: &dyn Disk,
+    reader: &FileReader,
     name: FileName,
     offset: usize,
     last_sequence: u64,
 ) -> io::Result<bool> {
     let mut buffer = AlignedBuffer::default();
-    let content = read_file(disk, name, name.length, &mut buffer)?;
+    let content = reader.read_file(name, name.length, &mut buffer)?;
     for sector in content.get(offset..).unwrap_or_default().chunks_exact(SECTOR_BYTES) {
         match frame::classify_sector(sector) {
             Sector::Corrupt => return Ok(true),

@@ -287,14 +287,60 @@ fn list_recycled_file_once_for_old_checkpoint() {
     assert_eq!((run.replayed.len(), run.queue.get_live_bytes()), (3, 2 * FILE_BYTES as u64));
 }
 
-/// Expected to fail. See journal/bugs/bad-sector-in-wal.md.
-#[test]
-#[should_panic(expected = "the node cannot repair itself")]
-fn report_unreadable_file_as_corruption() {
-    let mut machine = Machine::default();
-    machine.start_run().commit_batch(b"a");
-    machine.disk.inject_error(DiskOperation::Read, 1);
-    if let Err(error) = machine.try_start_run() {
-        assert!(tailwater_storage::is_corruption(&error), "the node cannot repair itself after {error}");
+/// Commits three frames of one block each. Returns the path of their file.
+fn commit_three_frames(machine: &mut Machine) -> String {
+    let mut run = machine.start_run();
+    for content in [b"a", b"b", b"c"] {
+        run.commit_batch(content);
     }
+    let has_frames =
+        |path: &String| machine.disk.read_file(path).unwrap().unwrap().iter().any(|&byte| byte != 0);
+    machine.list_paths().into_iter().find(has_frames).unwrap()
+}
+
+#[test]
+fn keep_frames_before_a_bad_sector() {
+    for (block_index, expected) in [(1, (Trust::Lost, 1)), (2, (Trust::Lost, 2)), (5, (Trust::Verified, 3))] {
+        let mut machine = Machine::default();
+        let path = commit_three_frames(&mut machine);
+        machine.disk.inject_bad_sector(&path, block_index * 4096, u64::MAX).unwrap();
+        let mut run = machine.start_run();
+        assert_eq!((run.recovery.trust, run.replayed.len()), expected, "block {block_index}");
+
+        let (sequence, _) = run.commit_batch(b"d");
+        machine.write_checkpoint(&run, sequence);
+        let run = machine.start_run();
+        assert_eq!((run.recovery.trust, run.replayed.len()), (Trust::Verified, 1), "block {block_index}");
+    }
+}
+
+#[test]
+fn report_loss_unless_unreliable_sector_is_replayed() {
+    let mut trusts = Vec::new();
+    for failure_count in 1..=6 {
+        let mut machine = Machine::default();
+        let path = commit_three_frames(&mut machine);
+        machine.lose_power(0);
+        machine.disk.inject_bad_sector(&path, 2 * 4096, failure_count).unwrap();
+        let run = machine.start_run();
+        let expected_trust = if run.replayed.len() == 3 { Trust::Unverified } else { Trust::Lost };
+        assert_eq!(run.recovery.trust, expected_trust, "failure_count is {failure_count}");
+        trusts.push(expected_trust);
+    }
+    assert_eq!((trusts[0], trusts[5]), (Trust::Unverified, Trust::Lost));
+}
+
+#[test]
+fn change_nothing_while_the_whole_disk_fails() {
+    let mut machine = Machine::default();
+    let path = commit_three_frames(&mut machine);
+    machine.disk.inject_bad_sector(&path, 4096, u64::MAX).unwrap();
+    // The first write creates the directory.
+    machine.disk.inject_error(DiskOperation::Write, 1);
+    let error = machine.try_start_run().err().unwrap();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO), "{error}");
+
+    machine.disk.clear_errors();
+    let run = machine.start_run();
+    assert_eq!((run.recovery.trust, run.replayed.len()), (Trust::Verified, 3));
 }

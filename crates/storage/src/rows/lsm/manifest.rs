@@ -13,7 +13,7 @@ use tailwater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::run::Run;
-use super::table::TableFile;
+use super::table::{TableFile, read_tables};
 use crate::CorruptionError;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
@@ -71,7 +71,7 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
     if entries.is_empty() && !path.try_exists()? {
         write_manifest(directory, &Manifest { runs: vec![], next_run_id: 0, is_erasure_requested: false })?;
     }
-    let manifest = read_manifest(&path)?;
+    let manifest = read_tables(&tables_directory, || read_manifest(&path))?;
     File::open(directory)?.sync_all()?;
     File::open(directory.join(".."))?.sync_all()?;
     let names: BTreeSet<_> = manifest.list_tables().map(TableId::to_string).collect();

@@ -21,7 +21,7 @@ use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifes
 use self::resident_filter::TableOrigin;
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
-use self::table::{TableDirectory, TableFile, build_row, get_row_bytes};
+use self::table::{TableDirectory, TableFile, build_row, get_row_bytes, read_tables};
 use super::{RowChange, RowSnapshot, RowStore, assert_valid_keys};
 use crate::descriptors::retry_descriptor_shortage;
 
@@ -66,11 +66,14 @@ impl LsmRowStore {
     pub fn open(directory: impl AsRef<Path>, config: LsmConfig) -> io::Result<Self> {
         assert!(config.table_bytes > 0, "table_bytes must not be zero");
         let directory = directory.as_ref().to_owned();
+        let tables_directory: Arc<Path> = directory.join(TABLES_DIRECTORY).into();
         let manifest = recover_manifest(&directory)?;
         let next_table_id = manifest.list_tables().max().map_or(0, |id| id + 1);
-        let tables = TableDirectory::new(directory.join(TABLES_DIRECTORY), config.cache_bytes, next_table_id);
-        let manifest = manifest.convert_tables(|&id| tables.open_table(id))?;
-        let snapshot = LsmSnapshot { runs: manifest.runs.clone(), corruption: Arc::default() };
+        let tables = TableDirectory::new(tables_directory.to_path_buf(), config.cache_bytes, next_table_id);
+        let manifest =
+            manifest.convert_tables(|&id| read_tables(&tables_directory, || tables.open_table(id)))?;
+        let snapshot =
+            LsmSnapshot { runs: manifest.runs.clone(), corruption: Arc::default(), tables_directory };
         Ok(Self {
             directory,
             tables,
@@ -113,8 +116,10 @@ impl LsmRowStore {
         let mut manifest = state.manifest.clone();
         change(&mut manifest);
         write_manifest(&self.directory, &manifest)?;
-        let corruption = self.latest_snapshot.lock().corruption.clone();
-        let snapshot = Arc::new(LsmSnapshot { runs: manifest.runs.clone(), corruption });
+        let latest = self.latest_snapshot.lock().clone();
+        let (corruption, tables_directory) = (latest.corruption.clone(), latest.tables_directory.clone());
+        drop(latest);
+        let snapshot = Arc::new(LsmSnapshot { runs: manifest.runs.clone(), corruption, tables_directory });
         let previous_snapshot = std::mem::replace(&mut *self.latest_snapshot.lock(), snapshot);
         state.manifest = manifest;
         // Dropping a snapshot may unlink table files, so no lock may be held.
@@ -135,7 +140,7 @@ impl LsmRowStore {
     }
 
     fn advance_merge(&self, run: &Run, is_oldest: bool) -> io::Result<()> {
-        let next_run = Arc::new(retry_descriptor_shortage(|| {
+        let next_run = Arc::new(read_tables(&self.directory.join(TABLES_DIRECTORY), || {
             compaction::advance_merge(run, is_oldest, &self.tables, self.table_bytes)
         })?);
         self.update_manifest(|manifest| {

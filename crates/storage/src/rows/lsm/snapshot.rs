@@ -2,20 +2,16 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{SeqNo, Slice};
 
 use super::run::Run;
-use super::table::{convert_error, is_device_error, merge_rows, skip_tables_before};
-use crate::descriptors::retry_descriptor_shortage;
-use crate::{CorruptionError, RowSnapshot};
-
-/// A read that still fails with EIO after these delays has met a bad sector.
-const DEVICE_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(300)];
+use super::table::{convert_error, merge_rows, read_tables, skip_tables_before};
+use crate::RowSnapshot;
 
 /// Holding a run keeps its files on disk after compaction has replaced them.
 pub struct LsmSnapshot {
@@ -23,26 +19,13 @@ pub struct LsmSnapshot {
     pub runs: Vec<Arc<Run>>,
     /// The first corruption that a read has found. All snapshots of a store share it.
     pub corruption: Arc<OnceLock<String>>,
+    pub tables_directory: Arc<Path>,
 }
 
 impl LsmSnapshot {
     /// Runs `read`, and records any corruption that it finds.
     fn run_read<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        let mut delays = DEVICE_RETRY_DELAYS.into_iter();
-        loop {
-            match retry_descriptor_shortage(&read) {
-                Err(error) if is_device_error(&error) => match delays.next() {
-                    #[allow(clippy::disallowed_methods, reason = "simulated nodes read no tables")]
-                    Some(delay) => std::thread::sleep(delay),
-                    None => {
-                        return Err(
-                            self.record_error(CorruptionError::build_io_error(format!("row store: {error}")))
-                        );
-                    }
-                },
-                result => return result.map_err(|error| self.record_error(error)),
-            }
-        }
+        read_tables(&self.tables_directory, read).map_err(|error| self.record_error(error))
     }
 
     fn record_error(&self, error: io::Error) -> io::Error {

@@ -1,8 +1,8 @@
 //! Sorted, immutable table files in the format of `lsm-tree`.
 
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -15,7 +15,8 @@ use lsm_tree::{
 
 use super::resident_filter::{FilterBudget, ResidentFilter, TableOrigin};
 use crate::CorruptionError;
-use crate::descriptors::is_descriptor_shortage;
+use crate::descriptors::{is_descriptor_shortage, retry_descriptor_shortage};
+use crate::device_errors::{detect_bad_sector, is_device_error};
 
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
 /// Resident filters get the cache budget divided by this.
@@ -23,6 +24,7 @@ const RESIDENT_FILTER_DIVISOR: u64 = 8;
 const MAX_OPEN_TABLE_FILES: usize = 256;
 /// Each store has its own caches, so all can use the same ID.
 const TREE_ID: u64 = 0;
+const PROBE_FILE: &str = "probe";
 
 /// An open table. Once it is obsolete, its last reference removes the file.
 pub struct TableFile {
@@ -185,8 +187,17 @@ pub fn build_row((key, value): crate::RowChange) -> InternalValue {
     }
 }
 
-pub fn is_device_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EIO)
+/// Runs `read` on the tables in `directory`, and reports a bad sector as corruption.
+pub fn read_tables<T>(directory: &Path, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let write_probe = || {
+        // If it remains, the next start removes it.
+        let path = directory.join(PROBE_FILE);
+        let mut file = retry_descriptor_shortage(|| File::create(&path))?;
+        file.write_all(&[0]).and_then(|()| file.sync_all())?;
+        fs::remove_file(&path).ok();
+        Ok(())
+    };
+    detect_bad_sector(|| retry_descriptor_shortage(&read), write_probe)
 }
 
 /// Reports failed verification and missing or truncated files as corruption.
@@ -202,5 +213,40 @@ pub fn convert_error(error: lsm_tree::Error) -> io::Error {
             kind => io::Error::new(kind, format!("row store: {error}")),
         },
         error => CorruptionError::build_io_error(format!("row store: {error:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LsmConfig, LsmRowStore, RowStore, is_corruption};
+
+    /// Reading or writing an unmapped address fails with EIO.
+    const FAILING_PATH: &str = "/proc/self/mem";
+
+    #[test]
+    fn report_bad_sector_in_merge_as_corruption_unless_whole_disk_fails() {
+        for is_disk_failing in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let store = LsmRowStore::open(directory.path(), LsmConfig::default()).unwrap();
+            for key in ["a", "b"] {
+                store.commit(vec![(key.into(), Some("value".into()))]).unwrap();
+            }
+            let table_id = GlobalTableId::from((TREE_ID, 0));
+            store.tables.descriptors.insert_for_table(table_id, File::open(FAILING_PATH).unwrap().into());
+            if is_disk_failing {
+                std::os::unix::fs::symlink(FAILING_PATH, store.tables.path.join(PROBE_FILE)).unwrap();
+            }
+            store.request_erasure().unwrap();
+            for error in [store.compact().unwrap_err(), store.snapshot().get(b"a").unwrap_err()] {
+                assert!(error.to_string().contains("os error 5"), "{error}");
+                assert_eq!(is_corruption(&error), !is_disk_failing, "{error}");
+            }
+            assert_eq!(store.check_corruption().is_ok(), is_disk_failing);
+
+            store.tables.descriptors.remove_for_table(&table_id);
+            assert!(store.compact().unwrap());
+            assert_eq!(store.snapshot().get(b"a").unwrap(), Some("value".into()));
+        }
     }
 }
