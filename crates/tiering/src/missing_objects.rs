@@ -215,3 +215,41 @@ async fn repair_object(
     }
     context.bucket.put_metadata(&path, bytes.into()).await.is_err().then_some(ObjectState::Missing)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "the race needs a second thread")]
+    fn return_no_candidate_that_another_thread_adds_for_a_group_that_is_not_led() {
+        let (objects, is_done) = (MissingObjects::default(), AtomicBool::new(false));
+        let object = ObjectDescriptor {
+            key: ObjectKey::default(),
+            first_segment: SegmentId(0),
+            last_segment: SegmentId(0),
+            byte_count: 0,
+            footer_byte_count: 0,
+            footer_checksum: 0,
+        };
+        objects.add_candidate(GroupId(0), object);
+        // An unlock after this pause hands the lock to the waiting thread.
+        let is_led = |group| {
+            std::thread::sleep(Duration::from_millis(2));
+            group == GroupId(0)
+        };
+        let has_other_group = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    objects.add_candidate(GroupId(1), object);
+                }
+            });
+            let has_other_group = (0..50).any(|_| objects.retain_groups(is_led).len() > 1);
+            is_done.store(true, Ordering::Relaxed);
+            has_other_group
+        });
+        assert!(!has_other_group);
+    }
+}

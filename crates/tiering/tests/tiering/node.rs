@@ -258,13 +258,15 @@ impl TestNode {
     /// Returns a context for a reader with other settings.
     #[allow(dead_code, reason = "only the example uses it")]
     pub fn create_context(&self, config: TieringConfig) -> Arc<TieringContext> {
-        TieringContext::new(
-            config,
-            ClusterId(1),
-            self.store.clone(),
-            self.shard.replicas.clone(),
-            Arc::new(InlineExecutor),
-        )
+        self.create_context_with_executor(config, Arc::new(InlineExecutor))
+    }
+
+    pub fn create_context_with_executor(
+        &self,
+        config: TieringConfig,
+        executor: Arc<dyn tailwater_types::BlockingExecutor>,
+    ) -> Arc<TieringContext> {
+        TieringContext::new(config, ClusterId(1), self.store.clone(), self.shard.replicas.clone(), executor)
     }
 
     pub fn get_metrics(&self) -> &TieringMetrics {

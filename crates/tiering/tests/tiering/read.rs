@@ -1,15 +1,21 @@
 //! Reads and receipt lookups across the tiers.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
 use tailwater_streams::WriteResult;
-use tailwater_tiering::{StoredReadError, TieringConfig};
-use tailwater_types::{Append, Operation, Outcome, ProducerFence, ProducerTuple, StreamError, StreamOffset};
-use tokio::time::Instant;
+use tailwater_tiering::{StoredReadError, StoredReader, TieringConfig};
+use tailwater_types::{
+    Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, StreamError,
+    StreamOffset,
+};
+use tokio::time::{Instant, timeout};
 
-use crate::node::{GROUP, TestNode, build_config};
+use crate::node::{GROUP, TestNode, build_append, build_config};
 
 /// Has no block cache, so every read reaches the store.
 async fn start_with_objects(object_count: usize, object_bytes: usize) -> TestNode {
@@ -271,6 +277,48 @@ async fn run_large_receipt_searches_one_after_another() {
             "{result:?}"
         );
     }
+}
+
+/// Holds each task until the test runs it.
+#[derive(Default)]
+struct QueueingExecutor(Mutex<Vec<Box<dyn FnOnce() + Send>>>);
+
+impl BlockingExecutor for QueueingExecutor {
+    fn spawn(&self, _priority: Priority, task: Box<dyn FnOnce() + Send>) {
+        self.0.lock().push(task);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leave_a_thread_free_beside_receipt_searches_in_local_segments() {
+    const PRODUCER_COUNT: usize = 10;
+    let node = TestNode::start(1, build_config());
+    let append = |index: usize, sequence| {
+        let operation = build_append(&format!("producer-{index}"), sequence, "x".into());
+        node.shard.apply_operation(GROUP, operation)
+    };
+    for (index, sequence) in (0..PRODUCER_COUNT).flat_map(|index| [(index, 0), (index, 1)]) {
+        append(index, sequence);
+    }
+    node.shard.write_checkpoint();
+    let executor = Arc::new(QueueingExecutor::default());
+    let reader = StoredReader::new(node.create_context_with_executor(build_config(), executor.clone()));
+    let mut lookups = pin!(join_all((0..PRODUCER_COUNT).map(|index| match append(index, 0) {
+        WriteResult::NeedsReceipt(query) => reader.find_receipt(GROUP, query),
+        result => panic!("unexpected {result:?}"),
+    })));
+    let mut task_counts = Vec::new();
+    let results = loop {
+        if let Ok(results) = timeout(Duration::from_millis(1), &mut lookups).await {
+            break results;
+        }
+        let tasks = std::mem::take(&mut *executor.0.lock());
+        task_counts.push(tasks.len());
+        tasks.into_iter().for_each(|task| task());
+    };
+    // The first tasks only locate the segments.
+    assert_eq!(task_counts, [PRODUCER_COUNT, 3, 3, 3, 1]);
+    assert!(results.iter().all(|result| matches!(result, Ok(Outcome::Duplicate(_)))), "{results:?}");
 }
 
 #[tokio::test(start_paused = true)]
