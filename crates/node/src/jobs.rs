@@ -34,6 +34,7 @@ pub(crate) enum MaintenanceJob {
         group: GroupId,
         source: NodeId,
         accepts_delta: bool,
+        may_use_reserve: bool,
     },
     /// Stops the node.
     Fail(NodeError),
@@ -99,11 +100,12 @@ pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
                 };
                 node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
             }
-            Job::FetchSnapshot { group, source, accepts_delta } => {
+            Job::FetchSnapshot { group, source, accepts_delta, may_use_reserve } => {
                 drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot {
                     group,
                     source,
                     accepts_delta,
+                    may_use_reserve,
                 }));
             }
             Job::CancelSnapshotFetches { source } => shared.snapshots.cancel_fetches(source),
@@ -179,8 +181,8 @@ fn check_read_result<T>(
 impl MaintenanceJob {
     pub async fn run(self, node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
         match self {
-            Self::FetchSnapshot { group, source, accepts_delta } => {
-                fetch_snapshot(node, shared, group, source, accepts_delta).await
+            Self::FetchSnapshot { group, source, accepts_delta, may_use_reserve } => {
+                fetch_snapshot(node, shared, group, source, accepts_delta, may_use_reserve).await
             }
             Self::Fail(error) => return Err(error),
         }
@@ -194,12 +196,9 @@ async fn fetch_snapshot(
     group: GroupId,
     source: NodeId,
     accepts_delta: bool,
+    may_use_reserve: bool,
 ) {
-    let result = if accepts_delta {
-        shared.snapshots.fetch_changes(source, group).await
-    } else {
-        shared.snapshots.fetch_snapshot(source, group).await
-    };
+    let result = shared.snapshots.retry_transfer(source, group, accepts_delta, may_use_reserve).await;
 
     let staged =
         result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();

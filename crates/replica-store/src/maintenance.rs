@@ -69,7 +69,7 @@ impl Writer {
     pub(crate) fn run_maintenance(&mut self, now: UnixMillis) -> Result<(), StoreError> {
         let is_disk_low = self.is_disk_low()?;
         self.trim_segments(now, is_disk_low)?;
-        self.purge_garbage(now)?;
+        self.purge_garbage(self.config.maintenance_row_count, now)?;
         self.expire_changes(now)?;
         self.copy_remaining_fragments(now, is_disk_low)
     }
@@ -217,8 +217,10 @@ impl Writer {
         Ok(file)
     }
 
-    fn purge_garbage(&mut self, now: UnixMillis) -> Result<(), StoreError> {
-        let mut remaining_count = self.config.maintenance_row_count;
+    /// Deletes up to `row_count` rows of detached generations, plus as many as have filled new ones. So no rate of
+    /// snapshots lets the garbage grow, and the work of a commit stays proportional to its size.
+    pub(crate) fn purge_garbage(&mut self, row_count: usize, now: UnixMillis) -> Result<(), StoreError> {
+        let mut remaining_count = row_count.saturating_add(std::mem::take(&mut self.new_row_count));
         while let Some(mut garbage) = self.garbage.pop_front() {
             for (key, value) in self.scan_garbage(&mut garbage, Table::Fragments, &mut remaining_count)? {
                 self.delete_fragment(key, &value, now)?;

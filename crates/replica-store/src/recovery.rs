@@ -41,6 +41,8 @@ pub(crate) fn recover_writer(
         retired_files: Vec::new(),
         detached_generations: Vec::new(),
         garbage: VecDeque::new(),
+        new_row_count: 0,
+        last_checkpoint_time: None,
         confirmations: Default::default(),
         deferred_trims: BTreeMap::new(),
     };

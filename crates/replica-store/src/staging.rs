@@ -83,6 +83,8 @@ pub struct StagedSnapshot {
     pub header: Option<GroupHeader>,
     pub(crate) machine: Option<MachineRecord>,
     pub(crate) delta: Option<StagedDelta>,
+    /// Whether the group has no quorum without this replica.
+    pub(crate) may_use_reserve: bool,
     abandoned_generations: AbandonedGenerations,
 }
 
@@ -117,7 +119,15 @@ impl ReplicaStore {
         delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
         let abandoned_generations = self.abandoned_generations.clone();
-        StagedSnapshot { group, raft_state, header, machine: None, delta, abandoned_generations }
+        StagedSnapshot {
+            group,
+            raft_state,
+            header,
+            machine: None,
+            delta,
+            may_use_reserve: false,
+            abandoned_generations,
+        }
     }
 
     /// Returns false for a delta whose base was removed or replaced during the fetch, or has corrupt segments that
@@ -141,7 +151,8 @@ impl ReplicaStore {
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
             .is_some_and(|current| current.first_uncommitted_segment < header.first_uncommitted_segment);
-        if available_bytes < self.config.min_available_bytes / if frees_fragments { 8 } else { 2 } {
+        let divisor = if frees_fragments || snapshot.may_use_reserve { 8 } else { 2 };
+        if available_bytes < self.config.min_available_bytes / divisor {
             return Err(StoreError::DiskFull { available_bytes });
         }
         self.with_writer(|writer| {
@@ -162,11 +173,19 @@ impl ReplicaStore {
                 )?;
                 machine.untiered_bytes += fragment.data.len() as u64;
             }
+            writer.new_row_count += page.fragments.len();
             match &mut snapshot.delta {
                 Some(delta) => delta.rows.extend(page.rows),
-                None => writer.transaction.change_replicated_rows(machine.row_generation, page.rows),
+                None => {
+                    writer.new_row_count += page.rows.len();
+                    writer.transaction.change_replicated_rows(machine.row_generation, page.rows);
+                }
             }
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {
+                match writer.last_checkpoint_time {
+                    Some(time) => writer.purge_garbage(0, time)?,
+                    None => writer.new_row_count = 0,
+                }
                 self.commit_and_publish(writer)?;
             }
             Ok(())

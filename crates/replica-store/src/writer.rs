@@ -51,6 +51,10 @@ pub(crate) struct Writer {
     /// Generations that become [`Self::garbage`] with the next commit.
     pub detached_generations: Vec<Generation>,
     pub garbage: VecDeque<Garbage>,
+    /// The rows that have filled new generations since the last purge.
+    pub new_row_count: usize,
+    /// The wall time of this run's last checkpoint.
+    pub last_checkpoint_time: Option<UnixMillis>,
     pub load: CheckpointLoad,
     pub confirmations: Confirmations,
     /// Targets that have left the trim queue, and wait for a confirmation.
@@ -67,10 +71,14 @@ impl Writer {
         self.metadata.wal_replay_from = checkpoint.wal_replay_from;
         self.metadata.minimum_next_sequence = checkpoint.minimum_next_sequence;
         self.measure_load(&checkpoint, now);
+        self.last_checkpoint_time = Some(now);
         let mut targets = Vec::new();
         for GroupCheckpoint { group, raft_state, applied_index, action } in checkpoint.groups {
             let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
-            let mut apply_changes = |previous: Option<MachineRecord>, changes| {
+            let mut apply_changes = |previous: Option<MachineRecord>, changes: GroupChanges| {
+                if previous.is_none() {
+                    self.new_row_count += changes.rows.len() + changes.fragments.len();
+                }
                 let machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
                 self.apply_changes(
                     group,

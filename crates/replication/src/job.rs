@@ -46,6 +46,8 @@ pub enum Job {
         source: NodeId,
         /// Whether the local checkpoint may serve as the base of a delta.
         accepts_delta: bool,
+        /// Whether the disk is full, and the other voters cannot commit without this one.
+        may_use_reserve: bool,
     },
     /// Fail all snapshot fetches from `source`, which is down or has a stalled disk.
     CancelSnapshotFetches {

@@ -160,7 +160,7 @@ impl Group {
     ///
     /// Otherwise the follower must take the entries that drain the group, or that verify another voter.
     pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
-        let has_capacity = |node| context.health.can_acknowledge(node);
+        let has_capacity = |node| context.health.can_acknowledge(node, self.id);
         context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_capacity)
     }
 

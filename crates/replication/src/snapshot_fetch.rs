@@ -1,5 +1,6 @@
 //! Starts a follower's fetch of a snapshot. A checkpoint installs the result.
 
+use tailwater_raft::is_voter;
 use tailwater_types::{LogIndex, NodeId};
 
 use crate::Job;
@@ -44,6 +45,14 @@ impl Group {
     pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
         self.snapshot_fetch.source = Some(source);
         let accepts_delta = !self.is_corrupt(context.now);
-        context.output.start_job(Job::FetchSnapshot { group: self.id, source, accepts_delta });
+        let may_use_reserve = context.condition.is_disk_full
+            && is_voter(self.replica.get_log().get_membership(), context.config.node_id)
+            && !self.lacks_space_for_entries(context);
+        context.output.start_job(Job::FetchSnapshot {
+            group: self.id,
+            source,
+            accepts_delta,
+            may_use_reserve,
+        });
     }
 }

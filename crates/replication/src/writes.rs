@@ -61,7 +61,8 @@ impl Group {
     pub(crate) fn check_availability(&self, adds_data: bool, context: &Context) -> Option<Unavailability> {
         let has_capacity = || {
             let membership = self.replica.get_log().get_membership();
-            let can_store = |node| node == context.config.node_id || context.health.can_acknowledge(node);
+            let can_store =
+                |node| node == context.config.node_id || context.health.can_acknowledge(node, self.id);
             // A full follower takes the entries that the others cannot commit without it.
             !context.health.is_any_full()
                 || !membership.voters.iter().any(|&node| context.health.is_full(node))

@@ -156,8 +156,9 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Whether the hot-storage budget is exhausted.
     pub is_full: bool,
-    /// Whether the sender has a voter that is not verified. Reported only while one of its peers is full.
-    pub has_unverified_voter: bool,
+    /// For each voter of the sender that is not verified, the bit at its group's ID modulo 61. Reported only while one
+    /// of its peers is full.
+    pub unverified_group_mask: u64,
     /// The sender's fitness.
     pub fitness: Fitness,
     /// Which groups the sender accepts while it is fit.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::NodeError;
+use tailwater_node::{Budgets, NodeError};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::{Disk, DiskOperation, FreshnessMarker};
 use tailwater_types::*;
@@ -216,6 +216,52 @@ fn refuse_appends_on_full_disks_drain_and_resume() {
         machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
         sleep(Duration::from_millis(300)).await;
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    });
+}
+
+/// Leaves node 3 with its reserve divided by `reserve_divisor`, lets it miss more of stream 0 than the log keeps,
+/// and reboots node 2.
+async fn reboot_beside_full_follower(launcher: &mut Launcher, reserve_divisor: u64) -> Vec<Process> {
+    // The appends fill no segment: a snapshot after an upload frees space, and so may always use the reserve.
+    let budgets = launcher.start_node(1, &Machine::default()).unwrap().node.get_config().get_budgets();
+    launcher.tuning.budgets = Some(Budgets { log_bytes: 1 << 20, ..budgets });
+    let (machines, mut processes) = create_cluster_with_fragments(launcher).await;
+    let reserved_bytes = processes[2].node.get_config().get_budgets().reserved_disk_bytes;
+    machines[2].disk.set_capacity(machines[2].disk.get_used_bytes() + reserved_bytes / reserve_divisor);
+    sleep(Duration::from_secs(5)).await;
+    let router = processes[0].wait_for_router().await;
+    for _ in 0..48 {
+        router.submit_write(build_name(0), build_append(vec![0; 64 << 10])).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(11)).await;
+    processes.remove(1);
+    machines[1].marker.clear_position();
+    processes.insert(1, launcher.start_node(2, &machines[1]).unwrap());
+    sleep(Duration::from_secs(20)).await;
+    processes
+}
+
+#[test]
+fn verify_rebooted_node_beside_full_follower_that_needs_a_snapshot() {
+    run_test(async |mut launcher| {
+        let processes = reboot_beside_full_follower(&mut launcher, 2).await;
+        processes[0].wait_for_router().await.submit_write(build_name(0), build_append("x")).await.unwrap();
+        assert!(count_snapshots(&processes[2]).await > 0);
+    });
+}
+
+#[test]
+fn accept_appends_in_other_groups_while_full_follower_blocks_one() {
+    run_test(async |mut launcher| {
+        let processes = reboot_beside_full_follower(&mut launcher, 8).await;
+        let router = processes[0].wait_for_router().await;
+        for name in (0..STREAM_COUNT).map(build_name) {
+            if name.get_group(8) != build_name(0).get_group(8) {
+                router.submit_write(name, build_append("x")).await.unwrap();
+            }
+        }
+        assert!(router.submit_write(build_name(0), build_append("x")).await.is_err());
     });
 }
 

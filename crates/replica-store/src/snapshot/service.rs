@@ -182,21 +182,24 @@ impl SnapshotService {
     ///
     /// Dropping the future cancels the transfer and discards what it staged.
     pub async fn fetch_snapshot(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
-        self.retry_transfer(source, group, false).await
+        self.retry_transfer(source, group, false, false).await
     }
 
     /// Like [`Self::fetch_snapshot`], but omits the rows that the local checkpoint has, if the source can.
     ///
     /// The local checkpoint must be of the same log as the source's, and its rows must be intact.
     pub async fn fetch_changes(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
-        self.retry_transfer(source, group, true).await
+        self.retry_transfer(source, group, true, false).await
     }
 
-    async fn retry_transfer(
+    /// Runs [`Self::fetch_changes`] if `accepts_delta`, or else [`Self::fetch_snapshot`]. With `may_use_reserve`, a
+    /// full disk still accepts the snapshot until a quarter of its reserve is left.
+    pub async fn retry_transfer(
         &self,
         source: NodeId,
         group: GroupId,
         mut accepts_delta: bool,
+        may_use_reserve: bool,
     ) -> Result<StagedSnapshot, FetchError> {
         let context = &*self.context;
         let cancellation_count = context.get_cancellation_count(source);
@@ -208,7 +211,8 @@ impl SnapshotService {
                 context.wait_for_delta_budget().await;
                 delta = context.start_delta(group);
             }
-            match Transfer::new(context, source, cancellation_count).run(group, delta).await {
+            match Transfer::new(context, source, cancellation_count).run(group, delta, may_use_reserve).await
+            {
                 Err(FetchError::SessionLimitReached) if Instant::now() < deadline => {
                     sleep(SESSION_LIMIT_RETRY_DELAY).await
                 }
@@ -244,7 +248,12 @@ impl<'a> Transfer<'a> {
         Self { context, source, transfer_id, page_index: 0, cancellation_count, is_open: true }
     }
 
-    async fn run(mut self, group: GroupId, delta: Option<StagedDelta>) -> Result<StagedSnapshot, FetchError> {
+    async fn run(
+        mut self,
+        group: GroupId,
+        delta: Option<StagedDelta>,
+        may_use_reserve: bool,
+    ) -> Result<StagedSnapshot, FetchError> {
         let max_record_bytes = self.context.config.delta_budget_bytes;
         let base = delta.as_ref().map(|delta| DeltaBase {
             applied_index: delta.base_index,
@@ -261,6 +270,7 @@ impl<'a> Transfer<'a> {
             }
             response => return Err(convert_refusal(response)),
         };
+        snapshot.may_use_reserve = may_use_reserve;
         self.is_open = page.next_cursor.is_some();
         let mut last_key = None;
         loop {

@@ -157,10 +157,8 @@ fn purge_removed_group_and_keep_its_raft_state() {
     assert_eq!((storage.count_rows(), storage.list_hot_files()), (3, vec![]));
 }
 
-/// Expected to fail: see journal/bugs/detached-generations-unbounded.md. A removal detaches the group's
-/// generation, as the installation of a snapshot does.
+/// A removal detaches the group's generation, as the installation of a snapshot does.
 #[test]
-#[should_panic(expected = "detached rows accumulate")]
 fn bound_detached_generations_that_arrive_faster_than_the_purge() {
     let storage = Storage::default();
     let store = storage.open(build_config());

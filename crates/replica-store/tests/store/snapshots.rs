@@ -78,6 +78,19 @@ async fn replace_state_and_continue_from_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purge_replaced_rows_as_fast_as_snapshots_arrive() {
+    let scenario = Scenario::new();
+    let network = scenario.connect(|_, payload| Some(payload));
+    for _ in 0..20 {
+        scenario.assert_transfer_succeeds(&network).await;
+    }
+    let row_count = scenario.receiver_storage.count_rows();
+    finish_maintenance(&scenario.receiver, 0);
+    let live_row_count = scenario.receiver_storage.count_rows();
+    assert!(row_count < 3 * live_row_count, "{live_row_count} of {row_count} rows are live");
+}
+
+#[tokio::test(start_paused = true)]
 async fn transfer_one_checkpoint_while_the_source_changes() {
     let scenario = Scenario::new();
     let (source, mut model) = (scenario.source.clone(), scenario.model.clone());

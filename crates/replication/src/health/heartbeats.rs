@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_raft::{get_members, has_quorum, is_voter};
-use tailwater_types::{Fitness, Heartbeat, LossRate, Message, NodeId, UnixMillis};
+use tailwater_types::{Fitness, GroupId, Heartbeat, LossRate, Message, NodeId, UnixMillis};
 
 use super::FailureDetector;
 use crate::Shard;
@@ -45,7 +45,7 @@ impl Context {
             wall_time,
             is_disk_stalled: self.health.is_disk_stalled(),
             is_full: self.condition.is_full,
-            has_unverified_voter: false,
+            unverified_group_mask: 0,
             fitness: self.get_fitness(),
             leader_capacity: self.condition.limits.leader_capacity,
             disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
@@ -56,6 +56,12 @@ impl Context {
             retention_ms: self.condition.retention_ms,
         }
     }
+}
+
+/// Returns the bit of `group` in [`Heartbeat::unverified_group_mask`]. The modulus is prime, so that the groups of one
+/// worker use all bits.
+pub(super) fn get_group_bit(group: GroupId) -> u64 {
+    1 << (group.0 % 61)
 }
 
 impl Shard {
@@ -170,13 +176,17 @@ impl Shard {
         context
             .wall_clocks
             .retain_reports(|node| node == context.config.node_id || context.health.is_known(node));
-        let has_unverified_voter = context.health.is_any_full()
-            && self.groups.iter().any(|group| {
-                !group.replica.is_verified()
-                    && !group.is_removed()
-                    && is_voter(group.replica.get_log().get_membership(), context.config.node_id)
-            });
-        let heartbeat = Heartbeat { has_unverified_voter, ..context.build_heartbeat(wall_time) };
+        let mut unverified_group_mask = 0;
+        if context.health.is_any_full() {
+            for group in
+                self.groups.iter().filter(|group| !group.replica.is_verified() && !group.is_removed())
+            {
+                if is_voter(group.replica.get_log().get_membership(), context.config.node_id) {
+                    unverified_group_mask |= get_group_bit(group.id);
+                }
+            }
+        }
+        let heartbeat = Heartbeat { unverified_group_mask, ..context.build_heartbeat(wall_time) };
         context.health.finish_window(context.now);
         for &node in context.health.get_replication_peers() {
             let receiver_slowness = (context.health.find_slowness(node, context.config.node_id))

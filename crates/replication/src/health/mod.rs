@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{CommitDelay, Fitness, Heartbeat, LeaderCapacity, NodeId, RunId};
+use tailwater_types::{CommitDelay, Fitness, GroupId, Heartbeat, LeaderCapacity, NodeId, RunId};
 
 use self::disk::DiskSpeed;
 use self::heartbeats::HeartbeatSchedule;
@@ -183,12 +183,12 @@ impl FailureDetector {
         self.peers.keys().filter_map(find_vote).collect()
     }
 
-    /// Returns whether `node` stores new entries, and its acknowledgements count toward their commit.
-    pub(crate) fn can_acknowledge(&self, node: NodeId) -> bool {
+    /// Returns whether `node` stores new entries of `group`, and its acknowledgements count toward their commit.
+    pub(crate) fn can_acknowledge(&self, node: NodeId, group: GroupId) -> bool {
         self.is_responsive(node)
-            && self
-                .find_live_heartbeat(node)
-                .is_none_or(|heartbeat| !heartbeat.is_full && !heartbeat.has_unverified_voter)
+            && self.find_live_heartbeat(node).is_none_or(|heartbeat| {
+                !heartbeat.is_full && heartbeat.unverified_group_mask & heartbeats::get_group_bit(group) == 0
+            })
     }
 
     pub(crate) fn is_any_full(&self) -> bool {
