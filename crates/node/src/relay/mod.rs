@@ -19,8 +19,8 @@ use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
 use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender};
 
-/// A node relays only through this many nodes, which follow it in the order of IDs, active ones first. Otherwise slow
-/// paths, and each search for a dead node, would open connections to the whole cluster.
+/// A search for a relay begins with this many nodes, which follow this one in the order of IDs, active ones first. Otherwise
+/// slow paths would open connections to the whole cluster. It continues with all active nodes, at its decreasing rate.
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// In a larger cluster, the timers of all paths slow down in proportion. A node that stalls is probed
 /// by every other node at once, and those probes must not keep it overloaded.
@@ -244,7 +244,10 @@ impl<S: PeerSender> RelayingSender<S> {
             let first_index = nodes.partition_point(|&node| node < self.node_id);
             nodes.rotate_left(first_index);
             nodes.sort_by_cached_key(|&node| !self.addresses.is_active(node));
-            nodes.truncate(MAX_CANDIDATE_COUNT);
+            let is_extended =
+                self.paths.get(&destination).is_some_and(|path| path.is_search_overdue(self.now));
+            let active_count = nodes.partition_point(|&node| self.addresses.is_active(node));
+            nodes.truncate(MAX_CANDIDATE_COUNT.max(if is_extended { active_count } else { 0 }));
         }
         let (working_nodes, other_nodes): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_working);
         // A multiplicative hash keeps concurrent searches from each seeing only some of the candidates.

@@ -16,6 +16,8 @@ const MAX_DELAY: Duration = Duration::from_millis(400);
 const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
 /// The search for a relay has a round at an interval between these, which grows with its age.
 const SEARCH_INTERVAL_RANGE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// A search that has found no relay for this long needs more candidates.
+const FIRST_SEARCH_DURATION: Duration = Duration::from_millis(400);
 /// A relayed answer counts only if no direct one follows this soon. A paused node sends both when it resumes.
 const SWITCH_DELAY: Duration = Duration::from_millis(60);
 /// Traffic returns to a direct path that has worked for this long.
@@ -95,6 +97,11 @@ impl Path {
 
     pub fn is_working(&self, now: Duration) -> bool {
         self.working_since.is_some() && !self.is_suspect(now)
+    }
+
+    /// Returns whether the direct path has been suspect for [`FIRST_SEARCH_DURATION`].
+    pub fn is_search_overdue(&self, now: Duration) -> bool {
+        self.is_suspect(now.saturating_sub(FIRST_SEARCH_DURATION))
     }
 
     pub fn is_idle(&self, now: Duration) -> bool {

@@ -62,6 +62,17 @@ fn move_leaderships_to_the_directly_connected_majority() {
     }
 }
 
+/// The IDs of each zone are consecutive, so the eight nodes after node 1 all lie in one of the two separated zones.
+#[test]
+fn relay_through_third_zone_whose_nodes_have_distant_ids() {
+    run_test(async |mut launcher| {
+        let processes = create_large_cluster(&mut launcher).await;
+        let cuts = (1..=2).flat_map(|left| (3..=10).flat_map(move |right| [(left, right), (right, left)]));
+        launcher.add_faults(|faults| faults.cut_links.extend(cuts));
+        create_streams(&processes[0], 0..200).await;
+    });
+}
+
 const LARGE_NODE_COUNT: u32 = 24;
 
 async fn create_large_cluster(launcher: &mut Launcher) -> Vec<Process> {
