@@ -41,8 +41,8 @@ impl ClientError {
         matches!(self, Self::Rejected { code, .. } if code == expected_code)
     }
 
-    /// Returns whether the addressed incarnation is missing, deleted or replaced.
+    /// Returns whether the addressed incarnation is missing, deleted or replaced. A proxy's 404 does not show that.
     pub(crate) fn is_stream_absent(&self) -> bool {
-        matches!(self, Self::Rejected { status: 404 | 410, .. })
+        ["stream_not_found", "stream_soft_deleted", "stream_recreated"].iter().any(|code| self.has_code(code))
     }
 }

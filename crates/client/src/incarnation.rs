@@ -22,7 +22,7 @@ const MIN_TOKEN_COUNT: usize = 3;
 pub(crate) struct Incarnation(pub Option<HeaderValue>);
 
 /// The result of a lookup.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct NameState {
     /// Absent if the name is free.
     incarnation: Option<Incarnation>,
@@ -53,8 +53,6 @@ impl Stream {
         request.target += "?incarnation=true";
         let response = match self.send_request(&request).await {
             Ok(response) => response,
-            // A node without conditions answers as for a plain `HEAD`.
-            Err(error) if error.is_stream_absent() => return Ok(NameState::default()),
             Err(error) => return Err(self.fetch_error_detail(error).await),
         };
         let (incarnation, creation_token) =

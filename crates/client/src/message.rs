@@ -142,6 +142,11 @@ impl Response {
         ClientError::Rejected { status: self.status.as_u16(), code, detail }
     }
 
+    /// Returns whether this error lacks the code that a node's has. It then says nothing about a forwarded request.
+    pub fn is_proxy_error(&self) -> bool {
+        self.build_rejection().has_code("")
+    }
+
     pub fn require_success(self) -> Result<Self, ClientError> {
         if self.status.is_success() { Ok(self) } else { Err(self.build_rejection()) }
     }

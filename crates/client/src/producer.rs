@@ -78,6 +78,8 @@ struct Progress {
     incarnation: Option<Incarnation>,
     /// Every lower sequence number is stored.
     stored_count: u64,
+    /// Invalidates a running lookup, whose aborted task can still continue on another thread.
+    cancellation_count: u64,
 }
 
 impl AppendSender {
@@ -87,12 +89,19 @@ impl AppendSender {
 
     /// Calls must not overlap.
     async fn bind_incarnation(&self) -> Result<Incarnation, ClientError> {
-        if let Some(incarnation) = self.progress.borrow().incarnation.clone() {
+        let Progress { incarnation, cancellation_count, .. } = self.progress.borrow().clone();
+        if let Some(incarnation) = incarnation {
             return Ok(incarnation);
         }
         let incarnation = self.stream.fetch_incarnation().await?;
-        self.progress.send_modify(|progress| progress.incarnation = Some(incarnation.clone()));
-        Ok(incarnation)
+        let is_bound = self.progress.send_if_modified(|progress| {
+            let is_current = progress.cancellation_count == cancellation_count;
+            if is_current {
+                progress.incarnation = Some(incarnation.clone());
+            }
+            is_current
+        });
+        if is_bound { Ok(incarnation) } else { Err(ClientError::AppendPending) }
     }
 
     /// Never returns if a predecessor has failed.
@@ -137,6 +146,9 @@ struct SettlementGuard<'a> {
 
 impl Drop for SettlementGuard<'_> {
     fn drop(&mut self) {
+        if !self.has_succeeded {
+            self.producer.cancel_binding();
+        }
         let settlement = if self.has_succeeded { None } else { self.producer.build_settlement() };
         self.producer.replace_settlement(settlement);
     }
@@ -144,6 +156,7 @@ impl Drop for SettlementGuard<'_> {
 
 impl Drop for Producer {
     fn drop(&mut self) {
+        self.cancel_binding();
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
         let fence =
             self.build_settlement().map(|settlement| Settlement { appends: Vec::new(), ..settlement });
@@ -160,7 +173,8 @@ impl Producer {
     ///
     /// It appends to the incarnation that the handle `stream` has last seen, or else to that of its first append.
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
-        let progress = Progress { incarnation: stream.get_cached_incarnation(), stored_count: 0 };
+        let progress =
+            Progress { incarnation: stream.get_cached_incarnation(), stored_count: 0, cancellation_count: 0 };
         Self {
             sender: Arc::new(AppendSender { stream, progress: watch::Sender::new(progress) }),
             content_type,
@@ -283,9 +297,20 @@ impl Producer {
         Ok(())
     }
 
+    /// An unbound producer has no settlement, so its tasks must not send their appends when the lookup returns.
+    fn cancel_binding(&mut self) {
+        let is_unbound = self.sender.progress.send_if_modified(|progress| {
+            progress.cancellation_count += 1;
+            progress.incarnation.is_none()
+        });
+        if is_unbound {
+            self.pending.iter_mut().for_each(PendingAppend::abort_task);
+        }
+    }
+
     /// Returns `None` unless an append has an unknown outcome. No append is stored before its predecessors.
     fn build_settlement(&self) -> Option<Settlement> {
-        let Progress { incarnation, stored_count } = self.sender.progress.borrow().clone();
+        let Progress { incarnation, stored_count, .. } = self.sender.progress.borrow().clone();
         let Incarnation(condition) = incarnation?;
         let appends: Vec<_> = (self.pending.iter())
             .skip_while(|append| append.sequence < stored_count)

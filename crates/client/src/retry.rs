@@ -76,7 +76,10 @@ impl Client {
             request.effective_attempt_count.fetch_add(1, Ordering::SeqCst);
             let result = self.send_monitored(&endpoint, request, failover_count).await;
             let may_have_executed = result.as_ref().is_ok_and(|result| match result {
-                Ok(response) => response.status.is_success(),
+                Ok(response) => {
+                    response.status.is_success()
+                        || (response.status.is_server_error() && response.is_proxy_error())
+                }
                 Err(failure) => failure.may_have_executed,
             });
             request.effective_attempt_count.fetch_sub(usize::from(!may_have_executed), Ordering::SeqCst);
@@ -153,7 +156,7 @@ impl Client {
 /// Turns a response that a retry could change into a failure.
 fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
     let may_have_executed = match response.status.as_u16() {
-        408 | 429 | 503 => false,
+        408 | 429 | 503 => response.is_proxy_error(),
         // Proxies and CDNs report a failed or silent origin with these statuses.
         500 | 502 | 504 | 520..=522 | 524 => true,
         _ => return Ok(response),

@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::HeaderValue;
+use http::{HeaderValue, Method};
 use parking_lot::Mutex;
 use tailwater_types::StreamName;
 
 use crate::client::Client;
 use crate::error::ClientError;
+use crate::incarnation::INCARNATION_HEADER;
 use crate::message::Request;
 use crate::stream::Stream;
 
@@ -62,7 +63,7 @@ impl Settlement {
         let client = &self.stream.client;
         let _guard = client.0.background_fence_lock.lock().await;
         while list_settlements(&self.stream.name).iter().any(|other| Arc::ptr_eq(other, &self))
-            && self.send_requests(client).await.is_err()
+            && matches!(self.send_requests(client).await, Err(ClientError::Unavailable { .. }))
         {
             tokio::time::sleep(BACKGROUND_RETRY_INTERVAL).await;
         }
@@ -77,7 +78,11 @@ impl Settlement {
                 Ok(_) => {}
                 Err(ClientError::Rejected { status: 401, .. }) => return Ok(false),
                 // Every other attempt is refused too, and so are those of the later appends.
-                Err(ClientError::Rejected { status: ..500, .. }) => break,
+                Err(ClientError::Rejected { status: ..500, code, .. })
+                    if !["", "path_not_found"].contains(&&*code) =>
+                {
+                    break;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -100,11 +105,31 @@ impl Settlement {
     }
 
     async fn complete_for_reader(self: &Arc<Self>, reader: &Stream) -> Result<(), ClientError> {
-        // If neither token allows writing, neither can continue the stream.
-        if self.is_in_cluster_of(reader).await? && !self.send_requests(&reader.client).await? {
-            self.send_requests(&self.stream.client).await?;
+        if !self.is_in_cluster_of(reader).await?
+            || self.send_requests(&reader.client).await?
+            || self.send_requests(&self.stream.client).await?
+            || self.has_incarnation_ended(reader).await?
+        {
+            return Ok(());
         }
-        Ok(())
+        // A node may have authenticated an attempt before its token expired.
+        let detail =
+            "a failed producer of this stream must be fenced first, with a token that allows writing";
+        Err(ClientError::Rejected {
+            status: 401,
+            code: "fence_unauthorized".to_owned(),
+            detail: detail.to_owned(),
+        })
+    }
+
+    /// Returns whether the producer's incarnation is closed, deleted or replaced.
+    async fn has_incarnation_ended(&self, reader: &Stream) -> Result<bool, ClientError> {
+        match reader.send_request(&reader.build_request(Method::HEAD)).await {
+            Ok(response) => Ok(response.has_flag("stream-closed")
+                || response.headers.get(INCARNATION_HEADER) != self.fence.headers.get(INCARNATION_HEADER)),
+            Err(error) if error.is_stream_absent() => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 }
 

@@ -153,8 +153,8 @@ async fn leave_an_endpoint_that_stalls() {
 #[tokio::test]
 async fn accept_not_found_for_a_delete_only_after_an_unknown_outcome() {
     let not_found = build_response(404, 0, "", r#"{"code":"stream_not_found","detail":"no stream"}"#);
-    let (url, _) =
-        start_server(vec![DISCONNECT, not_found.clone(), build_response(503, 0, "", ""), not_found]).await;
+    let refusal = build_response(503, 0, "", r#"{"code":"no_leader","detail":""}"#);
+    let (url, _) = start_server(vec![DISCONNECT, not_found.clone(), refusal, not_found]).await;
     let stream = get_stream(&[&url], ClientConfig::default());
     assert_eq!(stream.delete().await, Ok(()));
     let rejection =
@@ -350,4 +350,90 @@ async fn settle_through_the_producers_client_if_the_reader_may_not_write() {
     producer.append_bytes("abc").await.unwrap_err();
     assert_eq!(reader.get_metadata().await.unwrap().tail, build_token(3));
     assert!(writer_server.is_finished());
+}
+
+fn get_named_stream(url: &str, name: &str) -> Stream {
+    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+    Client::new([url], config).unwrap().get_stream(&StreamName::parse(name).unwrap())
+}
+
+fn create_named_producer(stream: &Stream) -> Producer {
+    Producer::new(stream.clone(), "text/plain".into(), "writer".into(), 0)
+}
+
+#[tokio::test]
+async fn settle_an_append_that_a_proxy_has_refused() {
+    for status in [408, 429, 503, 530] {
+        let responses = [status, 200, 200].map(|status| build_response(status, 3, "", ""));
+        let (url, server) = start_server(responses.into()).await;
+        let stream = get_named_stream(&url, &format!("proxy-{status}"));
+        let mut producer = create_named_producer(&stream);
+        producer.append_bytes("abc").await.unwrap_err();
+        stream.get_metadata().await.unwrap();
+        assert!(server.is_finished(), "no request has settled the append after status {status}");
+        let requests = server.await.unwrap();
+        assert_eq!(requests[0], requests[1]);
+    }
+}
+
+#[tokio::test]
+async fn read_only_a_closed_stream_if_its_producer_cannot_be_settled() {
+    let build_empty_response = |status, headers| build_response(status, 3, headers, "");
+    let [refusal, open, closed] = [
+        (401, "stream-error-code: token_expired\r\n"),
+        (200, "stream-incarnation: 7\r\n"),
+        (200, "stream-incarnation: 7\r\nstream-closed: true\r\n"),
+    ]
+    .map(|(status, headers)| build_empty_response(status, headers));
+    let responses = [
+        &[DISCONNECT][..],
+        &[build_empty_response(404, "")],
+        &[refusal.clone(), refusal.clone(), open],
+        &[refusal.clone(), refusal, closed.clone(), closed],
+    ];
+    let (url, _server) = start_server(responses.concat()).await;
+    let stream = get_named_stream(&url, "expired");
+    let mut producer = create_named_producer(&stream);
+    producer.append_bytes("abc").await.unwrap_err();
+    // The 404 has no error code, so it is a proxy's.
+    for expected_status in [404, 401] {
+        let result = stream.get_metadata().await;
+        assert!(
+            matches!(result, Err(ClientError::Rejected { status, .. }) if status == expected_status),
+            "{result:?}"
+        );
+    }
+    assert_eq!(stream.get_metadata().await.unwrap().tail, build_token(3));
+}
+
+#[tokio::test]
+async fn send_no_append_after_a_flush_was_cancelled_during_the_lookup() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = get_named_stream(&format!("http://{}", listener.local_addr().unwrap()), "unbound");
+    let mut producer = create_named_producer(&stream);
+    producer.submit_bytes("abc").await.unwrap();
+    let mut lookup_connection = BufReader::new(listener.accept().await.unwrap().0);
+    while lookup_connection.read_line(&mut String::new()).await.unwrap() > 2 {}
+    tokio::time::timeout(Duration::ZERO, producer.flush_appends()).await.unwrap_err();
+    _ = lookup_connection.write_all(build_response(200, 0, "stream-incarnation: 7\r\n", "").as_bytes()).await;
+    let request = tokio::time::timeout(Duration::from_millis(500), accept_request(&listener)).await;
+    assert!(request.is_err(), "{request:?}");
+
+    let answer_append = async {
+        let (mut connection, _) = accept_request(&listener).await;
+        connection.write_all(build_response(200, 3, "", "").as_bytes()).await.unwrap();
+    };
+    assert_eq!(tokio::join!(producer.retry_append(), answer_append).0, Ok(build_token(3)));
+}
+
+#[tokio::test]
+async fn take_no_proxy_404_for_a_missing_stream() {
+    let (url, _server) = start_server(vec![DISCONNECT, build_response(404, 0, "", "")]).await;
+    let result = get_stream(&[&url], ClientConfig::default()).delete().await;
+    assert!(matches!(result, Err(ClientError::Rejected { status: 404, .. })), "{result:?}");
+
+    let responses =
+        vec![build_response(404, 0, "", ""), build_response(404, 0, "", ""), build_response(201, 0, "", "")];
+    let result = create_with_responses(responses).await;
+    assert!(matches!(&result, Err(ClientError::Rejected { code, .. }) if code.is_empty()), "{result:?}");
 }
