@@ -222,16 +222,19 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
     const continuedMessage = findContinuedMessage(options);
     Object.assign(chat, { sendOptions: options, isSendUnanswered: true, isResponseUnknown: true });
+    if (chat.response?.isClosed === false)
+      chat.supersededResponses.set(chat.response.stream.name, chat.response);
     // `stop` does not abort this request, because `cancelResponse` needs the name in its answer.
     const response = await this.#parseAnswer(
       await super.sendMessages({ ...options, abortSignal: undefined }),
     );
     Object.assign(response, { continuedMessage, isOriginKnown: true });
     // After `stop`, a later message can have its answer first.
-    if (chat.sendOptions !== options) return response;
+    if (chat.sendOptions !== options) {
+      chat.supersededResponses.set(response.stream.name, response);
+      return response;
+    }
     saveContinuedMessage(options.chatId, response);
-    if (chat.response?.isClosed === false)
-      chat.supersededResponses.set(chat.response.stream.name, chat.response);
     chat.supersededResponses.delete(response.stream.name);
     Object.assign(chat, { response, isSendUnanswered: false, isResponseUnknown: false });
     return response;

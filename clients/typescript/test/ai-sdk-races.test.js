@@ -129,6 +129,41 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual([callCount, chat.messages.length, chat.getResponseText()], [1, 4, "Second."]);
   });
 
+  for (const isSecondRefused of [false, true]) {
+    await context.test(
+      `a resumption ignores a stopped message, isSecondRefused = ${isSecondRefused}`,
+      async () => {
+        const [first, second] = [0, 1].map(() => backendClient.getStream(crypto.randomUUID()));
+        for (const stream of [first, second]) await stream.create({ contentType: "application/json" });
+        await second.createMessageProducer().pipeFrom(buildText("Second."));
+        const firstGate = createGate();
+        let requestCount = 0;
+        const answerRoute = async () => {
+          if (++requestCount === 1) await firstGate;
+          else if (requestCount === 2)
+            return Response.json({ stream: second.name }, { status: isSecondRefused ? 429 : 200 });
+          return Response.json({ stream: first.name });
+        };
+        const transport = new TailwaterChatTransport({ client: backendClient, fetch: answerRoute });
+        const chat = createMemoryChat(sdk, { transport });
+        const completion = chat.sendMessage({ text: "First" });
+        await waitUntil("the first request has arrived", () => requestCount === 1);
+        await chat.stop();
+        await completion;
+        const answerFirstRequest = async () => {
+          firstGate.resolve();
+          await first.createMessageProducer().pipeFrom(buildText("First."));
+        };
+        if (isSecondRefused) await answerFirstRequest();
+        await chat.sendMessage({ text: "Second" });
+        if (!isSecondRefused) await answerFirstRequest();
+        const expectedMessages = structuredClone(chat.messages);
+        await chat.resumeStream();
+        assert.deepEqual([requestCount, chat.messages], [3, expectedMessages]);
+      },
+    );
+  }
+
   await context.test("cancelResponse does not close a later response with the same name", async () => {
     const lookupGate = createGate();
     const nodeFetch = async (url, request) =>
