@@ -209,6 +209,82 @@ async def test_fence_failed_producer_through_other_endpoints(endpoints, transpor
         assert await read_state(stream) == ("old text one", None)
 
 
+async def test_fence_unanswered_append_when_client_closes(endpoints, transport, handles):
+    is_delayed = asyncio.Event()
+
+    async def stall_request():
+        is_delayed.set()
+        await asyncio.Event().wait()
+
+    transport.delay_count, transport.on_delay = 1, stall_request
+    async with transport.create_client(endpoints[:1]) as client:
+        await client.get_stream(handles[0].name).create_producer().submit(" two")
+        await is_delayed.wait()
+    await transport.deliver_first_request()
+    http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
+    async with AsyncClient(endpoints[1:], http_client=http_client, policy=RetryPolicy(10)) as reader_client:
+        assert await read_state(reader_client.get_stream(handles[0].name)) == ("old text", None)
+
+
+async def test_keep_token_of_failed_producer_from_other_endpoints(endpoints, transport, handles):
+    authorizations = []
+
+    class RecordingTransport(ReadOnlyTransport):
+        async def handle_async_request(self, request):
+            authorizations.append(request.headers.get("authorization"))
+            return await super().handle_async_request(request)
+
+    policy = RetryPolicy()
+    http_client = httpx.AsyncClient(transport=RecordingTransport())
+    async with (
+        transport.create_client(endpoints[:1], policy=policy, token="write") as client,
+        AsyncClient(
+            endpoints, http_client=http_client, policy=RetryPolicy(0.2), token="read"
+        ) as reader_client,
+    ):
+        producer = client.get_stream(handles[0].name).create_producer()
+        await producer.append(" one")
+        object.__setattr__(policy, "retry_timeout", 0)
+        transport.delay_count = float("inf")
+        with pytest.raises(RetryTimeoutError):
+            await producer.append(" two")
+        with pytest.raises(RetryTimeoutError):
+            await read_state(reader_client.get_stream(handles[0].name))
+    assert set(authorizations) == {"Bearer read"}
+
+
+@pytest.mark.parametrize("operation", ["delete", "get_info", "create"])
+async def test_fail_at_endpoint_with_wrong_path(endpoints, handles, operation):
+    async with AsyncClient([f"{endpoints[0]}/v1"]) as client:
+        with pytest.raises(TailwaterError, match="path_not_found"):
+            await getattr(client.get_stream(handles[0].name), operation)()
+
+
+@pytest.mark.parametrize("status", [401, 404])
+async def test_fail_read_of_open_stream_if_every_fence_is_refused(endpoints, handles, status):
+    class RefusingTransport(DelayingTransport):
+        async def handle_async_request(self, request):
+            if request.method == "POST" and self.delayed_requests:
+                return httpx.Response(status)
+            return await super().handle_async_request(request)
+
+    transport, policy = RefusingTransport(), RetryPolicy()
+    transport.delay_count = 1
+    async with transport.create_client(endpoints, policy=policy) as client:
+        stream = client.get_stream(handles[0].name)
+        with pytest.raises(TailwaterError, match=str(status)):
+            await stream.create_producer().append(" two")
+        object.__setattr__(policy, "retry_timeout", 0.2)
+        with pytest.raises(TailwaterError, match="cannot fence" if status == 401 else "404"):
+            await read_state(stream)
+        if status == 401:
+            object.__setattr__(policy, "retry_timeout", 60)
+            await transport.deliver_first_request()
+            async with httpx.AsyncClient() as http_client:
+                await http_client.post(transport.delayed_requests[0].url, headers={"stream-closed": "true"})
+            assert await read_state(stream) == ("old text two", "completed")
+
+
 @pytest.mark.parametrize("identity", [None, ProducerIdentity("writer", 0)], ids=["random", "fixed"])
 async def test_bind_first_producer_to_created_incarnation(handles, identity):
     stream, other_stream = handles

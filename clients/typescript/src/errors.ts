@@ -54,7 +54,9 @@ export function hasErrorCode(error: unknown, code: string): boolean {
 
 /** Whether the stream, or the incarnation that the request names, does not exist or is soft-deleted. */
 export function isAbsentStream(error: unknown): boolean {
-  return error instanceof ResponseError && [404, 410].includes(error.status);
+  return ["stream_not_found", "stream_soft_deleted", "stream_recreated"].some((code) =>
+    hasErrorCode(error, code),
+  );
 }
 
 /** The body of a node's error response. */

@@ -6,8 +6,8 @@
 
 import type { Connection } from "./connection.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
-import { fetchNameState } from "./incarnation.js";
-import { getStoredName } from "./protocol.js";
+import { fetchNameState, parseIncarnation } from "./incarnation.js";
+import { buildStreamPath, getStoredName } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { startBackgroundTimer } from "./signals.js";
@@ -46,16 +46,39 @@ export async function completeFences(
   // The caller may be a listener of a producer's signal, which runs before the listener that starts the fence.
   await undefined;
   for (const fence of fencesByName.getValues(getStoredName(name))) {
-    if (!(await isSameCluster(fence, connection, signal))) continue;
-    // If neither token allows writing, neither client can continue the stream, and the fence stays pending.
-    for (const sender of new Set([connection, fence.connection])) {
-      try {
-        await sendFence(fence, sender, new RetryState(sender, signal), signal);
-        break;
-      } catch (error) {
-        if (!(error instanceof ResponseError && error.status === 401)) throw error;
-      }
+    if (await isSameCluster(fence, connection, signal)) await completeFence(fence, connection, signal);
+  }
+}
+
+async function completeFence(fence: Fence, connection: Connection, signal?: AbortSignal): Promise<void> {
+  for (const sender of new Set([connection, fence.connection])) {
+    try {
+      return await sendFence(fence, sender, new RetryState(sender, signal), signal);
+    } catch (error) {
+      if (!(error instanceof ResponseError && error.status === 401)) throw error;
     }
+  }
+  // A node may have authenticated an attempt before its token expired.
+  if (await hasIncarnationEnded(fence, connection, signal)) return;
+  const detail = "a failed producer of this stream must be fenced first, with a token that allows writing";
+  throw new ResponseError("fence_unauthorized", detail, 401, new Headers());
+}
+
+/** Whether the failed producer's incarnation is closed, deleted or replaced. */
+async function hasIncarnationEnded(
+  fence: Fence,
+  connection: Connection,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  const incarnation = parseIncarnation(new Headers(fence.request.headers));
+  try {
+    return await connection.sendRequest(
+      { method: "HEAD", path: buildStreamPath(fence.connection.name), signal },
+      (headers) => Boolean(headers.get("stream-closed")) || parseIncarnation(headers) !== incarnation,
+    );
+  } catch (error) {
+    if (isAbsentStream(error)) return true;
+    throw error;
   }
 }
 
@@ -63,8 +86,7 @@ async function sendFence(fence: Fence, sender: Connection, retryState: RetryStat
   try {
     await sender.sendRequest({ ...fence.request, signal, expectedStatus: 204 }, () => {}, retryState);
   } catch (error) {
-    const isUnsupported = error instanceof ResponseError && error.status === 400;
-    if (!isUnsupported && !isAbsentStream(error)) throw error;
+    if (!isAbsentStream(error)) throw error;
   }
   fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
 }

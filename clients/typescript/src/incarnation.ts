@@ -4,7 +4,7 @@
  */
 
 import type { Connection, RetriedRequest } from "./connection.js";
-import { hasErrorCode, isAbsentStream, ResponseError } from "./errors.js";
+import { hasErrorCode, ResponseError } from "./errors.js";
 import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { sleep } from "./signals.js";
@@ -43,12 +43,7 @@ export async function fetchNameState(
   signal?: AbortSignal,
 ): Promise<NameState> {
   const request = { method: "HEAD", path: buildStreamPath(name), query: { incarnation: "true" }, signal };
-  try {
-    return await connection.sendRequest(request, parseNameState);
-  } catch (error) {
-    if (isAbsentStream(error)) return { incarnation: undefined, creationToken: undefined };
-    throw error;
-  }
+  return connection.sendRequest(request, parseNameState);
 }
 
 /** Throws `stream_not_found` if `name` is free. */

@@ -202,6 +202,36 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     assert.equal(await readState(reader), "old text one: open");
   });
 
+  for (const [status, expectedCode] of [
+    [401, "fence_unauthorized"],
+    [404, "http_error"],
+  ]) {
+    const name = `a read of an open stream fails if its fence gets status ${status} from every sender`;
+    await testStream(name, async ({ network, otherStream }) => {
+      const refuseLaterWrites = async (url, request) =>
+        request.method === "POST" && network.delayedRequests.length > 0
+          ? new Response(null, { status })
+          : network.fetch(url, request);
+      const stream = new Client({ endpoints, fetch: refuseLaterWrites }).getStream(otherStream.name);
+      network.delayCount = 1;
+      await assert.rejects(stream.createProducer().append(" two"), { status });
+      await assert.rejects(readState(stream), { code: expectedCode });
+      if (status !== 401) return;
+      await network.deliverFirstRequest();
+      await fetch(network.delayedRequests[0][0], { method: "POST", headers: { "Stream-Closed": "true" } });
+      assert.equal(await readState(stream), "old text two: completed");
+    });
+  }
+
+  await testStream("a wrong path or a proxy's 404 is not a missing stream", async ({ stream }) => {
+    const answerNotFound = async () => new Response(null, { status: 404 });
+    for (const options of [{ endpoints: [`${endpoints[0]}/v1`] }, { endpoints, fetch: answerNotFound }]) {
+      const misroutedStream = new Client(options).getStream(stream.name);
+      await assert.rejects(misroutedStream.delete(), { status: 404 });
+      await assert.rejects(misroutedStream.getMetadata(), { status: 404 });
+    }
+  });
+
   /** Returns a handle whose first write is sent twice, as by a browser, with `runBetween` in between. */
   function createResendingHandle(name, runBetween) {
     let isRepeated = false;

@@ -14,8 +14,8 @@ from ._batcher import Batcher
 from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
-from ._errors import ABSENT_STATUSES, ResponseError, TailwaterError
-from ._fences import complete_fences
+from ._errors import ABSENT_CODES, ResponseError, TailwaterError
+from ._fences import complete_fences, send_final_fences
 from ._incarnation import add_condition, send_creation, send_to_incarnation
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
@@ -122,7 +122,7 @@ class AsyncStream:
         try:
             return await self._connection.send_request(Request("HEAD", self._path, {}), self._parse_info)
         except ResponseError as error:
-            if error.status not in ABSENT_STATUSES:
+            if error.code not in ABSENT_CODES:
                 raise
             self._connection.incarnation = None
             return None
@@ -169,7 +169,7 @@ class AsyncStream:
         try:
             await send_to_incarnation(self._connection, request, lambda *_: None)
         except ResponseError as error:
-            if error.code not in ("stream_not_found", "stream_soft_deleted", "stream_recreated"):
+            if error.code not in ABSENT_CODES:
                 raise
 
     def create_producer(
@@ -268,8 +268,13 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""
-        await self._cluster.close()
+        await self._cluster.cancel_tasks()
         self._batcher.fail_waiting_appends()
+        final_cluster = self._cluster.create_successor()
+        try:
+            await send_final_fences(final_cluster)
+        finally:
+            await final_cluster.close()
 
     async def __aenter__(self) -> Self:
         return self

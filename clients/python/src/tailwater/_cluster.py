@@ -100,14 +100,22 @@ class Cluster:
         task.add_done_callback(self._tasks.discard)
         return task
 
+    def create_successor(self) -> "Cluster":
+        """Returns an open cluster with the same connections, for the requests after `cancel_tasks`."""
+        return Cluster(self._transport, self.routes, self.policy)
+
     async def close(self) -> None:
+        await self.cancel_tasks()
+        await self._transport.close()
+
+    async def cancel_tasks(self) -> None:
+        """Also refuses all later requests."""
         self.is_closed = True
         # A task that is cancelled before its first step would not run its exception handlers.
         await asyncio.sleep(0)
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        await self._transport.close()
 
     async def _refresh_routes(self, url: str, token: str | None) -> None:
         """Follows a successful response from `url`, so an idle client sends nothing."""

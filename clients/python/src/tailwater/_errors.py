@@ -9,7 +9,8 @@ from ._protocol import Closure, parse_closure
 from ._transport import Response
 
 # The stream, or the incarnation that the request names, does not exist or is soft-deleted.
-ABSENT_STATUSES = (404, 410)
+# A proxy's 404 does not show that.
+ABSENT_CODES = ("stream_not_found", "stream_soft_deleted", "stream_recreated")
 
 
 class TailwaterError(Exception):

@@ -11,25 +11,28 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
-from ._cluster import logger
+from ._cluster import Cluster, logger
 from ._connection import Connection
-from ._errors import ABSENT_STATUSES, ResponseError, RetryTimeoutError, TailwaterError
+from ._errors import ABSENT_CODES, ResponseError, RetryTimeoutError, TailwaterError
 from ._incarnation import fetch_name_state
 from ._protocol import build_stream_path, get_stored_name
+from ._routing import RouteTable
 from ._transport import Request
 
 BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
 POLL_INTERVAL_SECONDS = 0.05
+FINAL_FENCES_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True, eq=False)
 class Fence:
     stored_name: str
     request: Request
-    endpoint_urls: frozenset[str]
     token: str | None
     """The failed producer's last token."""
     cluster_id: str | None
+    routes: RouteTable
+    """Identifies the failed producer's client."""
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
@@ -49,14 +52,13 @@ def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Reque
 
 def register_fence(connection: Connection, producer_headers: Mapping[str, str]) -> Fence:
     """The next `complete_fences` for the stream sends the fence."""
-    endpoint_urls = frozenset(connection.cluster.routes.urls)
     request = build_fence_request(connection.name, producer_headers)
     fence = Fence(
         get_stored_name(connection.name),
         request,
-        endpoint_urls,
         connection.token,
         connection.cluster.cluster_id,
+        connection.cluster.routes,
     )
     with fences_lock:
         fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}
@@ -72,17 +74,32 @@ def start_fence(connection: Connection, producer_headers: Mapping[str, str]) -> 
         cluster.start_task(send_background_fence(fence, sender))
 
 
+async def send_final_fences(cluster: Cluster) -> None:
+    """Tries the fences of a closing client. A later reader may lack its endpoints or its token."""
+    with fences_lock:
+        own_fences = [
+            fence for fences in fences_by_name.values() for fence in fences if fence.routes is cluster.routes
+        ]
+    requests = [
+        send_fence(fence, Connection(fence.stored_name, cluster, fence.token)) for fence in own_fences
+    ]
+    with suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(
+            asyncio.gather(*requests, return_exceptions=True), FINAL_FENCES_TIMEOUT_SECONDS
+        )
+
+
 async def complete_fences(connection: Connection, name: str) -> None:
     """Returns when no failed producer of this process can append to the stream `name`."""
     for fence in get_fences(get_stored_name(name)):
-        if not fence.endpoint_urls.isdisjoint(connection.cluster.routes.urls):
-            # If neither token allows writing, neither can continue the stream, and the fence stays pending.
-            for sender in (connection, Connection(name, connection.cluster, fence.token)):
-                await send_fence_if_allowed(fence, sender)
-        elif await is_same_cluster(fence, connection):
-            # The producer's token must not go to endpoints that its client does not have.
-            await send_fence_if_allowed(fence, connection)
-            await wait_for_background_fence(fence, connection)
+        producer_urls, reader_urls = set(fence.routes.urls), set(connection.cluster.routes.urls)
+        if producer_urls.isdisjoint(reader_urls) and not await is_same_cluster(fence, connection):
+            continue
+        await send_fence_if_allowed(fence, connection)
+        # The producer's token must not go to endpoints that its client does not have.
+        if reader_urls <= producer_urls:
+            await send_fence_if_allowed(fence, Connection(name, connection.cluster, fence.token))
+        await wait_for_background_fence(fence, connection)
 
 
 async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
@@ -93,12 +110,29 @@ async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
 
 
 async def wait_for_background_fence(fence: Fence, connection: Connection) -> None:
+    """Also after its token has expired, a node can store an attempt that it has authenticated."""
+    if fence not in get_fences(fence.stored_name) or await has_incarnation_ended(fence, connection):
+        return
     state = connection.create_retry_state()
     while fence in get_fences(fence.stored_name):
         if state.exceeds_timeout():
             detail = f"this token cannot fence a failed producer of stream {fence.stored_name!r}"
             raise RetryTimeoutError("retry_timeout", detail)
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+async def has_incarnation_ended(fence: Fence, connection: Connection) -> bool:
+    """Whether the failed producer's incarnation is closed, deleted or replaced."""
+    incarnation = fence.request.headers.get("stream-incarnation")
+    try:
+        return await connection.send_request(
+            Request("HEAD", fence.request.target, {}),
+            lambda headers, _: "stream-closed" in headers or headers.get("stream-incarnation") != incarnation,
+        )
+    except ResponseError as error:
+        if error.code in ABSENT_CODES:
+            return True
+        raise
 
 
 async def send_fence_if_allowed(fence: Fence, sender: Connection) -> None:
@@ -115,8 +149,7 @@ async def send_fence(fence: Fence, sender: Connection) -> None:
     try:
         await sender.send_request(fence.request, lambda *_: None)
     except ResponseError as error:
-        # A node that does not support fences answers 400.
-        if error.status not in (400, *ABSENT_STATUSES):
+        if error.code not in ABSENT_CODES:
             raise
     with fences_lock:
         if remaining_fences := get_fences(fence.stored_name) - {fence}:

@@ -10,7 +10,7 @@ from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
 from ._connection import Connection
-from ._errors import ABSENT_STATUSES, ResponseError, build_response_error
+from ._errors import ResponseError, build_response_error
 from ._protocol import build_stream_path, parse_offset
 from ._transport import Request
 
@@ -41,12 +41,7 @@ def parse_name_state(headers: Mapping[str, str], _: bytes) -> NameState:
 
 async def fetch_name_state(connection: Connection, name: str) -> NameState:
     request = Request("HEAD", f"{build_stream_path(name)}?incarnation=true", {})
-    try:
-        return await connection.send_request(request, parse_name_state)
-    except ResponseError as error:
-        if error.status not in ABSENT_STATUSES:
-            raise
-        return NameState(None, None)
+    return await connection.send_request(request, parse_name_state)
 
 
 async def fetch_incarnation(connection: Connection, name: str) -> str:
