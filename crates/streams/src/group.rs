@@ -508,7 +508,7 @@ impl Group {
             previous_id.filter(|&id| row.as_ref().is_none_or(|stream| stream.stream_id != id))
             && let Some(history) = &mut self.header.removals
         {
-            history.record_removal(name, stream_id, self.entry_index);
+            history.record_removal(name, stream_id, self.entry_index, group_count);
         }
         if is_row_changed {
             self.mark_dirty(cache, slots.stream);

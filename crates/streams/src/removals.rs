@@ -12,8 +12,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::header::GroupHeader;
 use crate::rows::StreamRow;
 
-/// Every checkpoint of the group saves this many removals.
-const MAX_REMOVAL_COUNT: usize = 32;
+/// The groups share this many removals, because each of fewer groups has a larger part of the cluster's removals.
+const CLUSTER_REMOVAL_COUNT: usize = 32 * 3072;
+/// The limits of one group's share, which each of its checkpoints saves.
+const MIN_REMOVAL_COUNT: usize = 32;
+const MAX_REMOVAL_COUNT: usize = 1024;
 
 /// The highest stream ID and log index of a set of removals.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +46,16 @@ fn hash_name(name: &StreamName) -> u32 {
 }
 
 impl RemovalHistory {
-    pub(crate) fn record_removal(&mut self, name: &StreamName, stream_id: StreamId, index: LogIndex) {
-        if self.recent.len() == MAX_REMOVAL_COUNT
+    pub(crate) fn record_removal(
+        &mut self,
+        name: &StreamName,
+        stream_id: StreamId,
+        index: LogIndex,
+        group_count: u32,
+    ) {
+        let capacity =
+            (CLUSTER_REMOVAL_COUNT / group_count as usize).clamp(MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
+        if self.recent.len() >= capacity
             && let Some((_, oldest)) = self.recent.pop_front()
         {
             self.evicted = self.evicted.merge_bound(oldest);

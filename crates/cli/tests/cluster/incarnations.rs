@@ -83,14 +83,39 @@ fn refuse_every_write_for_an_earlier_incarnation() {
 
 /// Creates and deletes more streams than the group of `name` remembers.
 fn evict_removals(cluster: &TestCluster, name: &str) {
+    let token = look_up_header(&cluster.get_stream_url(0, name), CREATION_TOKEN).unwrap();
+    remove_other_streams(cluster, name, 1025);
+    let response =
+        send_with_retries("PUT", &cluster.get_stream_url(0, name), &[(CREATION_TOKEN, &token)], b"");
+    assert_problem(&response, 412, "stale_creation_token");
+}
+
+/// Creates and deletes `stream_count` streams in the group of `name`.
+fn remove_other_streams(cluster: &TestCluster, name: &str, stream_count: usize) {
     let group_count = cluster.get_cluster_status(0)["groups_total"].as_u64().unwrap() as u32;
     let get_group = |name: &str| StreamName::parse(name).unwrap().get_group(group_count);
     let other_names = (0..).map(|index| format!("other-{index}"));
-    for other_name in other_names.filter(|other_name| get_group(other_name) == get_group(name)).take(33) {
-        let url = cluster.get_stream_url(0, &other_name);
-        create_stream(&url, &[], b"");
-        delete_stream(&url);
-    }
+    let other_names = other_names.filter(|other_name| get_group(other_name) == get_group(name));
+    let urls: Vec<_> = other_names.take(stream_count).map(|name| cluster.get_stream_url(0, &name)).collect();
+    std::thread::scope(|scope| {
+        for thread_urls in urls.chunks(32) {
+            scope.spawn(move || {
+                for url in thread_urls {
+                    create_stream(url, &[], b"");
+                    delete_stream(url);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn accept_a_token_after_many_removals_in_a_cluster_of_few_groups() {
+    let cluster = start_cluster(ClusterOptions::default());
+    let url = cluster.get_stream_url(0, "s");
+    let token = look_up_header(&url, CREATION_TOKEN).unwrap();
+    remove_other_streams(&cluster, "s", 300);
+    create_stream(&url, &[(CREATION_TOKEN, &token)], b"");
 }
 
 #[test]
