@@ -10,7 +10,8 @@ use tokio::time::Instant;
 
 /// The time between two slots of one worker.
 const SLOT_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_DELAY: Duration = Duration::from_secs(300);
+/// Clients add up to half as jitter, so the last reader returns within 5 minutes of the outage's end.
+const MAX_DELAY: Duration = Duration::from_secs(200);
 
 #[derive(Default)]
 pub(super) struct RetrySchedule {
@@ -58,5 +59,11 @@ mod tests {
         let (refusal_count, max_seconds) = simulate_outage(Duration::from_millis(20));
         assert!(refusal_count < 20_000 && max_seconds <= 300, "{refusal_count} refusals, {max_seconds} s");
         assert_eq!(simulate_outage(Duration::from_secs(60)).1, 0);
+    }
+
+    #[test]
+    fn let_readers_with_jitter_return_within_five_minutes() {
+        let (_, max_seconds) = simulate_outage(Duration::from_millis(20));
+        assert!(max_seconds + max_seconds / 2 <= 300, "Retry-After is {max_seconds} s");
     }
 }
