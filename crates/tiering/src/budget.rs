@@ -27,16 +27,25 @@ impl ConcurrencyLimit {
 pub(crate) struct UploadWindow {
     slots: Semaphore,
     max_slot_count: usize,
-    slot_count: Mutex<usize>,
+    size: Mutex<WindowSize>,
+}
+
+struct WindowSize {
+    slot_count: usize,
+    /// The slow answers since `slot_count` last changed.
+    slow_answer_count: usize,
 }
 
 impl UploadWindow {
     /// So many PUTs that hang do not yet block all others.
     const MIN_SLOT_COUNT: usize = 4;
+    /// A window of slow answers adds a slot, but at most this many are needed.
+    const MAX_SLOW_ANSWERS_PER_SLOT: usize = 16;
 
     pub fn new(max_slot_count: usize) -> Self {
         let max_slot_count = max_slot_count.max(Self::MIN_SLOT_COUNT);
-        Self { slots: Semaphore::new(max_slot_count), max_slot_count, slot_count: Mutex::new(max_slot_count) }
+        let size = Mutex::new(WindowSize { slot_count: max_slot_count, slow_answer_count: 0 });
+        Self { slots: Semaphore::new(max_slot_count), max_slot_count, size }
     }
 
     pub async fn acquire_slot(&self) -> SemaphorePermit<'_> {
@@ -44,14 +53,23 @@ impl UploadWindow {
     }
 
     /// Ends a PUT that took `duration`. Its `timeout` removes the slot, and an answer in a third of that adds one.
+    /// Slower answers add slots gradually, because the store's latency may not depend on the concurrency.
     pub fn release_slot(&self, slot: SemaphorePermit<'_>, duration: Duration, timeout: Duration) {
-        let mut slot_count = self.slot_count.lock();
-        if duration >= timeout && *slot_count > Self::MIN_SLOT_COUNT {
-            *slot_count -= 1;
-            slot.forget();
-        } else if duration < timeout / 3 && *slot_count < self.max_slot_count {
-            *slot_count += 1;
-            self.slots.add_permits(1);
+        let WindowSize { slot_count, slow_answer_count } = &mut *self.size.lock();
+        if duration >= timeout {
+            *slow_answer_count = 0;
+            if *slot_count > Self::MIN_SLOT_COUNT {
+                *slot_count -= 1;
+                slot.forget();
+            }
+        } else if *slot_count < self.max_slot_count {
+            *slow_answer_count += 1;
+            if duration < timeout / 3
+                || *slow_answer_count >= Self::MAX_SLOW_ANSWERS_PER_SLOT.min(*slot_count)
+            {
+                (*slot_count, *slow_answer_count) = (*slot_count + 1, 0);
+                self.slots.add_permits(1);
+            }
         }
     }
 }

@@ -24,6 +24,18 @@ async fn drain_backlog_over_link_that_cannot_carry_all_uploads_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn regain_upload_concurrency_on_store_that_stays_slow_after_a_stall() {
+    let mut node = TestNode::start(200, build_config());
+    node.store.state.lock().is_paused = true;
+    node.append_bytes(100);
+    node.run_with_checkpoints(30).await;
+    // Four uploads at a time would take 200 s.
+    node.store.state.lock().is_paused = false;
+    node.store.state.lock().latency = Duration::from_secs(4);
+    node.drain_to_store().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn admit_all_reads_long_after_a_failed_one() {
     let mut node = TestNode::start(40, build_config());
     node.append_bytes(100);
