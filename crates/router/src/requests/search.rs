@@ -7,14 +7,17 @@
 use tailwater_types::{GroupId, NodeId, NodeList, ReadRequest, ReadStart, Request, Term};
 
 use super::route::{Search, WaitingRequest};
-use super::{FIRST_ATTEMPT_TIMEOUT, Owner, Requests, State};
+use super::{FIRST_ATTEMPT_TIMEOUT, Owner, REDUCED_PAGE_BYTES, Requests, State};
 use crate::config::Millis;
+use crate::{RouteError, UnavailableCause};
 
 /// The interval between rounds is the search's age divided by this, within [`ROUND_INTERVAL_RANGE`].
 const ROUND_INTERVAL_DIVISOR: Millis = 32;
 /// The lower bound is below the tick interval, so that a young search has a round in every tick.
 const ROUND_INTERVAL_RANGE: (Millis, Millis) = (10, 200);
 const MIN_PROBE_TIMEOUT: Millis = 500;
+/// A longer search has outlasted an ordinary election, so its group may lack a quorum.
+const LONG_SEARCH_AGE: Millis = 2_000;
 
 impl Requests {
     pub(super) fn wait_for_leader(&mut self, slot: usize) {
@@ -37,6 +40,53 @@ impl Requests {
             self.remove_stale_waiters(group);
             self.run_due_round(group);
         }
+        self.limit_long_searches();
+    }
+
+    /// Keeps the budget available to the groups that have a leader. While over half of it is reserved, the requests
+    /// of all long searches may hold a quarter, and the newest ones fail.
+    fn limit_long_searches(&mut self) {
+        let quarter_bytes = self.config.get_request_budget_bytes() / 4;
+        if self.reserved_bytes <= quarter_bytes {
+            return;
+        }
+        let searches =
+            self.searches.values().filter(|search| self.now >= search.start_time + LONG_SEARCH_AGE);
+        let mut waiters: Vec<_> = searches.flat_map(|search| &search.waiting_requests).copied().collect();
+        let waiting_bytes: usize = waiters.iter().map(|waiter| self.reduce_page_size(waiter.slot)).sum();
+        let mut excess_bytes = (waiting_bytes.saturating_sub(quarter_bytes))
+            .min(self.reserved_bytes.saturating_sub(2 * quarter_bytes));
+        if excess_bytes > 0 {
+            waiters.sort_unstable_by_key(|waiter| waiter.sequence);
+        }
+        while excess_bytes > 0
+            && let Some(waiter) = waiters.pop()
+        {
+            if self.is_waiting(waiter) && self.entries[waiter.slot].reserved_bytes > 0 {
+                excess_bytes = excess_bytes.saturating_sub(self.entries[waiter.slot].reserved_bytes);
+                // A tail repeats a read that the budget has refused. A client may reach the leader through another node.
+                let cause = match self.entries[waiter.slot].owner {
+                    Owner::Tails(_) => UnavailableCause::Overloaded,
+                    _ => UnavailableCause::NoLeader,
+                };
+                self.fail_request(waiter.slot, RouteError::Unavailable(cause));
+            }
+        }
+    }
+
+    /// Limits an admitted read to [`REDUCED_PAGE_BYTES`]. Returns the request's remaining reservation.
+    fn reduce_page_size(&mut self, slot: usize) -> usize {
+        let entry = &mut self.entries[slot];
+        if let Request::Read(read) = &mut entry.request
+            && entry.reserved_bytes > 0
+        {
+            let byte_count = (read.max_bytes as usize).saturating_sub(REDUCED_PAGE_BYTES);
+            read.max_bytes -= byte_count as u32;
+            entry.reserved_bytes -= byte_count;
+            self.reserved_bytes -= byte_count;
+            self.read_bytes -= byte_count;
+        }
+        entry.reserved_bytes
     }
 
     /// Ends the search if no request waits for it.

@@ -3,6 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tailwater_router::{RouteError, RouterHandle, RouterStats, UnavailableCause};
 use tailwater_types::*;
 use tailwater_types::{LogIndex, StreamOffset, Term};
@@ -347,4 +348,57 @@ fn report_unknown_when_retry_of_producer_meets_closed_stream() {
         },
     );
     assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
+}
+
+#[test]
+fn serve_other_groups_while_requests_wait_for_groups_without_a_leader() {
+    const GROUP_COUNT: u32 = 16;
+    const MEMORY_BUDGET_BYTES: usize = 8 << 20;
+    for is_read in [true, false] {
+        let mut harness = Harness::with_config(GROUP_COUNT, MEMORY_BUDGET_BYTES, 1);
+        let names = (0..).map(|index| build_name(&format!("s{index}")));
+        let is_available = |name: &StreamName| name.get_group(GROUP_COUNT) == GroupId(0);
+        let available_name = names.clone().find(is_available).unwrap();
+        let build_read = |name| ReadRequest {
+            name,
+            start: ReadStart::Beginning,
+            max_bytes: u32::MAX,
+            renews_ttl: false,
+            subscribes: false,
+        };
+        let mut waiters = Vec::new();
+        for name in names.filter(|name| !is_available(name)).take(1000) {
+            let router = &harness.router;
+            let reply = if is_read {
+                router.submit_read(build_read(name)).map(Result::err).boxed_local()
+            } else {
+                router
+                    .submit_write(name, build_append(vec![0; 8 << 10], Some(0)))
+                    .map(Result::err)
+                    .boxed_local()
+            };
+            waiters.push(Task::new(reply));
+        }
+        for request in harness.take_requests() {
+            harness.send_reply(&request, build_hint(None, Term(1)));
+        }
+        waiters.retain_mut(|waiter| waiter.poll_output().is_none());
+        let admitted_count = waiters.len();
+        harness.advance_time(1_900);
+        assert!(
+            waiters.iter_mut().all(|waiter| waiter.poll_output().is_none()),
+            "a request failed in an election"
+        );
+
+        harness.advance_time(200);
+        let errors: Vec<_> = waiters.iter_mut().map(Task::poll_output).collect();
+        let remaining_count = errors.iter().take_while(|error| error.is_none()).count();
+        assert!(remaining_count >= admitted_count / 4, "{remaining_count} requests wait");
+        let expected_error = Some(Some(RouteError::Unavailable(UnavailableCause::NoLeader)));
+        assert!(errors[remaining_count..].iter().all(|error| *error == expected_error));
+        let mut reads: Vec<_> = (0..100)
+            .map(|_| Task::new(harness.router.submit_read(build_read(available_name.clone()))))
+            .collect();
+        assert!(reads.iter_mut().all(|read| read.poll_output().is_none()), "a read was refused");
+    }
 }
