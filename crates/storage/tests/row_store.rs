@@ -326,3 +326,30 @@ fn report_unreadable_table_as_corruption() {
         assert!(store.check_corruption().is_err());
     }
 }
+
+#[test]
+fn bound_resident_indexes_of_long_keys() {
+    const KEY_BYTES: usize = 1000;
+    const COMMIT_COUNT: usize = 5;
+    const ROWS_PER_COMMIT: usize = 2000;
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_store(directory.path()).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut changes = BTreeMap::<Bytes, _>::new();
+    for _ in 0..COMMIT_COUNT {
+        let build_row = |_| ((0..KEY_BYTES).map(|_| random.random::<u8>()).collect(), Some("value".into()));
+        changes = (0..ROWS_PER_COMMIT).map(build_row).collect();
+        store.commit(changes.clone().into_iter().collect()).unwrap();
+    }
+    let max_index_bytes = COMMIT_COUNT * ROWS_PER_COMMIT * KEY_BYTES / 200;
+    assert!(store.get_index_bytes() < max_index_bytes, "commits need {} bytes", store.get_index_bytes());
+
+    drop(store);
+    store = open_store(directory.path()).unwrap();
+    while store.compact().unwrap() {}
+    assert_eq!(store.get_lookup_depth(), 1);
+    assert!(store.get_index_bytes() < max_index_bytes, "a merge needs {} bytes", store.get_index_bytes());
+    for (key, value) in changes {
+        assert_eq!(store.snapshot().get(&key).unwrap(), value);
+    }
+}

@@ -110,7 +110,9 @@ pub fn advance_merge(
     });
     let rows = rows.filter(|row| !(is_oldest && row.as_ref().is_ok_and(|row| row.is_tombstone())));
     let origin = if is_oldest { TableOrigin::FullMerge } else { TableOrigin::PartialMerge };
-    let table = directory.write_table(rows, origin)?;
+    let next_inputs = merge.inputs.iter().filter_map(|tables| tables.first());
+    let key_bytes = next_inputs.map(|file| file.get_index_key_bytes()).max().unwrap_or(0);
+    let table = directory.write_table(rows, origin, key_bytes)?;
     let merge = next_key.map(|next_key| {
         let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
         PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }

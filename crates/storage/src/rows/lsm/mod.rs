@@ -88,6 +88,11 @@ impl LsmRowStore {
         self.state.lock().manifest.list_tables().map(|file| file.table.metadata.file_size).sum()
     }
 
+    /// Returns the memory of the current tables' top-level indexes, which `cache_bytes` does not include.
+    pub fn get_index_bytes(&self) -> usize {
+        self.state.lock().manifest.list_tables().map(|file| file.table.pinned_block_index_size()).sum()
+    }
+
     /// Returns the most tables that one lookup consults.
     pub fn get_lookup_depth(&self) -> usize {
         let snapshot = self.latest_snapshot.lock().clone();
@@ -98,6 +103,7 @@ impl LsmRowStore {
     fn write_tables(&self, changes: &[RowChange]) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
         let mut rows = changes.iter().cloned().map(build_row).peekable();
         let (mut tables, mut byte_count) = (Vec::new(), 0);
+        let key_bytes = changes.iter().map(|(key, _)| key.len()).sum::<usize>() / changes.len().max(1);
         while rows.peek().is_some() {
             let end_bytes = byte_count + self.table_bytes;
             let table_rows = std::iter::from_fn(|| {
@@ -105,7 +111,7 @@ impl LsmRowStore {
                 byte_count += get_row_bytes(&row);
                 Some(Ok(row))
             });
-            tables.extend(self.tables.write_table(table_rows, TableOrigin::Commit)?);
+            tables.extend(self.tables.write_table(table_rows, TableOrigin::Commit, key_bytes)?);
         }
         Ok((tables, byte_count))
     }

@@ -21,6 +21,10 @@ use crate::device_errors::{detect_bad_sector, is_device_error};
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
 /// Resident filters get the cache budget divided by this.
 const RESIDENT_FILTER_DIVISOR: u64 = 8;
+const MIN_BLOCK_BYTES: usize = 4096;
+/// Data blocks and index partitions hold this many keys or more. A table's top-level index, which has a key for
+/// each partition and stays in memory, is then at most 1/256 of the table's uncompressed size.
+const MIN_KEYS_PER_BLOCK: usize = 16;
 const MAX_OPEN_TABLE_FILES: usize = 256;
 /// Each store has its own caches, so all can use the same ID.
 const TREE_ID: u64 = 0;
@@ -42,6 +46,11 @@ impl TableFile {
 
     pub fn get_last_key(&self) -> &[u8] {
         self.table.metadata.key_range.max()
+    }
+
+    /// Returns about the mean length of the keys in the top-level index.
+    pub fn get_index_key_bytes(&self) -> usize {
+        self.table.pinned_block_index_size() / self.table.metadata.index_block_count.max(1) as usize
     }
 
     /// Returns true only if the table has no row or tombstone with `key_hash`. Does not block.
@@ -112,18 +121,23 @@ impl TableDirectory {
     }
 
     /// Writes and syncs a table of `rows`, which must be ascending. Returns `None` if there are none.
+    /// `key_bytes` is the expected length of a key.
     pub fn write_table(
         &self,
         rows: impl Iterator<Item = io::Result<InternalValue>>,
         origin: TableOrigin,
+        key_bytes: usize,
     ) -> io::Result<Option<Arc<TableFile>>> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let path = self.path.join(id.to_string());
+        let block_bytes = (key_bytes * MIN_KEYS_PER_BLOCK).max(MIN_BLOCK_BYTES) as u32;
         let write_rows = || {
-            // Partitioned blocks are charged to the cache, and a cache miss reads 4 KiB.
+            // Partitioned blocks are charged to the cache, and a cache miss reads `block_bytes`.
             let mut writer = Writer::new(path.clone(), id, 0)
                 .map_err(convert_error)?
+                .use_data_block_size(block_bytes)
                 .use_partitioned_index()
+                .use_meta_partition_size(block_bytes)
                 .use_partitioned_filter()
                 .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY))
                 .use_data_block_compression(CompressionType::Lz4);
@@ -132,6 +146,10 @@ impl TableDirectory {
                 let mut row = row?;
                 // The order of the runs decides which version of a row is the latest.
                 row.key.seqno = 0;
+                if row.value.len() > MIN_BLOCK_BYTES {
+                    // The writer keeps the key for its index, and a merge's key refers to its whole input block.
+                    row.key.user_key = Slice::from(&row.key.user_key[..]);
+                }
                 if origin != TableOrigin::FullMerge {
                     key_hashes.push(BloomBuilder::get_hash(&row.key.user_key));
                 }
