@@ -27,7 +27,7 @@ pub(crate) enum Table {
     Detached = b'd',
     /// File ID -> [`FileRecord`].
     Files = b'f',
-    /// Group -> [`GroupRecord`].
+    /// Group -> its Raft state and [`GroupRecord`].
     Groups = b'g',
     /// [`FragmentId`] -> [`FragmentRecord`].
     Fragments = b'h',
@@ -140,11 +140,18 @@ impl Metadata {
 }
 
 /// A group as of its last checkpoint.
+///
+/// Its row starts with the Raft state, which is not kept in memory because it has all unapplied entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GroupRecord {
-    pub raft_state: Bytes,
     /// Absent if the state machine is empty or removed.
     pub machine: Option<MachineRecord>,
+}
+
+/// Returns the Raft state at the start of a row of [`Table::Groups`], whose record is in memory.
+pub(crate) fn decode_raft_state(group: GroupId, row: Option<Bytes>) -> Result<Bytes, StoreError> {
+    let row = row.ok_or_else(|| StoreError::Corrupt(format!("the row of group {group} is missing")))?;
+    Ok(row.slice_ref(codec::decode_next::<&[u8]>(&mut &row[..])?))
 }
 
 /// A group's state machine.

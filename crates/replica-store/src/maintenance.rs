@@ -190,7 +190,7 @@ impl Writer {
             return Ok(0);
         }
         machine.first_local_segment = segments.end;
-        self.put_group(target.group, record);
+        self.put_group(target.group, &self.read_raft_state(target.group)?, record);
         let fragments = self.transaction.scan_rows(get_fragment_range(target.generation, segments))?;
         let fragment_count = fragments.len();
         for (key, value) in fragments {

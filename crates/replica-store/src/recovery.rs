@@ -90,7 +90,8 @@ fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
     let rows = &*writer.transaction.committed;
     visit_rows(rows, Table::Groups.get_range(), |key, value| {
         let group = GroupId(u32::from_be_bytes(parse_key_field(&key, 1)?));
-        writer.groups.insert(group, Arc::new(codec::decode(&value)?));
+        let (_raft_state, record): (&[u8], _) = codec::decode(&value)?;
+        writer.groups.insert(group, Arc::new(record));
         Ok(())
     })?;
     visit_rows(rows, Table::Files.get_range(), |key, value| {

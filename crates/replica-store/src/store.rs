@@ -84,15 +84,14 @@ impl ReplicaStore {
         config: StoreConfig,
     ) -> Result<(Arc<Self>, Recovered), StoreError> {
         let writer = recover_writer(disk, rows, config.clone())?;
-        let groups = writer.groups.iter().map(|(group, record)| SavedGroup {
-            group: *group,
-            raft_state: record.raft_state.clone(),
-            header: record.machine.as_ref().map(|machine| machine.header.clone()),
+        let groups = writer.groups.iter().map(|(&group, record)| {
+            let header = record.machine.as_ref().map(|machine| machine.header.clone());
+            Ok(SavedGroup { group, raft_state: writer.read_raft_state(group)?, header })
         });
         let recovered = Recovered {
             wal_replay_from: writer.metadata.wal_replay_from,
             minimum_next_sequence: writer.metadata.minimum_next_sequence,
-            groups: groups.collect(),
+            groups: groups.collect::<Result<_, StoreError>>()?,
         };
         let store = Self {
             committed: Mutex::new(Arc::new(writer.build_committed_state())),

@@ -14,8 +14,8 @@ use tailwater_types::{
 use crate::StoreError;
 use crate::hot_files::HotFiles;
 use crate::layout::{
-    FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_replicated_key,
-    get_fragment_range,
+    FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_group_key,
+    build_replicated_key, decode_raft_state, get_fragment_range,
 };
 use crate::store::{CommittedState, get_replicated_row};
 use crate::transaction::visit_rows_until;
@@ -41,7 +41,6 @@ pub enum HotReceipt {
 #[derive(Clone)]
 pub struct GroupView {
     pub(crate) group: GroupId,
-    /// Not the other groups' records: their Raft states can hold the node's whole log, once for each checkpoint.
     record: Option<Arc<GroupRecord>>,
     pub(crate) rows: Arc<dyn RowSnapshot>,
     _file_pins: Arc<[FilePin]>,
@@ -64,9 +63,10 @@ impl GroupView {
         self.get_machine().map(|machine| &machine.header)
     }
 
-    /// Returns the Raft state that was saved with this view, or `None` if the group has no checkpoint.
-    pub fn get_raft_state(&self) -> Option<&Bytes> {
-        self.get_record().map(|record| &record.raft_state)
+    /// Reads the Raft state that was saved with this view, or `None` if the group has no checkpoint.
+    pub fn get_raft_state(&self) -> Result<Option<Bytes>, StoreError> {
+        let read_state = |_| decode_raft_state(self.group, self.rows.get(&build_group_key(self.group))?);
+        self.get_record().map(read_state).transpose()
     }
 
     /// Returns whether this view holds everything that was checkpointed of `segment_id`.

@@ -13,7 +13,7 @@ use crate::hot_files::{ActiveFile, HotFiles};
 use crate::layout::{
     ChangeLink, FileId, FileRecord, FragmentId, FragmentRecord, Generation, GroupRecord, MachineRecord,
     Metadata, Table, TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key,
-    build_group_key, build_trim_key, get_file_contents_range, get_fragment_range,
+    build_group_key, build_trim_key, decode_raft_state, get_file_contents_range, get_fragment_range,
 };
 use crate::load::CheckpointLoad;
 use crate::store::CommittedState;
@@ -103,7 +103,7 @@ impl Writer {
                     None
                 }
             };
-            self.put_group(group, GroupRecord { raft_state, machine });
+            self.put_group(group, &raft_state, GroupRecord { machine });
         }
         if !targets.is_empty() {
             let key = build_trim_key(self.metadata.trim_queue.end);
@@ -239,9 +239,19 @@ impl Writer {
         self.detached_generations.push(generation);
     }
 
-    pub(crate) fn put_group(&mut self, group: GroupId, record: GroupRecord) {
-        self.transaction.put_row(build_group_key(group), &record);
+    pub(crate) fn put_group(&mut self, group: GroupId, raft_state: &Bytes, record: GroupRecord) {
+        let mut row = codec::encode(raft_state);
+        // Growing by default would double the buffer of a large Raft state.
+        let encoded_record = codec::encode(&record);
+        row.reserve_exact(encoded_record.len());
+        row.extend(encoded_record);
+        self.transaction.put_encoded(build_group_key(group), row.into());
         self.groups.insert(group, Arc::new(record));
+    }
+
+    /// Reads the Raft state of a group in `self.groups`.
+    pub(crate) fn read_raft_state(&self, group: GroupId) -> Result<Bytes, StoreError> {
+        decode_raft_state(group, self.transaction.get_row(&build_group_key(group))?)
     }
 
     /// Adds a fragment after all earlier ones of its segment.

@@ -16,6 +16,8 @@ const PREFETCH_ENTRY_COUNT: u64 = 256;
 const MAX_PREFETCH_LOAD_COUNT: usize = 2048;
 /// Decoding a larger entry twice costs more than its row miss.
 const MAX_PREFETCH_ENTRY_BYTES: usize = 64 << 10;
+/// Covers a name and the producer's fields. A large append on a slow link must not make other groups' writes wait.
+const MAX_COUNTED_PROPOSAL_BYTES: usize = 2 << 10;
 /// A replica with more committed entries to apply is lagging.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
 
@@ -34,6 +36,8 @@ pub(crate) struct ApplyProgress {
     is_receiving_entries: bool,
     /// Stops this replica until a restart. Skipping the entry could diverge, and a panic would stop all groups.
     has_undecodable_entry: bool,
+    /// This replica's part of the shard's total; see [`Group::account_unapplied_bytes`].
+    unapplied_bytes: usize,
 }
 
 impl ApplyProgress {
@@ -90,9 +94,36 @@ impl Group {
 
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
-        if context.memory.is_apply_paused() {
-            return false;
+        let has_more_work = !context.memory.is_apply_paused() && self.apply_batch(max_entry_count, context);
+        self.account_unapplied_bytes(context);
+        has_more_work
+    }
+
+    /// Estimates the size of the committed entries that wait to be applied, from the log's mean entry size.
+    /// A leader's uncommitted entries count half, up to [`MAX_COUNTED_PROPOSAL_BYTES`] each.
+    /// A replica that waits for a repair or a replacement counts nothing, so that it cannot stop the other groups.
+    pub(crate) fn account_unapplied_bytes(&mut self, context: &mut Context) {
+        let (log, commit_index) = (self.replica.get_log(), self.replica.get_commit_index());
+        let last_index = log.get_last().index;
+        let can_apply =
+            || !self.is_frozen() && !self.is_corrupt(context.now) && !self.apply.has_undecodable_entry;
+        let mut byte_count = 0;
+        if self.apply.applied_index < last_index && can_apply() {
+            let count_entries = |end: LogIndex, start| end.saturating_distance_from(start) as usize;
+            let entry_bytes = log.get_byte_count() / count_entries(last_index, log.get_base().index).max(1);
+            byte_count = entry_bytes * count_entries(commit_index, self.apply.applied_index);
+            if self.replica.is_leader() {
+                byte_count +=
+                    entry_bytes.min(MAX_COUNTED_PROPOSAL_BYTES) * count_entries(last_index, commit_index) / 2;
+            }
         }
+        context.memory.replace_unapplied_bytes(
+            std::mem::replace(&mut self.apply.unapplied_bytes, byte_count),
+            byte_count,
+        );
+    }
+
+    fn apply_batch(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
         let end_index =
             self.replica.get_commit_index().min(self.apply.applied_index + max_entry_count as u64);
         while self.apply.applied_index < end_index && !self.apply.has_undecodable_entry {

@@ -120,6 +120,7 @@ impl Group {
         self.apply.note_replacement(self.replica.get_commit_index());
         self.checkpoint.replacement = Some(Box::new(replacement));
         self.checkpoint.is_changed = true;
+        self.account_unapplied_bytes(context);
         // Queued responses may acknowledge state that the WAL will never record.
         context.output.discard_raft_messages(self.id);
         context.request_checkpoint_for(context.config.node_id, self.replica.get_log().get_membership());

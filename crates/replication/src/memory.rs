@@ -10,6 +10,10 @@ use crate::group::Context;
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
 /// Writes wait while more rows than this are loading.
 const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
+/// Writes wait while the entries that are not applied exceed the log budget divided by this. Their proposals,
+/// their row keys, each checkpoint's Raft states, and the row store's merges of those states all copy them.
+const UNAPPLIED_BUDGET_DIVISOR: usize = 8;
+const MIN_UNAPPLIED_BUDGET_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryPressure {
@@ -25,6 +29,8 @@ pub(crate) struct MemoryPressure {
     /// Whether committed entries wait until a checkpoint has freed memory. Applying an append to an
     /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
     is_apply_paused: bool,
+    /// The estimated size of the entries that wait for row loads or for slow followers.
+    unapplied_bytes: usize,
     /// Memory of the stored reads in progress.
     stored_read_bytes: usize,
     /// The part of `stored_read_bytes` that receipt lookups hold.
@@ -50,6 +56,11 @@ impl MemoryPressure {
 
     pub(crate) fn is_apply_paused(&self) -> bool {
         self.is_apply_paused
+    }
+
+    /// Changes one replica's part of `unapplied_bytes`.
+    pub(crate) fn replace_unapplied_bytes(&mut self, previous_bytes: usize, current_bytes: usize) {
+        self.unapplied_bytes = self.unapplied_bytes - previous_bytes + current_bytes;
     }
 }
 
@@ -110,6 +121,8 @@ impl Shard {
         let unsaved_bytes = context.machines.get_unsaved_bytes();
         context.memory.is_overloaded = unsaved_bytes > unsaved_budget_bytes
             || self.log_bytes > log_budget_bytes
+            || context.memory.unapplied_bytes
+                > (log_budget_bytes / UNAPPLIED_BUDGET_DIVISOR).max(MIN_UNAPPLIED_BUDGET_BYTES)
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES
             || self.row_loads.get_running_count() > MAX_PENDING_ROW_LOAD_COUNT;
         context.memory.defers_bulk_writes = unsaved_bytes > unsaved_budget_bytes / 2;

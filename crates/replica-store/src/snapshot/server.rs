@@ -185,13 +185,13 @@ fn read_response(
     page_bytes: usize,
     filter_raft_state: RaftStateFilter,
 ) -> Result<Response, StoreError> {
-    let Some(record) = view.get_record() else { return Ok(Response::NoCheckpoint) };
     Ok(match start {
         PageStart::Next(cursor) => Response::Continued { page: Page::read(view, &cursor, page_bytes)? },
         PageStart::First(base) => {
+            let Some(raft_state) = view.get_raft_state()? else { return Ok(Response::NoCheckpoint) };
             let cursor = Cursor::create_first(view, base)?;
             Response::Opened {
-                raft_state: filter_raft_state(&record.raft_state)?,
+                raft_state: filter_raft_state(&raft_state)?,
                 header: view.get_header().cloned(),
                 is_delta: cursor.base.is_some(),
                 page: Page::read(view, &cursor, page_bytes)?,

@@ -101,10 +101,11 @@ fn free_the_raft_states_of_other_groups_while_a_view_is_open() {
     let raft_state = Bytes::from(vec![1; 1000]);
     let other_group = GroupCheckpoint { raft_state: raft_state.clone(), ..build_removal(GroupId(1)) };
     write_groups(&store, vec![other_group, build_removal(GROUP)], 0);
-    let view = store.open_view(GROUP);
-    assert!(!raft_state.is_unique());
+    let views = [GROUP, GroupId(1)].map(|group| store.open_view(group));
+    assert!(raft_state.is_unique(), "the store or a view keeps a saved Raft state in memory");
     write_groups(&store, vec![build_removal(GroupId(1))], 0);
-    assert!(raft_state.is_unique() && view.get_raft_state().is_some());
+    assert!(views[0].get_raft_state().unwrap().is_some());
+    assert_eq!(views[1].get_raft_state().unwrap(), Some(raft_state));
 }
 
 #[test]

@@ -170,3 +170,31 @@ fn refuse_appends_when_the_only_quorum_includes_a_full_disk() {
     let reply = cluster.call_node(1, crate::cluster::build_append(0, 10));
     assert_eq!(reply, tailwater_types::Reply::Refused(tailwater_types::Unavailability::HotBudgetExhausted));
 }
+
+/// Each checkpoint copies the unapplied entries several times, so they must not fill the log's budget.
+#[test]
+fn bound_entries_that_wait_for_row_loads() {
+    const LOG_BUDGET_BYTES: usize = 16 << 20;
+    for slow_node in [1, 3] {
+        let mut cluster =
+            TestCluster::create_with(&NODES, |config| config.log_cache_bytes = LOG_BUDGET_BYTES);
+        cluster[slow_node].are_row_loads_hung = true;
+        let Request::Write(mut write) = build_append(0, 1) else { unreachable!() };
+        write.name = build_name("uncached");
+        cluster.send_request(1, 1, Request::Write(write));
+        for sequence in 0..24 {
+            cluster.send_request(1, 1, build_append(sequence, 256 << 10));
+        }
+        let raft_state_bytes = cluster[slow_node].run_checkpoint().len();
+        assert!(
+            (LOG_BUDGET_BYTES / 16..LOG_BUDGET_BYTES / 4).contains(&raft_state_bytes),
+            "node {slow_node} saved a Raft state of {raft_state_bytes} bytes"
+        );
+        cluster[slow_node].are_row_loads_hung = false;
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.append_bytes(1, 24, 1);
+        cluster.wait_until(|cluster| {
+            cluster[slow_node].get_status().applied_index == cluster[2].get_status().applied_index
+        });
+    }
+}

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use tailwater_replica_store::GroupView;
 use tailwater_replication::decode_applied_position;
 use tailwater_streams::RowSource;
-use tailwater_types::{GroupId, LogIndex, NodeId, RunId, SegmentId, codec};
+use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, RunId, SegmentId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterState, Invariant, require};
@@ -23,17 +23,18 @@ pub(super) struct Agreement {
     progress: FxHashMap<(GroupId, RunId), (LogIndex, SegmentId)>,
 }
 
-fn get_checkpointed_index(view: &GroupView) -> LogIndex {
-    view.get_raft_state()
-        .map_or(LogIndex::ZERO, |state| decode_applied_position(state).expect("Raft state decodes").index)
+/// Returns `None` if the row store cannot be read.
+fn read_checkpointed_position(view: &GroupView) -> Option<LogPosition> {
+    let position = view.get_raft_state().ok()?.map(|state| decode_applied_position(&state));
+    Some(position.transpose().expect("Raft state decodes").unwrap_or_default())
 }
 
 impl Agreement {
     fn compare_view(&mut self, process: &Process, group: GroupId, view: &GroupView) {
-        let (node, index) = (process.node_id, get_checkpointed_index(view));
+        let Some(position) = read_checkpointed_position(view) else { return };
+        let (node, index) = (process.node_id, position.index);
         let header = view.get_header().cloned().unwrap_or_default();
-        let position = view.get_raft_state().and_then(|state| decode_applied_position(state).ok());
-        let epoch = position.map_or(0, |position| tailwater_raft::get_epoch(position.term));
+        let epoch = tailwater_raft::get_epoch(position.term);
         let previous =
             self.progress.insert((group, process.run_id), (index, header.open_segment)).unwrap_or_default();
         if previous.0 != index
@@ -81,7 +82,8 @@ impl Invariant for Agreement {
     fn check_settled(&mut self, cluster: &Cluster, state: &ClusterState) -> Result<(), String> {
         for (group, replicas) in &state.groups {
             for replica in replicas {
-                let is_checkpointed = get_checkpointed_index(&replica.view) == replica.status.applied_index;
+                let is_checkpointed = read_checkpointed_position(&replica.view)
+                    .is_some_and(|position| position.index == replica.status.applied_index);
                 require!(is_checkpointed, "node {} has not checkpointed group {group}", replica.node);
             }
         }
