@@ -36,12 +36,18 @@ MUTATIONS: dict[str, Mutation] = {
     "forks": lambda o: has_read_data(o) and o.offset == 0 and replace(o, data=b"!" + o.data[1:]),
     "documented_responses": lambda o: replace(o, status=400, code="offset_beyond_tail"),
     "answer_time": lambda o: replace(o, end_time=o.end_time + o.excused_seconds + 33),
+    "answer_time: timeout": lambda o: replace(o, status=0, code="timeout"),
 }
 
 
+def list_mutation_names(check_name: str) -> list[str]:
+    """A check's first mutation has its name, and the others add a colon and a description."""
+    return [check_name, *(name for name in MUTATIONS if name.startswith(f"{check_name}:"))]
+
+
 def detect_mutation(name: str, streams: list[Stream]) -> bool:
-    """Returns whether check `name` rejects a mutation of a stream that it otherwise accepts."""
-    check, attempt_count = CHECKS[name], 0
+    """Returns whether its check rejects mutation `name` of a stream that it otherwise accepts."""
+    check, attempt_count = CHECKS[name.partition(":")[0]], 0
     for stream in streams:
         results = [is_satisfied for is_satisfied, _ in check(StreamChecker(stream))]
         for index, operation in enumerate(stream.operations if results and all(results) else []):

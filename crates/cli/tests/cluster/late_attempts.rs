@@ -135,6 +135,10 @@ fn keep_every_write_out_of_later_incarnations() {
         stream.trim(OffsetToken::parse("1").unwrap()).await.unwrap();
         stream.close(CloseReason::Failed).await.unwrap();
         stream.delete().await.unwrap();
+        let methods: Vec<_> =
+            proxy.requests.lock().unwrap().iter().map(|request| request.method.clone()).collect();
+        let lookup_count = methods.iter().filter(|method| *method == "HEAD").count();
+        assert_eq!((lookup_count, methods.len()), (3, 6), "each write has one lookup: {methods:?}");
         stream.purge().await.unwrap();
         requests.extend(proxy.take_requests());
 

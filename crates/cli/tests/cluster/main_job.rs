@@ -18,11 +18,19 @@ fn append_model_output(stream: &mut RecordedStream, node_index: usize) {
 #[test]
 fn run_main_job_with_default_group_count() {
     let mut cluster = start_cluster(ClusterOptions { group_count: 3072, ..build_tiering_options() });
-    assert_eq!(cluster.get_cluster_status(2)["groups_total"], 3072);
+    let status = cluster.get_cluster_status(2);
+    assert_eq!(status["groups_total"], 3072);
     // `dev` has seen a leader in every group, but a later status omits those whose leadership is being transferred.
     let get_election_count = |index| cluster.get_metric(index, "tailwater_raft_elections_won_total");
     let election_count: f64 = (0..3).map(get_election_count).sum();
     assert!(election_count >= 3072.0, "dev was ready after {election_count} elections");
+    let get_transfer_count = |index| cluster.get_metric(index, "tailwater_raft_transfers_total");
+    let transfer_count: f64 = (0..3).map(get_transfer_count).sum();
+    let omitted_count = 3072.0 - status["groups_available"].as_f64().unwrap();
+    assert!(
+        omitted_count <= transfer_count,
+        "{omitted_count} groups lack a leader after {transfer_count} transfers"
+    );
     cluster.wait_until_ready();
 
     let mut stream = RecordedStream::create(&cluster, 0, "chat/42");

@@ -71,7 +71,9 @@ fn verify_interrupted_stop_with_its_marker() {
             drop(processes);
             let (original, copy) = (machines[1].copy_disk(), copy_to_new_machine(&machines[1]));
             assert_eq!(get_startup_trust(&mut launcher, &original).await, Trust::Verified, "{sync_count}");
-            assert_ne!(get_startup_trust(&mut launcher, &copy).await, Trust::Verified, "{sync_count}");
+            // The record of the clean stop takes two syncs. With it, the copy loses the claim to the original.
+            let expected_trust = if sync_count < 2 { Trust::Unverified } else { Trust::Lost };
+            assert_eq!(get_startup_trust(&mut launcher, &copy).await, expected_trust, "{sync_count}");
         });
     }
 }

@@ -120,3 +120,39 @@ fn check_ready(agent: &Agent, node: &Member) -> anyhow::Result<()> {
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// Runs [`check_ready`] against a server that answers one request with a status of `available_count` groups.
+    fn check_status(available_count: u32) -> anyhow::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let node = Member {
+            id: 1,
+            name: "node-1".into(),
+            http_address: listener.local_addr().unwrap(),
+            has_tls: false,
+            data_directory: Default::default(),
+            command: Vec::new(),
+        };
+        std::thread::spawn(move || {
+            let (mut connection, _) = listener.accept().unwrap();
+            BufReader::new(&connection).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let body =
+                json!({ "initialized": true, "groups_total": 3072, "groups_available": available_count });
+            let body = body.to_string();
+            write!(connection, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+        });
+        check_ready(&Agent::config_builder().proxy(None).build().into(), &node)
+    }
+
+    #[test]
+    fn require_leader_in_every_group() {
+        assert_eq!(check_status(3071).unwrap_err().to_string(), "node-1 sees 3071 of 3072 groups");
+        check_status(3072).unwrap();
+    }
+}
