@@ -16,6 +16,7 @@ from history import Kind, Operation, ProducerTuple, Stream
 TRANSPORT_ERRORS = (OSError, asyncio.IncompleteReadError)
 CONNECT_TIMEOUT_SECONDS = 2
 MAX_IDLE_CONNECTION_COUNT = 200
+WRITE_CHUNK_BYTES = 128 << 10
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
@@ -71,6 +72,14 @@ async def read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> As
         yield piece
 
 
+async def write_chunks(writer: asyncio.StreamWriter, data: memoryview) -> None:
+    """The transport copies what it cannot send, which would take gigabytes for thousands of large bodies."""
+    with contextlib.suppress(*TRANSPORT_ERRORS):
+        for start in range(0, len(data), WRITE_CHUNK_BYTES):
+            await writer.drain()
+            writer.write(data[start : start + WRITE_CHUNK_BYTES])
+
+
 class Client:
     def __init__(self, endpoints: list[str], timeout_seconds: float) -> None:
         self.endpoints = endpoints
@@ -104,8 +113,12 @@ class Client:
         lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         host = urlsplit(operation.endpoint).netloc
         head = f"{request} HTTP/1.1\r\nhost: {host}\r\ncontent-length: {len(body)}\r\n{lines}\r\n"
+        # A refusal can arrive before the body is sent.
+        upload = None
         try:
-            writer.write(head.encode() + body)
+            writer.write(head.encode() + body[:WRITE_CHUNK_BYTES])
+            if len(body) > WRITE_CHUNK_BYTES:
+                upload = asyncio.create_task(write_chunks(writer, memoryview(body)[WRITE_CHUNK_BYTES:]))
             status_line, *fields = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")[:-2]
             response.status = int(status_line.split()[1])
             for name, _, value in (line.partition(":") for line in fields):
@@ -120,6 +133,8 @@ class Client:
         finally:
             idle_connections = self.idle_connections[operation.endpoint]
             is_reusable = response.is_complete and response.headers.get("connection") != "close"
+            if upload and upload.cancel():
+                is_reusable = False
             if is_reusable and len(idle_connections) < MAX_IDLE_CONNECTION_COUNT:
                 idle_connections.append((reader, writer))
             else:

@@ -20,7 +20,6 @@ MAX_TTL_SECONDS = 100 * 365 * 86400
 MAX_TIMER_DELAY_SECONDS = 6
 PADDING_BYTES = 63_000
 """Leaves room for the other fields in a head or a batch item's line of 64 KiB."""
-LARGE_REQUEST_COUNT = 12
 WRITER_TIMEOUT_SECONDS = 5
 RETRYABLE_STATUSES = (503, 504)
 TEXT_HEADERS = {"content-type": "text/plain"}
@@ -98,11 +97,16 @@ async def check_limits(client: Client, report: Report, request_count: int) -> No
             for _ in indexes
         ),
         "batch line": [build_batch(PADDING_BYTES, 1)] * request_count,
-        "batch items": [build_batch(0, MAX_BATCH_ITEM_COUNT)] * LARGE_REQUEST_COUNT,
-        "body": [(append, TEXT_HEADERS, b"x" * MAX_BODY_BYTES)] * LARGE_REQUEST_COUNT,
     }
     for subject, requests in bursts.items():
         await check_burst(client, report, subject, requests)
+
+
+async def check_large_requests(client: Client, report: Report, request_count: int) -> None:
+    """Appends to a stream that `check_limits` has created."""
+    await check_burst(client, report, "batch items", [build_batch(0, MAX_BATCH_ITEM_COUNT)] * request_count)
+    append = "POST /v1/stream/limits/text", TEXT_HEADERS, b"x" * MAX_BODY_BYTES
+    await check_burst(client, report, "body", [append] * request_count)
 
 
 async def check_writer_timeouts(client: Client, report: Report, stream_count: int) -> None:

@@ -21,13 +21,14 @@ from client import Client
 from cluster import ALL_FAULTS, MEMORY_BUDGET_BYTES, SHORT_FAULTS, WAIT_TIMEOUT_SECONDS, Cluster
 from erasure import check_erasure, create_canary
 from history import Stream
-from limits import check_limits, check_writer_timeouts
-from mutations import detect_mutation
+from limits import check_large_requests, check_limits, check_writer_timeouts
+from mutations import detect_mutation, list_mutation_names
 from workload import Workload
 
 LOCAL_TIMEOUT_SECONDS = 40
 """The promised 30 s, plus a long-poll's wait and the longest pause of a node. The check is exact."""
 BURST_REQUEST_COUNT = 3000
+SHORT_LARGE_REQUEST_COUNT = 12
 REMOTE_TIMEOUT_SECONDS = 25
 EXPECTED_CODES = ["overloaded", "hot_budget_exhausted", "no_leader", "outcome_unknown"]
 """A local run without one of these has not exercised the corresponding promise."""
@@ -51,12 +52,14 @@ async def record_history(
         batches.result()
 
 
-async def check_bursts(cluster: Cluster, report: Report) -> None:
+async def check_bursts(cluster: Cluster, report: Report, large_request_count: int) -> None:
     client = Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS)
     try:
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             await check_writer_timeouts(client, report, BURST_REQUEST_COUNT)
             await check_limits(client, report, BURST_REQUEST_COUNT)
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            await check_large_requests(client, report, large_request_count)
     except TimeoutError:
         report.add_results("limits", "the bursts", [(False, f"exceeded {WAIT_TIMEOUT_SECONDS} s")])
 
@@ -82,7 +85,8 @@ def record_local_history(arguments: argparse.Namespace, directory: Path, report:
         if not report.violations["recovery"]:
             report.add_results("erasure", "canary", check_erasure(cluster, *samples))
             cluster.wait_until_replicated()
-            asyncio.run(check_bursts(cluster, report))
+            large_request_count = SHORT_LARGE_REQUEST_COUNT if arguments.short else BURST_REQUEST_COUNT
+            asyncio.run(check_bursts(cluster, report, large_request_count))
             cluster.wait_until_replicated()
     finally:
         cluster.stop_cluster()
@@ -115,7 +119,7 @@ def check_history(streams: list[Stream], names: list[str], report: Report) -> No
 
 
 def check_mutations(streams: list[Stream], names: list[str], report: Report) -> None:
-    for name in names:
+    for name in (name for check_name in names for name in list_mutation_names(check_name)):
         report.add_results("mutations_detected", name, [(detect_mutation(name, streams), "not detected")])
 
 
