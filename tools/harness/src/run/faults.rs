@@ -31,6 +31,10 @@ pub enum Fault {
     Pause,
     /// One node's WAL and checkpoint threads stop
     HungDisk,
+    /// One node's limit on open files falls to about the number that it has open
+    DescriptorLimit,
+    /// Nobody reads one node's standard error, and its pipe is full
+    StalledLog,
     /// One node loses its links to all others, but not to the clients
     Isolate,
     /// One node cannot send, or cannot receive
@@ -148,7 +152,10 @@ impl<'a> FaultInjector<'a> {
         let second_fault = *faults.choose(&mut self.rng).expect("faults is not empty");
         let is_membership_change = matches!(fault, Fault::Drain | Fault::Replace);
         let can_be_second = !(second_fault.is_data_loss()
-            || matches!(second_fault, Fault::Drain | Fault::OtherPrefix | Fault::ClusterCopy)
+            || matches!(
+                second_fault,
+                Fault::Drain | Fault::OtherPrefix | Fault::ClusterCopy | Fault::DescriptorLimit
+            )
             || (second_fault.is_reboot() && self.has_removed_voter));
         if can_be_second && (is_membership_change || self.rng.random_bool(0.4)) {
             self.sleep_milliseconds(0..1_500);
@@ -207,6 +214,12 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Pause => self.cluster.send_signal(node, Signal::STOP),
             Fault::HungDisk => self.stop_disk_threads(node)?,
+            Fault::DescriptorLimit => self.limit_descriptors(node)?,
+            Fault::StalledLog => {
+                if let Some(process) = &self.cluster.nodes[node] {
+                    process.stall_log_reader().context("cannot fill the pipe of the log")?;
+                }
+            }
             Fault::Isolate => self.set_node_links(node, LinkFault::Hold),
             Fault::OneWay => self.cut_one_direction(node),
             Fault::Partial => {
@@ -268,6 +281,15 @@ impl<'a> FaultInjector<'a> {
                 .write_note(format!("node {node} has no WAL thread; checkpoint threads: {has_workers}"));
         }
         Ok(())
+    }
+
+    fn limit_descriptors(&mut self, node: usize) -> anyhow::Result<()> {
+        // A node that is starting may exit without a free descriptor.
+        self.cluster.wait_until_ready()?;
+        let percent = self.rng.random_range(50..=110);
+        self.history.write_note(format!("node {node} may have {percent}% of its open files"));
+        let process = self.cluster.nodes[node].as_mut().context("the node is down")?;
+        process.limit_descriptors(percent).context("cannot set the limit on open files")
     }
 
     fn cut_one_direction(&mut self, node: usize) {

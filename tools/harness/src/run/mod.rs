@@ -8,6 +8,7 @@ mod disk;
 mod duplicate;
 mod faults;
 pub mod latency;
+mod log_pipe;
 mod network;
 mod process;
 mod scenarios;

@@ -3,29 +3,45 @@
 use std::fs;
 use std::io;
 use std::ops::{Deref, DerefMut};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit, set_parent_process_death_signal};
 use tailwater_process::{ChildProcess, read_log_tail};
+
+use super::log_pipe::LogPipe;
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
 /// Killed when it is dropped, and when the thread that started it ends.
 pub struct Process {
     child: ChildProcess,
+    log_pipe: LogPipe,
     stopped_threads: Vec<libc::pid_t>,
+    /// The limit on open files before [`Self::limit_descriptors`].
+    original_descriptor_limit: Option<Rlimit>,
 }
 
 impl Process {
     /// Appends the process's output to `log_path`.
     pub fn start(command: &mut Command, log_path: &Path) -> anyhow::Result<Self> {
-        // SAFETY: the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(Self { child: ChildProcess::start(command, log_path)?, stopped_threads: Vec::new() })
+        let (log_pipe, writer) = LogPipe::open(log_path)?;
+        let descriptor = writer.as_raw_fd();
+        // SAFETY: the closure only makes system calls, and `writer` stays open until the process has started.
+        unsafe {
+            command.pre_exec(move || {
+                if libc::dup2(descriptor, libc::STDERR_FILENO) < 0 {
+                    return Err(io::Error::last_os_error());
+                }
+                Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+            })
+        };
+        let child = ChildProcess::start(command, log_path)?;
+        Ok(Self { child, log_pipe, stopped_threads: Vec::new(), original_descriptor_limit: None })
     }
 
     /// Returns a field of `/proc/PID/status` in bytes, such as `VmRSS`, or zero if the process has ended.
@@ -43,7 +59,10 @@ impl Process {
         Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32
     }
 
-    pub fn read_log_tail(&self) -> String {
+    pub fn read_log_tail(&mut self) -> String {
+        if self.get_exit_status().is_some() {
+            self.log_pipe.wait_for_end();
+        }
         read_log_tail(self.get_log_path(), LOG_TAIL_LINE_COUNT)
     }
 
@@ -75,8 +94,34 @@ impl Process {
         Ok(self.stopped_threads.len() - earlier_count)
     }
 
-    /// Undoes [`Self::stop_threads`] and SIGSTOP.
+    /// Lowers the limit on open files to `percent` of those that are open.
+    pub fn limit_descriptors(&mut self, percent: u64) -> io::Result<()> {
+        let open_count = fs::read_dir(format!("/proc/{}/fd", self.get_pid()))?.count() as u64;
+        let limit = Rlimit { current: Some(open_count * percent / 100), ..getrlimit(Resource::Nofile) };
+        let original_limit = self.set_descriptor_limit(limit)?;
+        self.original_descriptor_limit.get_or_insert(original_limit);
+        Ok(())
+    }
+
+    /// Returns the previous limit.
+    fn set_descriptor_limit(&self, limit: Rlimit) -> io::Result<Rlimit> {
+        let pid = Pid::from_raw(self.get_pid() as i32).expect("a child's ID is positive");
+        Ok(prlimit(Some(pid), Resource::Nofile, limit)?)
+    }
+
+    /// Blocks the process's next write to its standard error.
+    pub fn stall_log_reader(&self) -> io::Result<()> {
+        self.log_pipe.stall_reader(self.get_pid())
+    }
+
+    /// Undoes [`Self::stop_threads`], [`Self::limit_descriptors`], [`Self::stall_log_reader`] and SIGSTOP.
     pub fn resume_threads(&mut self) {
+        if let Some(limit) =
+            self.original_descriptor_limit.take().filter(|_| self.get_exit_status().is_none())
+        {
+            self.set_descriptor_limit(limit).expect("an unreaped child accepts its original limit");
+        }
+        self.log_pipe.resume_reader();
         self.release_threads();
         self.send_signal(Signal::CONT);
     }
@@ -108,6 +153,7 @@ impl DerefMut for Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.send_signal(Signal::KILL);
+        self.log_pipe.resume_reader();
         self.release_threads();
     }
 }
