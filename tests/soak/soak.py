@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -46,6 +47,29 @@ def send_request(url: str, body: object = None) -> bytes:
         urllib.request.Request(url, data, method="PUT" if data else "GET"), timeout=30
     ) as response:
         return bytes(response.read())
+
+
+@contextlib.contextmanager
+def start_cluster(
+    program: str, group_count: int, port: int, settings: list[str], data_directory: Path | None = None
+) -> Iterator[tuple[dict[str, Any], list[subprocess.Popen[Any]]]]:
+    """Yields the `cluster.json` of `tailwater dev`, and the list of processes to terminate afterwards."""
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = data_directory or Path(temporary_directory)
+        options = [f"--data-dir={directory}", f"--groups={group_count}", f"--port={port}"]
+        options += [f"--set={setting}" for setting in settings]
+        processes = [subprocess.Popen([program, "dev", *options], stdout=subprocess.DEVNULL)]
+        try:
+            cluster_path = directory / "cluster.json"
+            while not cluster_path.exists():
+                if processes[0].poll() is not None:
+                    raise SystemExit("tailwater dev exited before the cluster was ready")
+                time.sleep(0.2)
+            yield json.loads(cluster_path.read_text()), processes
+        finally:
+            for process in reversed(processes):
+                process.terminate()
+                process.wait()
 
 
 def measure_directory_bytes(directory: Path) -> int:
@@ -126,26 +150,10 @@ def main() -> None:
     ]:
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        settings = [
-            f"--set={setting}" for setting in [*SETTINGS, f"streams.retention={arguments.retention}s"]
-        ]
-        options = ["--data-dir", directory, "--groups", str(arguments.groups), "--port", str(arguments.port)]
-        processes = [
-            subprocess.Popen([arguments.program, "dev", *options, *settings], stdout=subprocess.DEVNULL)
-        ]
-        try:
-            cluster_path = Path(directory) / "cluster.json"
-            while not cluster_path.exists():
-                if processes[0].poll() is not None:
-                    raise SystemExit("tailwater dev exited before the cluster was ready")
-                time.sleep(0.2)
-            print("| Time | Resident MiB | WAL MiB | Hot MiB | Rows MiB | Bucket MiB | Objects |")
-            run_load(arguments, json.loads(cluster_path.read_text()), processes)
-        finally:
-            for process in reversed(processes):
-                process.terminate()
-                process.wait()
+    settings = [*SETTINGS, f"streams.retention={arguments.retention}s"]
+    with start_cluster(arguments.program, arguments.groups, arguments.port, settings) as (cluster, processes):
+        print("| Time | Resident MiB | WAL MiB | Hot MiB | Rows MiB | Bucket MiB | Objects |")
+        run_load(arguments, cluster, processes)
 
 
 if __name__ == "__main__":
