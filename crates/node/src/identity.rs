@@ -25,6 +25,8 @@ pub(crate) struct Identity {
     pub needs_bootstrap: bool,
     /// See [`tailwater_placement::Member::admission_version`].
     pub admission_version: MapVersion,
+    /// Tells the directory and its copies from an empty replacement: the run that joined the cluster. Zero before version 3.
+    pub directory_id: u64,
 }
 
 /// Returns the number of replicas of each group in the cluster that `disk` belongs to, if any.
@@ -56,7 +58,7 @@ impl Identity {
         if let Ok((node_id, descriptor, needs_bootstrap)) =
             (FileFormat { version: 2, ..FORMAT }).decode(content)
         {
-            return Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0 });
+            return Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0, directory_id: 0 });
         }
         let Ok((node_id, fields, needs_bootstrap)) = (FileFormat { version: 1, ..FORMAT }).decode(content)
         else {
@@ -72,7 +74,7 @@ impl Identity {
             restore_source,
             bootstrap_layout,
         };
-        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0 })
+        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0, directory_id: 0 })
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {

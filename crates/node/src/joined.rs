@@ -83,6 +83,7 @@ impl JoinedNode {
         let marker_id = environment
             .marker
             .select_owner(self.cluster.descriptor.cluster_id, self.node.config.node_id, environment.run_id)
+            .and_then(|_| environment.marker.select_directory(self.identity.directory_id, environment.run_id))
             .map_err(NodeError::wrap_io_error("open the freshness marker"))?;
         self.stop_claims.claim_clean_stop(url, endpoint, marker_id).await
     }

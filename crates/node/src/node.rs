@@ -103,8 +103,13 @@ impl Node {
             let node_id = local.config.node_id;
             let member = map.as_ref().and_then(|map| map.members.get(&node_id));
             let admission_version = member.map_or(0, |member| member.admission_version);
-            let identity =
-                Identity { node_id, descriptor, needs_bootstrap: is_initial_voter, admission_version };
+            let identity = Identity {
+                node_id,
+                descriptor,
+                needs_bootstrap: is_initial_voter,
+                admission_version,
+                directory_id: local.environment.run_id.0,
+            };
             identity.save(&*local.environment.disk)?;
             tracing::info!(%cluster_id, is_initial_voter, "joined cluster");
             local.admission_version.get_or_init(|| admission_version);

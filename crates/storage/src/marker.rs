@@ -37,6 +37,13 @@ pub trait FreshnessMarker: Send + Sync {
     /// Returns the marker's ID: the `run_id` of the first such call since the last reboot.
     fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId>;
 
+    /// Tells the selected marker which data directory uses it. Copies of a directory have its `directory_id`, and an
+    /// empty replacement has another. A change has the effect of a reboot, because a position says nothing about
+    /// another directory's WAL.
+    ///
+    /// Returns the marker's ID, which is `run_id` after a change.
+    fn select_directory(&self, directory_id: u64, run_id: RunId) -> io::Result<RunId>;
+
     /// Returns the position stored since the last reboot, if any.
     fn load_position(&self) -> Option<WalPosition>;
 
@@ -48,6 +55,7 @@ pub trait FreshnessMarker: Send + Sync {
 #[derive(Debug, Default)]
 pub struct MemoryMarker {
     id: Mutex<Option<RunId>>,
+    directory_id: Mutex<Option<u64>>,
     position: Mutex<Option<WalPosition>>,
 }
 
@@ -66,6 +74,13 @@ impl MemoryMarker {
 
 impl FreshnessMarker for MemoryMarker {
     fn select_owner(&self, _: ClusterId, _: NodeId, run_id: RunId) -> io::Result<RunId> {
+        Ok(*self.id.lock().get_or_insert(run_id))
+    }
+
+    fn select_directory(&self, directory_id: u64, run_id: RunId) -> io::Result<RunId> {
+        if self.directory_id.lock().replace(directory_id).is_some_and(|previous| previous != directory_id) {
+            self.clear_position();
+        }
         Ok(*self.id.lock().get_or_insert(run_id))
     }
 
@@ -271,6 +286,22 @@ impl FreshnessMarker for MappedMarker {
         Ok(RunId(self.get_layout().id.load(Ordering::SeqCst)))
     }
 
+    fn select_directory(&self, directory_id: u64, run_id: RunId) -> io::Result<RunId> {
+        let layout = self.get_layout();
+        // A second record holds the directory's ID as its own.
+        let owner_hash = xxh3_64(&layout.owner_hash.load(Ordering::SeqCst).to_le_bytes()) | 1;
+        let (mapping, index) =
+            self.run_exclusively(|| self.acquire_record(owner_hash, RunId(directory_id)))?;
+        let saved_directory_id = &get_records(&mapping)[index].id;
+        if saved_directory_id.load(Ordering::SeqCst) != directory_id {
+            // The earlier ID must not resume a claim without the position that reveals a rollback.
+            layout.id.store(run_id.0, Ordering::SeqCst);
+            layout.store_count.store(0, Ordering::SeqCst);
+            saved_directory_id.store(directory_id, Ordering::SeqCst);
+        }
+        Ok(RunId(layout.id.load(Ordering::SeqCst)))
+    }
+
     fn load_position(&self) -> Option<WalPosition> {
         self.get_layout().load_position()
     }
@@ -315,6 +346,21 @@ mod tests {
             assert_eq!((marker.load_position(), id), (Some(build_position(run_id)), RunId(run_id)));
         }
         assert_eq!(select_marker(file.path(), b"reboot", owners[0], 9).unwrap().1, RunId(9));
+    }
+
+    #[test]
+    fn retain_position_until_directory_changes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let position = WalPosition { sequence: 5, run_id: RunId(6) };
+        let start_run = |(directory_id, run_id)| {
+            let (marker, _) = select_marker(file.path(), b"boot", (1, 1), run_id).unwrap();
+            let state =
+                (marker.select_directory(directory_id, RunId(run_id)).unwrap().0, marker.load_position());
+            marker.store_position(position);
+            state
+        };
+        let states = [(0, 1), (0, 2), (9, 3), (9, 4), (0, 5)].map(start_run);
+        assert_eq!(states, [(1, None), (1, Some(position)), (3, None), (3, Some(position)), (5, None)]);
     }
 
     #[test]

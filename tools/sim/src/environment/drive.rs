@@ -118,6 +118,10 @@ impl FreshnessMarker for InterruptibleMarker {
         self.marker.select_owner(cluster_id, node_id, run_id)
     }
 
+    fn select_directory(&self, directory_id: u64, run_id: RunId) -> io::Result<RunId> {
+        self.marker.select_directory(directory_id, run_id)
+    }
+
     fn load_position(&self) -> Option<WalPosition> {
         self.marker.load_position()
     }
