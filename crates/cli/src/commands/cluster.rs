@@ -138,7 +138,8 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Status { json: false } => format_status(&client.get_status()?),
         Operation::ClaimBucket { accept_loss } => format_status(&client.claim_bucket(accept_loss)?),
         Operation::Resume => {
-            client.post_operation("resume", json!({}))?;
+            // A slow store extends its checks.
+            client.post_operation("resume", json!({}), BULK_REQUEST_TIMEOUT)?;
             "The cluster now serves, even if its bucket could not be checked.".into()
         }
         Operation::Drain(args) => {
@@ -207,15 +208,19 @@ impl ClusterClient {
         }
     }
 
-    fn post_operation(&self, operation: &str, request: Value) -> anyhow::Result<Value> {
+    fn post_operation(&self, operation: &str, request: Value, timeout: Duration) -> anyhow::Result<Value> {
         let url = format!("{}/{operation}", self.base_url);
-        let result = self.agent.post(&url).content_type("application/json").send(request.to_string());
+        let builder = self.agent.post(&url).config().timeout_global(Some(timeout)).build();
+        let result = builder.content_type("application/json").send(request.to_string());
         Ok(serde_json::from_str(&read_body(result).with_context(|| format!("POST {url} failed"))?)?)
     }
 
     fn trust_disk(&self, node: u32, skip_bucket_check: bool) -> anyhow::Result<String> {
-        let response = self
-            .post_operation("trust-disk", json!({ "node": node, "skip_bucket_check": skip_bucket_check }))?;
+        let response = self.post_operation(
+            "trust-disk",
+            json!({ "node": node, "skip_bucket_check": skip_bucket_check }),
+            REQUEST_TIMEOUT,
+        )?;
         Ok(format!("Node {node} now votes with {} unverified replicas.", response["replica_count"]))
     }
 

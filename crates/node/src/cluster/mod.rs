@@ -140,15 +140,6 @@ impl ClusterView {
         self.find_live_coordinator().map(|coordinator| coordinator.node)
     }
 
-    /// Returns the addresses of all members but this node.
-    pub(crate) fn list_other_member_addresses(&self) -> Vec<String> {
-        let (map, addresses) = (self.get_map(), &self.node.addresses);
-        let peers = map.iter_members().filter(|&(node, _)| node != self.node.config.node_id);
-        peers
-            .map(|(node, member)| addresses.find_address(node).unwrap_or_else(|| member.address.clone()))
-            .collect()
-    }
-
     fn find_live_coordinator(&self) -> Option<Coordinator> {
         let (node, map) = (self.node.config.node_id, self.get_map());
         let own_term = self.coordination.lock().as_ref().map(|coordination| coordination.term);

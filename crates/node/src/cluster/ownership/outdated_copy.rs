@@ -4,11 +4,14 @@
 //! are probably as old, and only their voters have not published since. So the whole cluster is superseded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::UploadHistory;
 use tailwater_types::{GroupId, NodeId};
+use tokio::time::{sleep, timeout};
 
+use super::permit::RETRY_INTERVAL;
 use super::{OwnershipService, ServingPermit};
 use crate::control::ControlRequest;
 use crate::directory_check::SuspectedReplicas;
@@ -16,7 +19,7 @@ use crate::directory_check::SuspectedReplicas;
 /// What the published WAL positions show about a node's data directory.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryReport {
-    /// Whether the directory lacks a position, and this run has had no permit.
+    /// Whether the directory lacks a position, and this run has had no permit or a replica still depends on it.
     is_outdated: bool,
     /// Absent while a replica depends on an answer that the bucket has not given yet.
     suspected_replicas: Option<SuspectedReplicas>,
@@ -26,7 +29,8 @@ impl OwnershipService {
     /// Answers [`ControlRequest::CheckOutdated`].
     pub(crate) fn build_directory_report(&self) -> DirectoryReport {
         DirectoryReport {
-            is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true),
+            is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
+                || self.directory_check.is_outdated(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
         }
     }
@@ -36,22 +40,30 @@ impl OwnershipService {
         self.ownership.knowledge.lock().is_directory_outdated.get_or_insert(is_outdated);
     }
 
-    /// Returns whether a reachable peer has an outdated directory and no permit.
-    pub(super) async fn find_outdated_peer(&self) -> bool {
-        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes(&self.cluster.list_other_member_addresses(), &request).await;
-        results
-            .into_iter()
-            .flatten()
-            .any(|report: Option<DirectoryReport>| report.is_some_and(|report| report.is_outdated))
+    /// Returns whether a reachable member has [`DirectoryReport::is_outdated`].
+    pub(super) async fn find_outdated_member(&self) -> bool {
+        self.collect_directory_reports().await.values().flatten().any(|report| report.is_outdated)
+    }
+
+    /// Returns whether the bucket has answered the directory checks of all running members within `max_duration`.
+    pub(super) async fn wait_for_directory_checks(&self, max_duration: Duration) -> bool {
+        let is_pending = |report: &DirectoryReport| report.suspected_replicas.is_none();
+        let wait = async {
+            while self.collect_directory_reports().await.values().flatten().any(is_pending) {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(max_duration, wait).await.is_ok()
     }
 
     /// Returns the report of each reachable member, or `None` for one that is starting.
     async fn collect_directory_reports(&self) -> BTreeMap<NodeId, Option<DirectoryReport>> {
         let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
-        let peers = map.iter_members().map(|(node, _)| node).filter(|&node| node != own_node);
-        let (peers, addresses): (Vec<_>, Vec<_>) =
-            peers.filter_map(|node| Some((node, self.node.addresses.find_address(node)?))).unzip();
+        let (peers, addresses): (Vec<_>, Vec<_>) = (map.iter_members().filter(|&(node, _)| node != own_node))
+            .map(|(node, member)| {
+                (node, self.node.addresses.find_address(node).unwrap_or_else(|| member.address.clone()))
+            })
+            .unzip();
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
         let results = self.node.call_nodes(&addresses, &request).await;
         let reports = peers.into_iter().zip(results).filter_map(|(node, result)| Some((node, result.ok()?)));

@@ -11,16 +11,20 @@
 use std::time::Duration;
 
 use tailwater_placement::MemberState;
-use tailwater_tiering::{Arbiter, Heartbeat, OwnerRecords, OwnerSessionId};
+use tailwater_tiering::{Arbiter, Heartbeat, OwnerListing, OwnerRecords, OwnerSessionId, get_answer_delay};
 use tailwater_types::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{BucketOwnership, OwnershipMessage, OwnershipService};
 use crate::Impairment;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// `cluster resume` waits this long for a listing of the bucket, and then serves without one.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// `cluster resume` waits this long for an answer of the bucket, and then serves without one.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// It repeats a failed listing for this long.
+const PROBE_RETRY_DURATION: Duration = Duration::from_secs(2);
+/// If the bucket answers, it waits this long for the nodes' directory checks, and longer with a slow store.
+const DIRECTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// If the bucket answers, `cluster resume` gives the own coordinator and that of another copy this long.
 const RESUME_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
 
@@ -96,26 +100,52 @@ impl BucketOwnership {
 }
 
 impl OwnershipService {
-    /// Grants the permit for `cluster resume`. Returns false if the bucket shows another copy of the cluster.
+    /// Grants the permit for `cluster resume`. Returns false if the bucket shows another copy of the cluster or an
+    /// outdated directory, or if it answers here while a directory check is still pending.
     pub(crate) async fn resume_serving(&self) -> bool {
-        let records = OwnerRecords::new(&self.tiering);
-        let run_challenge = async {
-            let earlier = timeout(LISTING_TIMEOUT, retry_request(|| records.list_records())).await.ok()?;
-            // Without the catalog, this may be an absent mount.
-            self.binding.verify_catalog(LISTING_TIMEOUT).await.then_some(())?;
-            let session_id = OwnerSessionId(self.node.generate_random_number());
-            records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION).await.ok()
-        };
-        if self.ownership.get_serving_permit() == ServingPermit::Pending
-            && timeout(3 * RESUME_CHALLENGE_DURATION, run_challenge).await == Ok(Some(true))
-        {
-            // If the own coordinator wrote the heartbeat, its next listing grants the permit.
-            sleep(LISTING_TIMEOUT).await;
-            return self.ownership.get_serving_permit() == ServingPermit::Granted;
+        let start_time = Instant::now();
+        if let Some(earlier) = self.probe_bucket().await {
+            let probe_duration = start_time.elapsed();
+            let (is_only_copy, are_checks_finished) = futures::join!(
+                self.challenge_other_copies(&earlier, probe_duration),
+                self.wait_for_directory_checks(DIRECTORY_CHECK_TIMEOUT + 2 * probe_duration)
+            );
+            if !is_only_copy || !are_checks_finished {
+                return false;
+            }
         }
         // This node may have been down while a later copy of the others ran.
-        !(self.ownership.get_serving_permit() == ServingPermit::Pending && self.find_outdated_peer().await)
-            && self.ownership.grant_permit()
+        !self.find_outdated_member().await && self.ownership.grant_permit()
+    }
+
+    /// Returns a listing of the heartbeats, unless the bucket fails or stalls.
+    async fn probe_bucket(&self) -> Option<OwnerListing> {
+        let (records, start_time) = (OwnerRecords::new(&self.tiering), Instant::now());
+        let listing = loop {
+            match timeout_at(start_time + PROBE_TIMEOUT, records.list_records()).await.ok()? {
+                Ok(listing) => break listing,
+                Err(_) if start_time.elapsed() < PROBE_RETRY_DURATION => sleep(RETRY_INTERVAL).await,
+                Err(_) => return None,
+            }
+        };
+        // Without the catalog, this may be an absent mount.
+        self.binding.verify_catalog(PROBE_TIMEOUT).await.then_some(listing)
+    }
+
+    /// Returns false if another copy of the cluster writes a heartbeat that `earlier` lacks.
+    async fn challenge_other_copies(&self, earlier: &OwnerListing, probe_duration: Duration) -> bool {
+        let (records, session_id) =
+            (OwnerRecords::new(&self.tiering), OwnerSessionId(self.node.generate_random_number()));
+        let challenge = records.run_challenge(session_id, earlier, RESUME_CHALLENGE_DURATION);
+        let max_duration = 3 * (RESUME_CHALLENGE_DURATION + get_answer_delay(probe_duration));
+        if self.ownership.get_serving_permit() != ServingPermit::Pending
+            || !matches!(timeout(max_duration, challenge).await, Ok(Ok(true)))
+        {
+            return true;
+        }
+        // If the own coordinator wrote the heartbeat, its next listing grants the permit.
+        sleep(2 * (Arbiter::CHECK_INTERVAL + probe_duration)).await;
+        self.ownership.get_serving_permit() == ServingPermit::Granted
     }
 
     /// The random member carries a permit between nodes that share no group.

@@ -12,6 +12,7 @@ use super::{STREAM_COUNT, assert_no_answer, copy_machines, disconnect_store, wai
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::copy_to_new_machine;
 use crate::membership::grow_cluster;
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, check_streams, create_streams};
 
 /// Returns the latest machines of a stopped cluster, and snapshots of which two lack a published position.
@@ -239,4 +240,50 @@ fn elect_leaders_on_latest_disks_after_start_on_empty_disks() {
         create_streams(&processes[&1], index..index + 1).await;
         check_streams(&processes[&1], 40).await;
     });
+}
+
+/// Unlike in the tests above, the empty directories have the freshness markers of the latest ones.
+#[test]
+fn elect_leaders_on_latest_disks_after_start_without_volumes() {
+    for stops_cleanly in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            for process in processes.drain(1..).filter(|_| stops_cleanly) {
+                process.node.record_clean_stop(launcher.store_url, None).await;
+            }
+            let unmounted = machines
+                .each_ref()
+                .map(|machine| Machine { marker: machine.marker.clone(), ..Machine::default() });
+            for disks in [&unmounted, &machines] {
+                processes.truncate(1);
+                processes.extend([2, 3].map(|id| launcher.start_node(id, &disks[id as usize - 1]).unwrap()));
+                sleep(Duration::from_secs(10)).await;
+            }
+            assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+            check_streams(&processes[0], STREAM_COUNT).await;
+        });
+    }
+}
+
+/// Node 1 has kept its permit.
+#[test]
+fn refuse_resume_beside_outdated_majority_while_store_is_slow() {
+    for latency in [0, 3, 8].map(Duration::from_secs) {
+        run_test(async |mut launcher| {
+            let store = connect_faulty_store(&mut launcher);
+            let (machines, mut processes) = launcher.create_cluster().await;
+            sleep(Duration::from_secs(5)).await;
+            let backups = copy_machines(&machines);
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            sleep(Duration::from_secs(20)).await;
+            processes.truncate(1);
+            store.state.lock().latency = latency;
+            processes.extend([2, 3].map(|id| launcher.start_node(id, &backups[id as usize - 1]).unwrap()));
+            sleep(Duration::from_millis(2500)).await;
+            assert!(!processes[0].node.resume_serving().await, "{latency:?}");
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
+        });
+    }
 }
