@@ -41,5 +41,6 @@ have put a request to the store into each restart. Both were reasoned about, not
   90 days. Heartbeats now carry the value and the longest applies. That needs no stored state and no new command, unlike a
   value in the cluster map, but it does not help if every reachable replica of a group has the wrong value.
 - The local backend omits a file whose `stat` fails from its listing, which a restore takes for a missing upload.
-- S3 directory buckets list in any order. Paging detects that only if the first 1,000 entries are unsorted.
+- S3 directory buckets list in any order. Paging detects that only if the first 1,000 entries are unsorted. A restore no longer pages
+  (`restore_objects_that_are_listed_out_of_order`). The sweep still does, and deletes only listed orphans, so a missed one is only deleted late.
 - A server that ignores `If-None-Match` does not keep two concurrent `cluster recover` commands apart.

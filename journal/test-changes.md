@@ -434,3 +434,9 @@ Not yet checked by somebody else.
 | The two earlier tests of `crates/router/tests/router/delays.rs` | Unanswered requests are now reported. One test redirects its write at once, and the other drops its writes |
 | `report_appends_that_wait_for_upload_memory_or_for_the_scheduler` | Stricter: a paused batch must be reported too |
 | `tests/known-bugs/large_append_delays_other_streams.py` | Replaced by `let_only_other_streams_overtake_a_large_write`. The script also timed streams of the large append's own group, which wait 2.4 to 3.0 s for its commit, against its limit of 3 s |
+
+## The test of a bad sector in the WAL
+
+Not yet checked by somebody else. `report_unreadable_file_as_corruption` was expected to fail. It failed every read with an error that is not EIO, which is an outage
+of the disk and [must not count as corruption](bugs/transient-read-error-counts-as-corruption.md). In 1f80d3c, three tests with EIO in one block replace it. They also check
+the trust and the replayed frames.

@@ -1,13 +1,18 @@
-# Open: erasure can fill a nearly full disk that also holds the bucket
+# Erasure could fill a nearly full disk that also held the bucket
 
 **Found by** a developer (a model), as the remainder of [the same bug in merges](merges-fill-local-disk.md).
 
-**How it shows.** With 2 MiB free on each node's disk, deleting streams that share objects with others makes the bucket grow by more than
-2 MiB. A `file://` bucket on that disk would fill it. The test has an in-memory bucket and measures its growth; no real disk was filled.
+**How it showed.** With 2 MiB free on each node's disk, deleting streams that share objects with others made the bucket grow by more than
+2 MiB. The tests have an in-memory bucket and measure its growth; no real disk was filled.
 
-**Cause.** A round writes a copy of each object's live bytes, and the inputs stay for the grace period. It ignores the disk's reserve.
+**Cause.** A round writes a copy of each object's live bytes, and the inputs stay for the grace period. It ignored the free space.
 
-**Not fixed.** No fix was tried. Stopping rounds like merges would leave no way to free space, so a round would have to wait for the
-deletion of its inputs between rewrites. A bucket on another file system avoids the bug.
+**Fix** (30c15b4). With a `file://` or the default bucket, a rewrite reserves its output from the measured free space above a quarter of the disk's reserve.
+A refused round continues after its inputs are deleted. Near the limit a group rewrites one object at a time, so that later outputs cannot starve the first.
+Stopping at the reserve, like merges, would leave no way to free space. Skipping the grace period would take the inputs from a forced recovery.
 
-**Test.** `keep_erasure_within_free_space_of_disk` in `crates/node/tests/lifecycle/store_binding.rs` is expected to fail.
+**Cost.** On such a disk, erasure waits for `tiering.gc_grace` between steps, and can be overdue. It stops if an output exceeds half of that space, and also
+if the directory is on another file system.
+
+**Tests.** `keep_erasure_within_free_space_of_disk` and `finish_erasure_in_steps_on_disk_that_holds_the_bucket` in
+`crates/node/tests/lifecycle/store_binding.rs` fail without the fix.

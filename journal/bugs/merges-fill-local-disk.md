@@ -8,7 +8,7 @@
 
 **Fix** (5c622fc). No merge starts while the node's disk is below its reserve.
 
-**Cost.** That also holds for a remote bucket. Erasure still rewrites objects then, because nothing else frees space, so a large round can
-still fill such a disk.
+**Cost.** That also holds for a remote bucket. Erasure still rewrites objects then, because nothing else frees space, within
+[its own limit](erasure-fills-local-disk.md).
 
 **Tests.** `merge_nothing_while_disk_is_below_its_reserve` in `crates/node/tests/lifecycle/store_binding.rs` fails without the fix.

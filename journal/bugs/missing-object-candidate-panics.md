@@ -9,4 +9,5 @@ that another thread added in between indexed the map of led groups with an absen
 
 **Fix** (d012c53). One critical section filters and copies.
 
-**Tests.** None. The window was two adjacent statements without an await, which no test can enter.
+**Tests.** `return_no_candidate_that_another_thread_adds_for_a_group_that_is_not_led` in `crates/tiering/src/missing_objects.rs` fails if the
+critical section is split again. It holds the lock long enough for the unlock to hand it to the other thread.

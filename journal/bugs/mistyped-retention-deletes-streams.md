@@ -16,3 +16,7 @@ value expires nothing by retention until all members have answered, or one that 
 
 **A regression.** A tester (a model) showed that nothing expired after an upgrade beside a dead member, because no node had a saved value. Since 5c622fc,
 such a node takes the longest value among a majority of the live members. `expire_streams_after_upgrade_beside_dead_member` fails without that.
+
+**That let a majority with a typo delete streams** just after an upgrade, while the last node was still starting. A reviewer (a model) saw it by reading. Since 8857711,
+if no node has a value, every active member must answer, so expiry waits until a stopped one counts as dead. `ignore_short_retention_of_majority_after_upgrade` fails
+without that. A dead member's setting is still unknown, so at that one upgrade a typo on all other nodes counts as a typo on all.

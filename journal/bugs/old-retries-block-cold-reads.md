@@ -12,4 +12,4 @@ segments run at a time. Lookups take at most half of a shard's read budget.
 **Cost.** The excess of a burst gets 503 after 2 s. A search still decodes all receipts of its stream in the object.
 
 **Tests.** `run_large_receipt_searches_one_after_another` in `crates/tiering/tests/tiering/read.rs` and `leave_half_of_the_read_budget_beside_receipt_lookups` in
-`crates/replication/tests/scenarios/memory.rs` fail without the fix. The limit of local searches has no test. In the tester's script all 1,000 retries and all 60 reads succeed.
+`crates/replication/tests/scenarios/memory.rs` fail without the fix. So does `leave_a_thread_free_beside_receipt_searches_in_local_segments` without the limit of local searches. In the tester's script all 1,000 retries and all 60 reads succeed.

@@ -8,7 +8,6 @@
 
 **Fix** (4428160). The leader moves that start to the next message in the proposed run.
 
-**Cost.** If the restore resumes after a change of leader, it does not know the stream's earlier runs. It then leaves the start alone,
-because moving it could drop bytes.
+**What remained.** [A resumed restore](resumed-restore-starts-fork-inside-message.md) left the start alone.
 
 **Tests.** `start_json_fork_at_message_after_accepted_loss` in `crates/node/tests/lifecycle/restore.rs` fails without the fix.

@@ -1,14 +1,15 @@
-# Open: a resumed restore with `--accept-loss` can start a JSON fork inside a message
+# A resumed restore with `--accept-loss` started a JSON fork inside a message
 
 **Found by** a developer (a model), as the remainder of [the uninterrupted case](restored-fork-starts-inside-message.md).
 
-**How it shows.** The first object of a JSON fork is lost, and the nodes crash after the restore has committed an earlier object. The fork
-then starts 6,094 bytes into a message, where a read gets 400. With the crash after the restore's end, it starts at a message.
+**How it showed.** The first object of a JSON fork is lost, and the nodes crash after the restore has committed an earlier object. The fork
+then started 6,094 bytes into a message, where a read gets 400. A restore of the restored cluster did the same without any crash.
 
-**Cause.** `MessageAligner` keeps the ends of earlier runs only in memory. An attempt that continues cannot tell a gap from a run that is
-already restored, and leaves the start alone. That also holds after a change of leader or a failed attempt.
+**Cause.** The ends of earlier runs were only in the leader's memory, and only a plan with missing segments used them. An inherited gap is not missing.
 
-**Not fixed.** No fix was tried. It needs the stream's restored tail, because moving the start without a gap would drop bytes. An
-uninterrupted restore on empty nodes gives the right start.
+**Fix** (fcd4af9). For a JSON run that starts inside a message, the leader asks the restored rows whether the stream has the byte before it.
 
-**Test.** `start_json_fork_at_message_after_resumed_restore` in `crates/node/tests/lifecycle/restore.rs` is expected to fail.
+**Cost.** The restore waits for a checkpoint before each such run. Only the copy of a fork that spans two objects has one.
+
+**Tests.** `start_json_fork_at_message_after_resumed_restore` and `start_json_fork_at_message_after_inherited_loss` in
+`crates/node/tests/lifecycle/restore.rs` fail without the fix.

@@ -1,0 +1,16 @@
+# Beside a full follower that needed a snapshot, a rebooted node never rejoined
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** One disk was nearly full for 20 s, and another node rebooted. A minute later, 3 or 4 of 12 groups had no leader, and 87 to 100% of all appends got 503.
+
+**Cause.** [The earlier fix](full-disk-blocks-rejoin.md) let the full follower take entries, but the log that it lacked was compacted, and it refused snapshots.
+Heartbeats had one flag for any unverified voter, so the stuck groups also blocked the appends of the others.
+
+**Fix** (e5ddd20). A full voter without which there is no quorum accepts a snapshot until a quarter of its reserve is left. Heartbeats have a mask of 61 bits
+for the groups with an unverified voter.
+
+**Cost.** The heartbeat's format. A snapshot that does not fit still blocks its group until space is freed, and the appends of the worker's groups that share its bit.
+
+**Tests.** `verify_rebooted_node_beside_full_follower_that_needs_a_snapshot` and `accept_appends_in_other_groups_while_full_follower_blocks_one` in
+`crates/node/tests/lifecycle/disk_faults.rs` each fail without their half of the fix. The tester's script passes.
