@@ -440,3 +440,12 @@ Not yet checked by somebody else.
 Not yet checked by somebody else. `report_unreadable_file_as_corruption` was expected to fail. It failed every read with an error that is not EIO, which is an outage
 of the disk and [must not count as corruption](bugs/transient-read-error-counts-as-corruption.md). In 1f80d3c, three tests with EIO in one block replace it. They also check
 the trust and the replayed frames.
+
+## Error codes in the Rust client's mock, and the history of removals
+
+Not yet checked by somebody else.
+
+| Test | Change |
+|---|---|
+| `accept_not_found_for_a_delete_only_after_an_unknown_outcome` | Its 503 has a node's error code, because one without it now leaves the outcome unknown |
+| `create_at_most_one_stream_for_each_token` | It removes 1,025 other streams instead of 33, as the history is longer, and now asserts that the history has overflowed |
