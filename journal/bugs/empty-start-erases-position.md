@@ -14,3 +14,4 @@ replicas that had not rejoined. A later generation on a backup then counted as a
 
 **Tests.** `elect_no_leader_on_backups_after_start_on_empty_disks` and `elect_leaders_on_latest_disks_after_start_on_empty_disks` in
 `crates/node/tests/lifecycle/ownership/positions.rs` fail without the fix.
+The tester's script waits for the deletion of the earlier position, which no longer happens. It passes if it waits for the new position instead.

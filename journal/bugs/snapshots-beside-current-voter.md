@@ -25,3 +25,4 @@ The coordinator makes about two calls to each member.
 
 **Tests.** `supersede_snapshots_of_which_only_a_majority_lacks_a_position`, `stay_superseded_while_one_voter_restarts`, `recover_cluster_that_only_positions_supersede` and
 `refuse_requests_until_outdated_majority_of_one_group_has_its_latest_disks` in `crates/node/tests/lifecycle/ownership/positions.rs` fail without the fix.
+The tester's three scripts pass.
