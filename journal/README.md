@@ -47,6 +47,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
 | [Mass expiry](mass-expiry.md) | How fast a backlog of expired streams is removed |
 | [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
+| [The store stall](store-stall.md) | Ten minutes without the store, on one machine |
 | [Cold reads](cold-reads.md) | Caches, shared fetches, hedged GETs, and an outage of the store |
 
 ## Requests

@@ -129,7 +129,7 @@ after an overload each lies in another page. Idle threads also keep empty pages,
 Three alternating runs of the scenario then ended at 69, 70 and 69%, against 83, 81 and 83%. Their peaks were 90-92% in both versions.
 About 130 MiB of the rest are the row cache and the block cache, which stay full by design.
 
-## Open: replicas that lag in an overload
+## Replicas that lag in an overload
 
 On a busy machine, `after-overload` peaked at 122% in one run. Its load was repeated beside a build on the same cores, and with one node
 confined to one core. A node then reached 163% and 189%, while followers fetched snapshots. The growth was about 380 blocks of 0.6-1.5 MiB.
@@ -141,6 +141,8 @@ That is not enough. With the confined node, six runs still peaked at 99-120%, wi
 itself at 114, 95 and 112%. The blocks' owner was not identified.
 The candidates are up to 64 encoded snapshot responses that wait for their turn, which are in no budget and carry unapplied entries that
 the receiver discards, and the copies of the Raft states that a checkpoint makes.
+
+A heap profile later [found the owners](bugs/long-names-exceed-memory.md). With their fixes, `after-overload` peaked at 84% against 111%, in one run each.
 
 ## Single runs of release 0.1
 

@@ -316,6 +316,8 @@ f499586, 99d2725 and 9825d03.
 
 ### Slightly weaker
 
+These three are [restored](#four-restorations-and-two-blind-spots).
+
 | Change | Not tested |
 |---|---|
 | 3e21e09: `verify_interrupted_stop_with_its_marker` accepts any trust but `Verified` | Which of `Unverified` and `Lost` each interruption gives |
@@ -361,7 +363,7 @@ f499586, 99d2725 and 9825d03.
 
 | Change | Verdict |
 |---|---|
-| 7b2c6fc: `run_main_job_with_default_group_count` | Slightly weaker than in release 0.1. A transfer also counts as an election, so a `dev` that is ready a few groups early can pass. The old assertion was wrong, because a transfer briefly makes a group unavailable. Not restored |
+| 7b2c6fc: `run_main_job_with_default_group_count` | Slightly weaker than in release 0.1. A transfer also counts as an election, so a `dev` that is ready a few groups early can pass. The old assertion was wrong, because a transfer briefly makes a group unavailable. [Restored](#four-restorations-and-two-blind-spots) |
 | 77f40c1: the excuse for an outdated sole voter | Stricter than before. The scenario excludes file corruption and rollbacks, so `may_lack_data` holds only after a move or a wipe. Release 0.1 had only the other two excuses |
 | 8e09bb1: the property test applies writes as a follower | Restored. Run with a planted bug that drops the events of `apply_record`, it fails |
 | a4d30a1: `download_next_merge_during_upload` | Still weaker. Run with a rewrite that keeps its input memory during its upload, it passed, at a4d30a1 and at 99d2725. That bug takes 15 s, and the limit was 16 s. 9825d03 lowers it to 14 s: the planted bug fails, and the product passed 200 of 200 runs |
@@ -449,3 +451,17 @@ Not yet checked by somebody else.
 |---|---|
 | `accept_not_found_for_a_delete_only_after_an_unknown_outcome` | Its 503 has a node's error code, because one without it now leaves the outcome unknown |
 | `create_at_most_one_stream_for_each_token` | It removes 1,025 other streams instead of 33, as the history is longer, and now asserts that the history has overflowed |
+
+## Four restorations and two blind spots
+
+Not yet checked by somebody else. The restorations were run, but not with planted bugs.
+
+| Commit | Change |
+|---|---|
+| fc8850e | `verify_interrupted_stop_with_its_marker` expects one exact trust for each interruption |
+| fc8850e | `answer_time` has both mutations, a late answer and a timeout |
+| fc8850e | `keep_every_write_out_of_later_incarnations` requires exactly one lookup for each write |
+| fc8850e | `run_main_job_with_default_group_count` allows only as many groups without a leader as transfers have started, so without a transfer it has the assertion of release 0.1. `require_leader_in_every_group` gives `dev` a status with one group missing |
+| 5ce1858 | The full promise check sends 3,000 bodies of 8 MiB at once, and 3,000 batches of 1,000 items. These two bursts have their own 120 s. Its client sends a body in chunks, and reads the answer meanwhile. In one run of the bursts alone, the slowest answer took 24.7 s, and a node peaked at 384 of 512 MiB |
+| 9f0642c | The harness has the faults `descriptor-limit` and `stalled-log`. That changes the schedule of every seed of `random`. They found nothing in a run of 50 s |
+| 6c6b24a | The simulator reads a view's Raft state from the rows. Its comparison of replicas skips a view whose read fails, as it already did for the other rows. `free_the_raft_states_of_other_groups_while_a_view_is_open` is stricter: no saved state may stay in memory |

@@ -1,14 +1,13 @@
-"""In an overload of appends to 300,000 streams with long names, a node exceeds node.memory_budget."""
+"""In an overload, a node with less than 256 MiB for each worker exceeds node.memory_budget."""
 
-import os
 from pathlib import Path
 
 from cluster_harness import Cluster, Verdict, poll_until, run_test
 
 NODES = [1, 2, 3]
-BUDGET_MIB = 512
+BUDGET_MIB = 96
 # Includes the creation of the streams.
-MAX_LOAD_SECONDS = 120
+MAX_LOAD_SECONDS = 60
 
 
 def read_peak_mib(pid: int) -> int:
@@ -21,14 +20,11 @@ def test_overload(cluster: Cluster) -> Verdict:
     def read_max_peak_mib() -> int:
         return max(read_peak_mib(process.pid) for process in cluster.processes.values())
 
-    # The nodes and the load generator share four cores.
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-    cluster.settings |= {"node.memory_budget": f"{BUDGET_MIB}MiB", "node.threads": 2}
+    cluster.settings |= {"node.memory_budget": f"{BUDGET_MIB}MiB", "node.threads": 1}
     cluster.create_cluster(NODES, group_count=48)
     command = [cluster.program, "bench", "--endpoint", ",".join(map(cluster.get_url, NODES))]
     command += ["--workload", "spread", "--streams", "300000", "--rate", "100000", "--append-bytes", "20"]
     command += ["--duration", "30s", "--threads", "2", "--drain-timeout", "10s"]
-    command += ["--path-prefix", f"/v1/stream/{os.urandom(470).hex()}/"]
     generator = cluster.spawn_process(command, "bench")
     poll_until(lambda: generator.poll() is not None or read_max_peak_mib() > BUDGET_MIB, MAX_LOAD_SECONDS)
     peak_mib = read_max_peak_mib()
