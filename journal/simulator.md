@@ -76,3 +76,15 @@ Seeds 0 to 99,999 then ran on 9e8fc3e, in 1,087 s on 8 cores. Two failed: bugs 2
 `membership`, `forks`, `retention` and `restore` passed. With both fixes, on 0dd6bce, seeds 300,000 to 364,999 all passed.
 
 Each large run has found two or three new causes, so a clean run does not show that none is left.
+
+## Large messages, and forks without an offset
+
+Testers found bugs in three inputs that the simulator never drew: records above 70 KB, links with a byte rate, and forks without an offset.
+The scenarios `large-records` and `overtaking` add them, and the other scenarios draw nothing new. Their links use the transport's own ordering keys.
+
+They found no bug in the product. 200 seeds of `large-records` passed. Seed 2344 of `overtaking` failed because of the scenario: its rate had shrunk to 27 KB/s with its
+records, so a page of 334 KB outlasted each attempt of a read. A transfer now takes at most a second, and seeds 2,000 to 3,599 pass.
+With the extension of a joined fork switched off, 12 of the first 15
+seeds of `overtaking` fail.
+
+Control calls have no size limit or rate here, and the budgets still count the product's own estimates.

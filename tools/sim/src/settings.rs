@@ -14,6 +14,13 @@ use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, dra
 /// Longer than any outage during which a copy of the cluster runs, and shorter than the wait for recovery.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(40);
 
+/// The speed of each link for large messages, which small ones overtake as in the server's transport.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct BulkRate {
+    pub bytes_per_second: u64,
+    pub max_ordinary_message_bytes: usize,
+}
+
 #[derive(Debug, Clone)]
 pub(crate) struct Settings {
     pub node_count: u32,
@@ -30,6 +37,10 @@ pub(crate) struct Settings {
     /// Clients abandon a request after this long.
     pub client_timeout: Option<Duration>,
     pub max_network_delay: Duration,
+    /// If absent, size adds no delay, and all messages of a link arrive in order.
+    pub bulk_rate: Option<BulkRate>,
+    /// Whether forks may omit their offset, while their source grows between the attempts.
+    pub omits_fork_offsets: bool,
     pub max_disk_delay: Duration,
     pub max_store_delay: Duration,
     /// The chance that a node's task is descheduled before it runs.
@@ -71,6 +82,8 @@ impl Settings {
             max_think_time: Duration::from_millis(100),
             client_timeout: None,
             max_network_delay: Duration::from_millis(1),
+            bulk_rate: None,
+            omits_fork_offsets: false,
             max_disk_delay: Duration::from_millis(2),
             max_store_delay: Duration::from_millis(50),
             preemption_probability: 0.0,

@@ -75,6 +75,22 @@ fn keep_promises_and_reach_rare_paths_in_swarm() {
 }
 
 #[test]
+fn keep_promises_while_small_messages_overtake_large_ones() {
+    let coverage = assert_seeds_pass("overtaking", 0..40).coverage;
+    for path in ["large message overtaken", "fork repeated after an append"] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn keep_promises_with_large_records_on_slow_links() {
+    // One at a time, because a seed can need gigabytes.
+    for seed in 0..3 {
+        assert_seeds_pass("large-records", seed..seed + 1);
+    }
+}
+
+#[test]
 fn replay_seeds_exactly() {
     let scenario = find_scenario("swarm").unwrap();
     let run_all = || (1000..1020).map(|seed| run_seed(scenario, seed)).collect::<Vec<_>>();

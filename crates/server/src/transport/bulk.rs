@@ -3,42 +3,12 @@
 //! A large message takes it, and so does a message that must not overtake one in it. See [`tailwater_types::Message`].
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use tailwater_types::{GroupId, Message, Request};
+use rustc_hash::FxHashMap;
+use tailwater_types::OrderingKey;
 
 /// A larger message is bulk.
 pub(super) const MAX_ORDINARY_MESSAGE_BYTES: usize = 32 << 10;
-
-/// The messages of one worker with the same key arrive in order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum OrderingKey {
-    Raft(GroupId),
-    Pushes(GroupId),
-    /// The hash of the stream's name.
-    Writes(u64),
-    /// The request ID.
-    Replies(u64),
-    Snapshots,
-}
-
-/// Returns `None` for a message that never takes the bulk queue.
-pub(super) fn find_ordering_key(message: &Message) -> Option<OrderingKey> {
-    match message {
-        Message::Raft { group, .. } => Some(OrderingKey::Raft(*group)),
-        Message::Push { group, .. } | Message::SubscriptionsLost { group } => {
-            Some(OrderingKey::Pushes(*group))
-        }
-        Message::Reply { request_id, .. } => Some(OrderingKey::Replies(*request_id)),
-        Message::Request { request, .. } => match &**request {
-            Request::Write(command) => Some(OrderingKey::Writes(FxBuildHasher.hash_one(&command.name))),
-            Request::Read(_) | Request::Query(_) => None,
-        },
-        Message::Snapshot(_) => Some(OrderingKey::Snapshots),
-        _ => None,
-    }
-}
 
 /// The keys of one worker's messages in a bulk queue. A position counts all bytes that ever entered that queue.
 #[derive(Default)]

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tailwater_node::PeerSender;
-use tailwater_types::{BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox};
+use tailwater_types::{
+    BorrowedAppend, GroupId, LossRate, Message, NodeId, OrderingKey, Outbox, find_ordering_key,
+};
 
-use super::bulk::{BulkKeys, MAX_ORDINARY_MESSAGE_BYTES, OrderingKey, find_ordering_key};
+use super::bulk::{BulkKeys, MAX_ORDINARY_MESSAGE_BYTES};
 use super::frame::FrameWriter;
 use super::link_queue::LinkQueue;
 use super::link_table::LinkTable;

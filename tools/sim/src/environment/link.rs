@@ -1,7 +1,8 @@
 //! The connection from one worker to one node, with the guarantees of the server's TCP transport.
 //!
-//! Messages arrive in order. Any loss closes the connection, and each end then sees a link reset: the
-//! receiver at the latest before the first message of the next connection.
+//! Messages arrive in order, except that with a [`BulkRate`] small ones overtake large ones of another key. Any loss
+//! closes the connection, and each end then sees a link reset: the receiver at the latest before the first message of
+//! the next connection.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tailwater_node::{Dispatcher, PeerSender};
-use tailwater_types::{Message, NodeId, Outbox, WorkerIndex, codec};
+use tailwater_types::{Message, NodeId, OrderingKey, Outbox, WorkerIndex, codec, find_ordering_key};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,15 +19,29 @@ use super::network::Path;
 use crate::cluster::Cluster;
 use crate::process::Process;
 use crate::run_state::{count_path, extend_trace};
+use crate::settings::BulkRate;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection closes when its oldest frame has been undeliverable for this long.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(6);
+/// Like the server's transport, a link reports a transfer at this interval, and calls it large from this size on.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(120);
+const LARGE_MESSAGE_BYTES: usize = 256 << 10;
+/// A [`BulkRate`] shrinks with the records of a run, but a read's page does not.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 
 struct Frame {
     arrival_time: Instant,
     messages: Vec<u8>,
+    bulk: Option<BulkTransfer>,
+}
+
+/// The transfer of a frame with one message, at the [`BulkRate`].
+struct BulkTransfer {
+    key: OrderingKey,
+    start_time: Instant,
+    end_time: Instant,
 }
 
 /// What a link was given to send. A frame holds the messages of one turn of the worker.
@@ -93,27 +108,80 @@ impl Outbox for SimulatedSender {
             (link, Vec::new())
         });
         link.traffic.borrow_mut().message_count += 1;
+        let previous_length = messages.len();
         codec::encode_into(&message, messages);
+        if let Some(rate) = self.cluster.settings.bulk_rate
+            && let Some(key) = find_ordering_key(&message)
+            && (messages.len() - previous_length > rate.max_ordinary_message_bytes
+                || link.has_bulk_frame(key))
+        {
+            let bulk_message = messages.split_off(previous_length);
+            if !messages.is_empty() {
+                link.add_frame(std::mem::take(messages), None);
+            }
+            link.add_frame(bulk_message, Some((key, rate)));
+        }
     }
 }
 
 impl PeerSender for SimulatedSender {
+    fn get_queued_bytes(&self, node: NodeId) -> usize {
+        let Some((link, _)) = self.links.get(&node).filter(|_| self.cluster.settings.bulk_rate.is_some())
+        else {
+            return 0;
+        };
+        let is_queued =
+            |frame: &&Frame| frame.bulk.as_ref().is_some_and(|bulk| bulk.end_time > Instant::now());
+        link.frames.borrow().iter().filter(is_queued).map(|frame| frame.messages.len()).sum()
+    }
+
     fn flush(&mut self) {
         for (link, messages) in self.links.values_mut().filter(|(_, messages)| !messages.is_empty()) {
-            extend_trace(messages);
-            link.traffic.borrow_mut().frame_count += 1;
-            let arrival_time = Instant::now() + self.cluster.network.draw_delay(link.path);
-            let mut frames = link.frames.borrow_mut();
-            if frames.is_empty() {
-                link.wake();
-            }
-            frames.push_back(Frame { arrival_time, messages: std::mem::take(messages) });
+            link.add_frame(std::mem::take(messages), None);
         }
         (self.finish_turn)();
     }
 }
 
 impl Link {
+    fn has_bulk_frame(&self, key: OrderingKey) -> bool {
+        self.frames.borrow().iter().any(|frame| frame.bulk.as_ref().is_some_and(|bulk| bulk.key == key))
+    }
+
+    /// A bulk frame follows all earlier frames. Another frame can overtake only bulk frames.
+    fn add_frame(&self, messages: Vec<u8>, bulk: Option<(OrderingKey, BulkRate)>) {
+        extend_trace(&messages);
+        self.traffic.borrow_mut().frame_count += 1;
+        let (now, mut frames) = (Instant::now(), self.frames.borrow_mut());
+        let bulk = bulk.map(|(key, rate)| {
+            let last_transfer = frames.iter().rev().find_map(|frame| frame.bulk.as_ref());
+            let start_time = last_transfer.map_or(now, |last| last.end_time.max(now));
+            let duration = Duration::from_secs_f64(messages.len() as f64 / rate.bytes_per_second as f64);
+            BulkTransfer { key, start_time, end_time: start_time + duration.min(MAX_TRANSFER_DURATION) }
+        });
+        let arrival_time =
+            bulk.as_ref().map_or(now, |bulk| bulk.end_time) + self.cluster.network.draw_delay(self.path);
+        let is_overtaken =
+            |frame: &&Frame| bulk.is_none() && frame.bulk.is_some() && frame.arrival_time > arrival_time;
+        let overtaken_count = frames.iter().rev().take_while(is_overtaken).count();
+        if overtaken_count > 0 {
+            count_path("large message overtaken");
+        }
+        let index = frames.len() - overtaken_count;
+        if index == 0 {
+            self.wake();
+        }
+        frames.insert(index, Frame { arrival_time, messages, bulk });
+    }
+
+    /// Returns the size of a message that has been arriving for [`PROGRESS_INTERVAL`]. The heartbeats that overtake it
+    /// wake the link often enough for the reports.
+    fn find_slow_transfer(&self) -> Option<usize> {
+        let (now, frames) = (Instant::now(), self.frames.borrow());
+        let (frame, bulk) = frames.iter().find_map(|frame| Some((frame, frame.bulk.as_ref()?)))?;
+        (now >= bulk.start_time + PROGRESS_INTERVAL).then_some(frame.messages.len())
+    }
+
     pub fn wake(&self) {
         self.changed.notify_one();
     }
@@ -170,6 +238,7 @@ impl Link {
             dispatcher.report_link_reset(source_id);
         }
         let machine = self.cluster.find_machine(destination_id).expect("the receiver has a machine");
+        let mut next_report_time = Instant::now();
         loop {
             let is_replaced = || network.readers.borrow().get(&reader_key) != Some(&self.source.run_id);
             if !self.source.is_alive()
@@ -186,6 +255,12 @@ impl Link {
             }
             let is_reading = is_open && receiver.is_alive() && !receiver.is_paused();
             if is_reading && !self.is_reset.get() {
+                if Instant::now() >= next_report_time
+                    && let Some(byte_count) = self.find_slow_transfer()
+                {
+                    next_report_time = Instant::now() + PROGRESS_INTERVAL;
+                    dispatcher.report_backlog(source_id, byte_count >= LARGE_MESSAGE_BYTES);
+                }
                 self.dispatch_arrived_frames(&mut dispatcher);
             }
             let next_arrival_time = self.frames.borrow().front().map(|frame| frame.arrival_time);

@@ -30,6 +30,8 @@ pub struct Scenario {
 /// All scenarios.
 pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "swarm", run: || swarm::run_swarm().boxed_local() },
+    Scenario { name: "overtaking", run: || swarm::run_overtaking().boxed_local() },
+    Scenario { name: "large-records", run: || swarm::run_large_records().boxed_local() },
     Scenario { name: "leader-change", run: || leader_change::run_leader_change().boxed_local() },
     Scenario {
         name: "store-stall",

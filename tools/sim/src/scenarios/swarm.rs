@@ -5,24 +5,57 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::faults::{hang_disk, inject_random_faults, pause_process};
 use crate::machine::Machine;
-use crate::random::{draw_chance, draw_option, draw_range};
+use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
 use crate::run_state::count_path;
-use crate::settings::Settings;
+use crate::settings::{BulkRate, Settings};
 use crate::signal::FaultGuard;
-use crate::workloads::{append_record, retry_until_answered, start_random_workloads};
+use crate::workloads::{append_record, retry_until_answered, run_fork_tree, start_random_workloads};
 
 /// How long an append may take when a minority has just failed.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) async fn run_swarm() {
-    let cluster = Cluster::bootstrap(Settings::draw_swarm()).await;
+    run_with_settings(Settings::draw_swarm()).await;
+}
+
+/// The swarm, on links where a quarter of the largest record counts as large and takes up to 10 ms.
+pub(super) async fn run_overtaking() {
+    let settings = Settings::draw_swarm();
+    let max_ordinary_message_bytes = settings.max_record_bytes / 4 + 100;
+    let bytes_per_second = max_ordinary_message_bytes as u64 * draw_magnitude(100, 2000);
+    let bulk_rate = Some(BulkRate { bytes_per_second, max_ordinary_message_bytes });
+    run_with_settings(Settings { bulk_rate, omits_fork_offsets: true, ..settings }).await;
+}
+
+/// Records of up to the largest size, with production limits, on links of 100 to 1,000 Mbit/s.
+pub(super) async fn run_large_records() {
+    let bytes_per_second = draw_magnitude(12_500_000, 125_000_000);
+    run_with_settings(Settings {
+        group_count: draw_option(&[1, 2, 4]),
+        stream_count: draw_range(1..=4),
+        max_record_bytes: MAX_APPEND_BYTES,
+        max_think_time: draw_duration(1000, 3000),
+        bulk_rate: Some(BulkRate { bytes_per_second, max_ordinary_message_bytes: 32 << 10 }),
+        omits_fork_offsets: true,
+        fault_duration: draw_duration(5000, 15_000),
+        ..Settings::create_production_like()
+    })
+    .await;
+}
+
+async fn run_with_settings(settings: Settings) {
+    let cluster = Cluster::bootstrap(settings).await;
     start_random_workloads(&cluster);
+    if cluster.settings.omits_fork_offsets {
+        cluster.spawn_client(run_fork_tree(Client::new(&cluster)));
+    }
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     sleep(cluster.settings.fault_duration).await;
     cluster.end_faults().await;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::client::{Client, build_append, build_create};
 use crate::cluster::RECOVERY_TIMEOUT;
 use crate::model::{DURABILITY, ORDER};
-use crate::random::{draw_chance, draw_magnitude, draw_range, draw_seed};
+use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_range, draw_seed};
 use crate::run_state::{count_path, verify};
 
 const CHECK: &str = "forks";
@@ -35,7 +35,7 @@ struct Tree {
     names: Vec<StreamName>,
 }
 
-pub(super) async fn run_fork_tree(client: Client) {
+pub(crate) async fn run_fork_tree(client: Client) {
     if client.cluster.settings.has_short_retention() {
         return;
     }
@@ -45,6 +45,9 @@ pub(super) async fn run_fork_tree(client: Client) {
     while tree.client.wait_for_turn().await {
         let (index, live_count) = (draw_range(0..tree.live_branches.len()), tree.live_branches.len());
         match draw_range(0..10) {
+            0 if live_count < MAX_LIVE_COUNT && tree.client.cluster.settings.omits_fork_offsets => {
+                tree.create_fork_at_tail(index).await
+            }
             0 | 1 if live_count < MAX_LIVE_COUNT => tree.create_fork(index).await,
             2 if live_count > 1 => tree.delete_branch(index).await,
             3 | 4 => tree.verify_content(&tree.live_branches[index], true).await,
@@ -59,6 +62,14 @@ pub(super) async fn run_fork_tree(client: Client) {
         tree.verify_content(branch, false).await;
     }
     tree.remove_all().await;
+}
+
+/// Returns `None` if the request must be repeated.
+async fn send_fork(router: RouterHandle, request: ForkRequest) -> Option<Result<Outcome, ProcedureError>> {
+    match router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await {
+        Err(ProcedureError::Route(_) | ProcedureError::Rejected(StreamError::ForkInProgress)) => None,
+        result => Some(result),
+    }
 }
 
 impl Tree {
@@ -129,30 +140,48 @@ impl Tree {
             copy_timeout_seconds: COPY_TIMEOUT_SECONDS,
             ..ForkRequest::new(branch.name.clone(), source)
         };
-        let send_fork = |router: RouterHandle| {
-            let request = request.clone();
-            async move {
-                match router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await {
-                    Err(ProcedureError::Route(_) | ProcedureError::Rejected(StreamError::ForkInProgress)) => {
-                        None
-                    }
-                    result => Some(result),
-                }
-            }
-        };
         if draw_chance(0.2) {
-            let client =
-                Client { timeout: Some(Duration::from_millis(draw_range(1..200))), ..self.client.clone() };
-            if let Some((process, router)) = client.draw_router() {
-                count_path("fork abandoned");
-                client.send_request(&process, send_fork(router)).await;
-            }
+            self.abandon_fork(&request, Duration::from_millis(draw_range(1..200))).await;
             return self.abandoned_branches.push(branch);
         }
-        let result = self.retry_request(send_fork).await;
+        let result = self.retry_request(|router| send_fork(router, request.clone())).await;
         let is_expected = matches!(&result, Ok(Outcome::Created(info) | Outcome::Exists(info)) if info.tail_offset == StreamOffset(length as u64));
         verify!(CHECK, is_expected, "{request:?} gave {result:?}");
         count_path("fork created");
+        self.live_branches.push(branch);
+    }
+
+    async fn abandon_fork(&self, request: &ForkRequest, timeout: Duration) {
+        let client = Client { timeout: Some(timeout), ..self.client.clone() };
+        if let Some((process, router)) = client.draw_router() {
+            count_path("fork abandoned");
+            client.send_request(&process, send_fork(router, request.clone())).await;
+        }
+    }
+
+    /// Abandons a fork without an offset, appends to its source, and repeats the request. Only a fork that the first
+    /// attempt has completed may lack that append.
+    async fn create_fork_at_tail(&mut self, source_index: usize) {
+        let Branch { name: source, content, .. } = &self.live_branches[source_index];
+        let (source, first_length) = (source.clone(), content.len());
+        let mut branch = self.allocate_branch(Vec::new());
+        let request = ForkRequest {
+            copy_timeout_seconds: COPY_TIMEOUT_SECONDS,
+            ..ForkRequest::new(branch.name.clone(), source)
+        };
+        self.abandon_fork(&request, draw_duration(1, 400)).await;
+        self.append_bytes(source_index).await;
+        let result = self.retry_request(|router| send_fork(router, request.clone())).await;
+        branch.content = self.live_branches[source_index].content.clone();
+        if matches!(&result, Ok(Outcome::Exists(info)) if info.tail_offset == StreamOffset(first_length as u64))
+        {
+            branch.content.truncate(first_length);
+        } else {
+            count_path("fork repeated after an append");
+        }
+        let length = StreamOffset(branch.content.len() as u64);
+        let is_expected = matches!(&result, Ok(Outcome::Created(info) | Outcome::Exists(info)) if info.tail_offset == length);
+        verify!(CHECK, is_expected, "{request:?} on {first_length} and then {length} bytes gave {result:?}");
         self.live_branches.push(branch);
     }
 

@@ -15,6 +15,7 @@ use futures::future::LocalBoxFuture;
 use tailwater_types::Expiry;
 
 pub(crate) use self::appends::{append_record, run_appender};
+pub(crate) use self::forks::run_fork_tree;
 pub(crate) use self::producers::run_producer;
 pub(crate) use self::read_back::{append_to_every_stream, read_back_every_stream, retry_until_answered};
 pub(crate) use self::reads::run_reader;
@@ -56,7 +57,7 @@ const WORKLOADS: &[Workload] = &[
     Workload {
         probability: 0.2,
         max_client_count: 2,
-        run_client: |client| forks::run_fork_tree(client).boxed_local(),
+        run_client: |client| run_fork_tree(client).boxed_local(),
     },
 ];
 
