@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tailwater_raft::get_epoch;
 use tailwater_types::GroupId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ForcedRecovery, RecoveryError};
 use crate::local_node::LocalNode;
@@ -24,7 +25,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The last epoch of each recovered group.
 pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;
 
-/// What this run has learned about forced recoveries from their record, their commands and its peers.
+/// What this run has learned about forced recoveries from their record, their commands, its replicas and its peers.
 pub(crate) struct RecoveryFences {
     node: Arc<LocalNode>,
     group_count: u32,
@@ -68,17 +69,29 @@ impl ForcedRecovery {
         timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
     }
 
-    /// Applies the record, however long the object store is down, and again while there is no coordinator. A
-    /// recovery may then have taken this node for lost. Never returns.
+    /// Applies the record, however long the object store is down, and again during and after a time without a
+    /// coordinator or a pause of the process. A recovery may then have taken this node for lost. Never returns.
     pub(crate) async fn watch_recovery_record(&self) {
+        // Without the bucket, only the replicas' terms show this run an earlier recovery.
+        let statuses = self.node.workers.list_group_statuses().await.into_iter();
+        let own_epochs = statuses.map(|status| (status.group, get_epoch(status.term)));
+        self.ownership.fences.fence_replicas(&own_epochs.filter(|&(_, epoch)| epoch > 0).collect());
+        let mut needs_record = !self.ownership.fences.is_record_applied();
         loop {
-            if (!self.ownership.fences.is_record_applied() || self.cluster.find_coordinator().is_none())
-                && let Err(error) = self.apply_recovery_record().await
-                && self.tiering.take_warning_permit()
-            {
-                tracing::warn!(%error, "cannot check for a forced recovery");
+            let has_coordinator = self.cluster.find_coordinator().is_some();
+            needs_record |= !has_coordinator;
+            if needs_record {
+                match self.apply_recovery_record().await {
+                    Ok(()) => needs_record = !has_coordinator,
+                    Err(error) if self.tiering.take_warning_permit() => {
+                        tracing::warn!(%error, "cannot check for a forced recovery")
+                    }
+                    Err(_) => {}
+                }
             }
+            let sleep_time = Instant::now();
             sleep(POLL_INTERVAL).await;
+            needs_record |= sleep_time.elapsed() >= 2 * POLL_INTERVAL;
         }
     }
 

@@ -15,14 +15,16 @@ use super::permit::RETRY_INTERVAL;
 use super::{OwnershipService, ServingPermit};
 use crate::control::ControlRequest;
 use crate::directory_check::SuspectedReplicas;
+use crate::forced_recovery::GroupEpochMap;
 
-/// What the published WAL positions show about a node's data directory.
+/// What the published WAL positions show about a node's data directory, and the recoveries that the node knows.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryReport {
     /// Whether the directory lacks a position, and this run has had no permit or a replica still depends on it.
-    is_outdated: bool,
+    pub(super) is_outdated: bool,
     /// Absent while a replica depends on an answer that the bucket has not given yet.
     suspected_replicas: Option<SuspectedReplicas>,
+    pub(super) group_epochs: GroupEpochMap,
 }
 
 impl OwnershipService {
@@ -32,17 +34,13 @@ impl OwnershipService {
             is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
                 || self.directory_check.is_outdated(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
+            group_epochs: self.ownership.fences.get_group_epochs(),
         }
     }
 
     pub(super) async fn check_own_positions(&self) {
         let is_outdated = self.directory_check.find_outdated().await;
         self.ownership.knowledge.lock().is_directory_outdated.get_or_insert(is_outdated);
-    }
-
-    /// Returns whether a reachable member has [`DirectoryReport::is_outdated`].
-    pub(super) async fn find_outdated_member(&self) -> bool {
-        self.collect_directory_reports().await.values().flatten().any(|report| report.is_outdated)
     }
 
     /// Returns whether the bucket has answered the directory checks of all running members within `max_duration`.
@@ -57,7 +55,7 @@ impl OwnershipService {
     }
 
     /// Returns the report of each reachable member, or `None` for one that is starting.
-    async fn collect_directory_reports(&self) -> BTreeMap<NodeId, Option<DirectoryReport>> {
+    pub(super) async fn collect_directory_reports(&self) -> BTreeMap<NodeId, Option<DirectoryReport>> {
         let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
         let (peers, addresses): (Vec<_>, Vec<_>) = (map.iter_members().filter(|&(node, _)| node != own_node))
             .map(|(node, member)| {

@@ -115,7 +115,9 @@ impl OwnershipService {
             }
         }
         // This node may have been down while a later copy of the others ran.
-        !self.find_outdated_member().await && self.ownership.grant_permit()
+        let reports: Vec<_> = self.collect_directory_reports().await.into_values().flatten().collect();
+        reports.iter().for_each(|report| self.ownership.fences.fence_replicas(&report.group_epochs));
+        reports.iter().all(|report| !report.is_outdated) && self.ownership.grant_permit()
     }
 
     /// Returns a listing of the heartbeats, unless the bucket fails or stalls.

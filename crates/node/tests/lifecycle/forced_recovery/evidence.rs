@@ -113,6 +113,65 @@ fn fence_old_voters_through_permit_of_running_node_without_bucket() {
     });
 }
 
+/// The survivor has restarted, and so has only its replicas' epochs.
+#[test]
+fn fence_old_voters_before_resume_beside_survivor() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&launcher, &survivor).await;
+        drop(survivor);
+        disconnect_store(&mut launcher);
+        // Its Raft messages would fence the old voters, unless they come too late.
+        launcher.add_faults(|faults| faults.cut_links.extend([(3, 1), (3, 2)]));
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(3)).await;
+        assert!(processes[0].node.resume_serving().await);
+        assert_no_answer(&processes[0]).await;
+    });
+}
+
+#[test]
+fn fence_old_voters_through_permit_of_node_that_missed_recovery() {
+    for is_paused in [false, true] {
+        run_test(async |mut launcher| {
+            let store = connect_faulty_store(&mut launcher);
+            launcher.node_stores = [(4, store.clone() as _)].into();
+            let (machines, mut processes) = launcher.create_cluster().await;
+            let [first, second] = add_two_nodes(&mut launcher, &processes[0]).await;
+            processes.drain(..2);
+            // Node 4 either runs no code, or reaches neither its peers nor the bucket.
+            store.state.lock().is_down = true;
+            launcher.add_faults(|faults| {
+                faults.paused_nodes.extend(is_paused.then_some(4));
+                faults.cut_links.extend((1..=5).flat_map(|id| [(id, 4), (4, id)]));
+            });
+            launcher.network.aliases.lock().insert("a4".into(), vec!["nowhere".into()]);
+            sleep(Duration::from_secs(5)).await;
+            let plan = second.node.plan_recovery().await.unwrap();
+            second.node.force_recovery(&plan.plan_id, false).await.unwrap();
+            launcher.network.aliases.lock().clear();
+            launcher.clear_faults();
+            sleep(Duration::from_secs(5)).await;
+            store.state.lock().is_down = false;
+            sleep(Duration::from_secs(5)).await;
+
+            store.state.lock().is_down = true;
+            drop((processes, second));
+            disconnect_store(&mut launcher);
+            let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            sleep(Duration::from_secs(10)).await;
+            // A replica is absent if node 4 has told it of its removal.
+            for process in &returned {
+                let mut statuses = process.node.list_group_statuses().await;
+                statuses.retain(|status| plan.groups.iter().any(|planned| planned.group == status.group));
+                statuses.retain(|status| get_epoch(status.term) == 0 && status.trust != Trust::Lost);
+                assert_eq!(statuses, [], "is_paused: {is_paused}");
+            }
+            drop(first);
+        });
+    }
+}
+
 #[test]
 fn stop_paused_old_voters_that_resume_after_recovery() {
     // With one voter, the old nodes have no coordinator.

@@ -12,7 +12,7 @@ use super::{STREAM_COUNT, assert_no_answer, copy_machines, disconnect_store, wai
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::copy_to_new_machine;
 use crate::membership::grow_cluster;
-use crate::store_binding::connect_faulty_store;
+use crate::store_binding::{connect_faulty_store, copy_bucket};
 use crate::{build_name, check_streams, create_streams};
 
 /// Returns the latest machines of a stopped cluster, and snapshots of which two lack a published position.
@@ -286,4 +286,26 @@ fn refuse_resume_beside_outdated_majority_while_store_is_slow() {
             assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
         });
     }
+}
+
+/// A second pass that deletes nothing leaves the positions of replaced disks in a copy of the bucket.
+#[test]
+fn own_bucket_that_has_positions_of_replaced_disks() {
+    run_test(async |mut launcher| {
+        let (mut machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        let first_pass = launcher.object_store.fork();
+        for (id, machine) in (1..).zip(&mut machines) {
+            processes.remove(0);
+            *machine = Machine::default();
+            processes.push(launcher.start_node(id, machine).unwrap());
+            sleep(Duration::from_secs(20)).await;
+        }
+        drop(processes);
+        copy_bucket(&first_pass, &launcher.object_store).await;
+        let processes = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
 }
