@@ -14,7 +14,13 @@ wrote later generations to the third node's real disk.
 
 **What remains.** The metadata group must elect a leader on the backups, because only a coordinator can announce `superseded` and accept a claim. So it still supersedes its
 replicas on the current disks. In the tester's script, `cluster recover` then changes only that group, and the stream has the append. A fix would have to decide both without a
-coordinator, and was not tried.
+coordinator. It was designed, but not built, because each variant opens a worse case than this outage:
+
+| Variant | Objection |
+|---|---|
+| Restrict the metadata group's votes like any other's | A drill's positions stop counting only after a coordinator's announcement, so two reboots beside a drill would leave the original without one |
+| The same, only while no node has a permit | It misses backups beside a running third node. `cluster recover` on snapshots of all disks would also find no coordinator to refuse it, and fence a stopped original |
+| Elect, but confirm no generation | The current disks would return as unverified, and lose committed entries to the backups' later term |
 
 **Cost.** Elections follow a claim by about a second. A restart in between [was a bug](claim-forgotten-after-restart.md).
 
