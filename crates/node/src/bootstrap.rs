@@ -124,7 +124,13 @@ impl EmptyNode {
         group_count: u32,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
-        self.bootstrap_cluster(self.collect_empty_nodes().await?, group_count, replica_count, None).await
+        self.bootstrap_cluster(
+            self.collect_empty_nodes(replica_count).await?,
+            group_count,
+            replica_count,
+            None,
+        )
+        .await
     }
 
     pub(crate) async fn start_restore(
@@ -132,7 +138,7 @@ impl EmptyNode {
         options: RestoreOptions,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
-        let nodes = self.collect_empty_nodes().await?;
+        let nodes = self.collect_empty_nodes(replica_count).await?;
         let mut selection = find_restore_source(&self.node.environment.object_store, options).await?;
         let last_epoch = self.load_last_epoch(selection.source.cluster_id).await?;
         selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
@@ -252,20 +258,35 @@ impl EmptyNode {
         )))
     }
 
-    /// Returns this node and its seeds in ascending order of ID, if all are reachable and empty.
-    async fn collect_empty_nodes(&self) -> Result<Vec<NodeDescriptor>, InitError> {
+    /// Returns this node and its seeds in ascending order of ID, if all are reachable and empty. A seed's name can
+    /// lead to several nodes, of which one must answer.
+    async fn collect_empty_nodes(&self, replica_count: Option<u8>) -> Result<Vec<NodeDescriptor>, InitError> {
         let own_introduction = self.node.build_introduction(None);
         let request = ControlRequest::Introduce(own_introduction.clone());
         let mut introductions = vec![own_introduction];
-        let mut seed_error = None;
+        let (mut seed_error, mut address_error) = (None, None);
 
-        for (address, result) in
-            self.node.config.seeds.iter().zip(self.node.call_nodes(&self.node.config.seeds, &request).await)
-        {
-            match result {
-                Ok(introduction) => introductions.push(introduction),
-                Err(cause) => {
-                    seed_error = Some(InitError::SeedUnavailable { address: address.clone(), cause })
+        let call_seed = async |seed: &String| {
+            let addresses = self.node.resolve_address(seed).await.unwrap_or_default();
+            let addresses = if addresses.len() > 1 { addresses } else { vec![seed.clone()] };
+            let results = self.node.call_nodes::<Introduction>(&addresses, &request).await;
+            addresses.into_iter().zip(results).collect::<Vec<_>>()
+        };
+        for results in join_all(self.node.config.seeds.iter().map(call_seed).collect::<Vec<_>>()).await {
+            // A host often has an IPv4 and an IPv6 address, and listens on one.
+            let is_ipv6 = |address: &str| address.starts_with('[');
+            let answers = results.iter().filter(|(_, result)| result.is_ok());
+            let answered_families: BTreeSet<_> = answers.map(|(address, _)| is_ipv6(address)).collect();
+            for (address, result) in results {
+                match result {
+                    Ok(introduction) => introductions.push(introduction),
+                    Err(cause) if answered_families.is_empty() => {
+                        seed_error = Some(InitError::SeedUnavailable { address, cause })
+                    }
+                    Err(cause) if answered_families.contains(&is_ipv6(&address)) => {
+                        address_error = Some(InitError::SeedUnavailable { address, cause })
+                    }
+                    Err(_) => {}
                 }
             }
         }
@@ -279,7 +300,9 @@ impl EmptyNode {
             }
             nodes.insert((node.id, node.run_id), node);
         }
-        seed_error.map_or(Ok(nodes.into_values().collect()), Err)
+        // The default of one replica must not result from nodes that have not started yet.
+        let address_error = address_error.filter(|_| nodes.len() == 1 && replica_count.is_none());
+        seed_error.or(address_error).map_or(Ok(nodes.into_values().collect()), Err)
     }
 
     /// Returns a map that lists this empty node, through the member at `address`, or `None` if the

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_node::{MemberChange, MemberChangeError, NodeError};
+use tailwater_node::{InitError, MemberChange, MemberChangeError, NodeError};
 use tailwater_tiering::Ownership;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
@@ -306,5 +306,20 @@ fn finish_init_after_restart_of_all_nodes() {
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
         create_streams(&processes[1], 0..20).await;
         wait_for_ownership(&processes, Ownership::Waiting).await;
+    });
+}
+
+#[test]
+fn initialize_all_nodes_behind_one_seed_name() {
+    run_test(async |mut launcher| {
+        (launcher.address_prefix, launcher.seed_count) = ("b", 1);
+        launcher.network.aliases.lock().insert("b1".into(), ["a1", "a2", "a3"].map(String::from).into());
+        let mut start_node = |id| launcher.start_node_at(id, &format!("a{id}"), &Machine::default()).unwrap();
+        let process = start_node(1);
+        let result = process.node.initialize_cluster(8, None).await;
+        assert!(matches!(result, Err(InitError::SeedUnavailable { .. })), "{result:?}");
+        let _processes = [2, 3].map(start_node);
+        let descriptor = process.node.initialize_cluster(8, None).await.unwrap();
+        assert_eq!((descriptor.nodes.len(), descriptor.replica_count), (3, 3));
     });
 }
