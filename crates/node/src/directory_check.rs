@@ -53,6 +53,8 @@ pub(crate) struct DirectoryCheck {
     was_superseded: AtomicBool,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
     is_check_waived: AtomicBool,
+    /// Whether only verified replicas with other voters depend on the directory.
+    are_dependents_verified: AtomicBool,
 }
 
 impl DirectoryCheck {
@@ -72,6 +74,7 @@ impl DirectoryCheck {
             suspected_replicas: Mutex::default(),
             was_superseded: AtomicBool::new(false),
             is_check_waived: AtomicBool::new(false),
+            are_dependents_verified: AtomicBool::new(false),
         }
     }
 
@@ -108,6 +111,9 @@ impl DirectoryCheck {
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
     /// For sole voters, the first check also asks the node's witnesses.
     async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
+        if self.node.is_initial_voter_of(&self.cluster.descriptor) {
+            return (DirectoryState::Current, VoteRestriction::None, Vec::new());
+        }
         let has_suspended_voter = self.progress.lock().1;
         if !delay.is_zero() {
             sleep(delay).await;
@@ -138,6 +144,8 @@ impl DirectoryCheck {
         let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
         let counts = self.node.workers.call_all(build_request).await;
         let has_dependents = counts.iter().any(|counts| counts.replica_count > 0);
+        let are_verified = counts.iter().all(|counts| counts.verified_count == counts.replica_count);
+        self.are_dependents_verified.store(are_verified, Ordering::Relaxed);
         let state = if has_dependents { state } else { DirectoryState::Current };
         *self.progress.lock() = (state, counts.iter().any(|counts| counts.suspended_count > 0));
         has_dependents.then(|| counts.into_iter().flat_map(|counts| counts.suspected_groups).collect())
@@ -152,14 +160,15 @@ impl DirectoryCheck {
         self.progress.lock().0 == DirectoryState::Current
     }
 
-    /// Returns whether a replica depends on an answer that the bucket has not given yet. Briefly waits for a
-    /// check that has only begun.
+    /// Returns whether an unverified replica or a sole voter depends on an answer that the bucket has not given yet.
+    /// Briefly waits for a check that has only begun.
     pub(crate) async fn is_pending(&self) -> bool {
         let deadline = Instant::now() + POLL_INTERVAL;
         while self.progress.lock().0 == DirectoryState::Unchecked && Instant::now() < deadline {
             sleep(CLAIM_POLL_INTERVAL).await;
         }
         matches!(self.progress.lock().0, DirectoryState::Unchecked | DirectoryState::Unknown)
+            && !self.are_dependents_verified.load(Ordering::Relaxed)
     }
 
     /// Returns whether a replica depends on a directory that is known to be outdated.

@@ -1,13 +1,16 @@
 //! Applies the node's check of its data directory to the replicas that no other voter has vouched for.
 //!
-//! Those are the unverified ones, and each *sole voter*, which is a quorum by itself.
+//! Those are the unverified ones, each *sole voter*, which is a quorum by itself, and the verified ones until they
+//! hear a leader. A freshness marker also verifies the old machine of a moved node, and a majority of those would
+//! elect a leader. So such a replica campaigns only on a current directory. It still votes while the bucket is silent,
+//! because the candidate's log shows whether it is superseded.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use tailwater_raft::{HardState, get_epoch, has_quorum};
-use tailwater_types::{Generation, GroupId, Trust};
+use tailwater_types::{Generation, GroupId, NodeId, Trust};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -50,8 +53,10 @@ fn get_generation(hard_state: &HardState) -> (u32, Generation) {
 /// Counts the replicas that a [`DirectoryState`] still applies to.
 #[derive(Debug, Clone, Default)]
 pub struct DependentCounts {
-    /// Unverified replicas and sole voters.
+    /// Unverified replicas, sole voters, and suspected replicas that have heard no leader.
     pub replica_count: usize,
+    /// Those of them that are verified, and no sole voters.
+    pub verified_count: usize,
     /// Sole voters that do not campaign.
     pub suspended_count: usize,
     /// The groups whose replica votes as lost because of the [`VoteRestriction`], except those of sole voters.
@@ -88,9 +93,38 @@ impl Group {
         has_quorum(self.replica.get_log().get_membership(), |node| node == context.config.node_id)
     }
 
+    fn is_verified_among_voters(&self, context: &Context) -> bool {
+        self.replica.is_verified() && !self.is_sole_voter(context)
+    }
+
     fn depends_on_directory(&self, context: &Context) -> bool {
-        let is_unverified = self.replica.get_hard_state().trust == Trust::Unverified;
-        !self.is_removed() && (is_unverified || self.is_sole_voter(context))
+        let hard_state = self.replica.get_hard_state();
+        let is_dependent = if self.is_verified_among_voters(context) {
+            self.replica.get_leader().is_none() && context.is_replica_suspected(self.id, hard_state)
+        } else {
+            hard_state.trust == Trust::Unverified || self.is_sole_voter(context)
+        };
+        !self.is_removed() && is_dependent
+    }
+
+    /// Call it for an append of the current leader, which refuses the response if the replica is superseded.
+    pub(crate) fn release_from_directory_check(&self, context: &mut Context) {
+        if !context.directory.groups.is_empty() && self.is_verified_among_voters(context) {
+            context.directory.groups.remove(&self.id);
+        }
+    }
+
+    /// Returns whether the replica may answer a vote request. A lagging candidate may not know that it is superseded.
+    ///
+    /// An outdated one votes as lost. It keeps its trust until then, because a claim may still discard the evidence.
+    pub(crate) fn prepare_vote(&mut self, context: &mut Context) -> bool {
+        match self.get_directory_state(context) {
+            _ if !self.is_verified_among_voters(context) => {}
+            DirectoryState::Unchecked => return false,
+            DirectoryState::Outdated => self.call_replica(context, |replica, _| replica.distrust_disk()),
+            DirectoryState::Unknown | DirectoryState::Current => {}
+        }
+        true
     }
 
     fn get_directory_state(&self, context: &Context) -> DirectoryState {
@@ -104,13 +138,21 @@ impl Group {
         match self.get_directory_state(context) {
             DirectoryState::Current => false,
             DirectoryState::Unknown if is_waived && self.replica.counts_toward_quorum() => false,
-            _ => self.is_sole_voter(context),
+            // After a crash of the whole cluster, which does not serve yet, a leader must rebuild lost disks.
+            DirectoryState::Unknown
+                if context.condition.awaits_permit && self.is_verified_among_voters(context) =>
+            {
+                let is_down = |&node: &NodeId| node != context.config.node_id && !context.health.is_up(node);
+                self.replica.get_log().get_membership().voters.iter().any(is_down)
+            }
+            _ => self.is_sole_voter(context) || self.replica.is_verified(),
         }
     }
 
     /// Returns the replica's trust, lowered by the state of the directory.
     pub(crate) fn get_effective_trust(&self, context: &Context) -> Trust {
         self.replica.get_hard_state().trust.max(match self.get_directory_state(context) {
+            DirectoryState::Unchecked if self.is_verified_among_voters(context) => Trust::Verified,
             DirectoryState::Unchecked => Trust::Unverified,
             DirectoryState::Outdated => Trust::Lost,
             DirectoryState::Unknown | DirectoryState::Current => Trust::Verified,
@@ -159,17 +201,24 @@ impl Shard {
         context.directory.groups = ids.iter().copied().collect();
         // The saved trust keeps the next run from campaigning while the bucket does not answer.
         for &id in ids.iter().filter(|_| state == DirectoryState::Outdated) {
-            if let Some(group) = self.groups.mark_ready(id).filter(|group| !group.is_frozen()) {
+            let needs_distrust =
+                |group: &&mut Group| !group.is_frozen() && !group.is_verified_among_voters(context);
+            if let Some(group) = self.groups.mark_ready(id).filter(needs_distrust) {
                 group.call_replica(context, |replica, _| replica.distrust_disk());
             }
         }
-        let suspended_count =
-            self.groups.iter().filter(|group| group.awaits_directory_check(context)).count();
+        let is_suspended =
+            |group: &&Group| group.awaits_directory_check(context) && group.is_sole_voter(context);
+        let suspended_count = self.groups.iter().filter(is_suspended).count();
         let is_suspected = |group: &&Group| {
             !group.is_sole_voter(context)
                 && context.is_replica_suspected(group.id, group.replica.get_hard_state())
         };
         let suspected_groups = self.groups.iter().filter(is_suspected).map(|group| group.id).collect();
-        DependentCounts { replica_count: ids.len(), suspended_count, suspected_groups }
+        let is_verified = |group: &&Group| {
+            context.directory.groups.contains(&group.id) && group.is_verified_among_voters(context)
+        };
+        let verified_count = self.groups.iter().filter(is_verified).count();
+        DependentCounts { replica_count: ids.len(), verified_count, suspended_count, suspected_groups }
     }
 }

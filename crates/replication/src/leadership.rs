@@ -104,6 +104,9 @@ impl Group {
             let answered_index = if rejected_index.is_some() { LogIndex::MAX } else { index };
             context.health.note_response(from, self.id, answered_index, now);
         }
+        if matches!(message.body, RaftBody::VoteRequest { .. }) && !self.prepare_vote(context) {
+            return;
+        }
         match &mut message.body {
             RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, context),
@@ -154,6 +157,7 @@ impl Group {
         });
         if is_current_append {
             self.update_initial_lag();
+            self.release_from_directory_check(context);
         }
         let state = self.replica.get_hard_state();
         if state.removed_at.is_some() && previous_state.removed_at.is_none() {

@@ -288,3 +288,69 @@ fn name_recovery_as_remedy_once_disk_is_trusted() {
         assert!(remedies.contains("cluster recover") && !remedies.contains("trust-disk"), "{remedies}");
     });
 }
+
+/// The old machines have not rebooted, so their markers verify them. The other nodes give them the permit.
+#[test]
+fn elect_no_leader_on_old_machines_of_moved_majority() {
+    for is_store_down in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+            let map = processes[&1].node.get_cluster_map().unwrap();
+            let (group, placement) = map
+                .iter_groups()
+                .find(|(_, placement)| [4, 5].iter().all(|&id| placement.voters.contains(&NodeId(id))))
+                .unwrap();
+            let mut new_machines = Vec::new();
+            for id in [4, 5] {
+                processes.remove(&id);
+                new_machines.push((id, copy_to_new_machine(&machines[id as usize - 1])));
+            }
+            for (id, machine) in &new_machines {
+                processes.insert(*id, launcher.start_node(*id, machine).unwrap());
+            }
+            create_streams(&processes[&4], 40..80).await;
+            sleep(Duration::from_secs(5)).await;
+
+            let third_id = placement.voters.iter().min().unwrap().0;
+            processes.retain(|&id, _| id < 4 && id != third_id);
+            let store = disconnect_store(&mut launcher);
+            store.state.lock().is_down = is_store_down;
+            launcher.node_stores.extend([4, 5].map(|id| (id, store.clone() as _)));
+            processes
+                .extend([4, 5].map(|id| (id, launcher.start_node(id, &machines[id as usize - 1]).unwrap())));
+            sleep(Duration::from_secs(15)).await;
+            let status = processes[&4].node.get_cluster_status().await;
+            assert!(status.unavailable_group_ids.contains(&group.0), "{status:?}");
+            let expected_remedy = if is_store_down { "cluster resume" } else { "on its latest data" };
+            assert!(status.remedies.concat().contains(expected_remedy), "{status:?}");
+
+            store.state.lock().is_down = false;
+            for (id, machine) in &new_machines {
+                processes.remove(id);
+                processes.insert(*id, launcher.start_node(*id, machine).unwrap());
+            }
+            processes
+                .insert(third_id, launcher.start_node(third_id, &machines[third_id as usize - 1]).unwrap());
+            check_streams(&processes[&4], 80).await;
+        });
+    }
+}
+
+/// A replica that has followed a leader needs no answer of the bucket, and any other still votes.
+#[test]
+fn serve_through_crashes_of_each_node_without_bucket() {
+    run_test(async |mut launcher| {
+        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let (machines, mut processes) = launcher.create_cluster().await;
+        store.state.lock().is_down = true;
+        for (index, machine) in machines.iter().enumerate() {
+            processes.remove(0);
+            create_streams(&processes[0], 10 * index..10 * index + 10).await;
+            processes.push(launcher.start_node(index as u32 + 1, machine).unwrap());
+            sleep(Duration::from_secs(1)).await;
+        }
+        processes.drain(..2);
+        processes.push(launcher.start_node(1, &machines[0]).unwrap());
+        create_streams(&processes[0], 30..50).await;
+    });
+}
