@@ -125,6 +125,8 @@ impl DirectoryCheck {
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let restriction = match generations.ok().flatten() {
+            // The winner of a lost claim has continued every generation of this directory.
+            _ if state == DirectoryState::Outdated && records.is_empty() => VoteRestriction::All,
             // A claim has cleared them.
             Some(generations) if generations.is_empty() && !records.is_empty() => VoteRestriction::None,
             Some(generations) => VoteRestriction::UpTo(generations.into()),
@@ -192,8 +194,9 @@ impl DirectoryCheck {
             retry_request(|| self.position_records.list_published_positions(node, get_transfer_timeout(0)))
                 .await;
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
-        // The winner of a lost claim may have published nothing. Only the end of its whole copy then discards it.
-        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !self.is_claimed();
+        // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
+        let is_discarded = self.is_claimed() || self.ownership.has_discarded_copies();
+        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !is_discarded;
         if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
@@ -239,7 +242,13 @@ impl DirectoryCheck {
 
     pub(crate) fn describe_remedy(&self) -> Option<String> {
         let id = self.node.config.node_id;
+        let has_no_position = self.get_suspected_replicas().is_some_and(|known| known.branch_ids.is_empty());
         match *self.progress.lock() {
+            (DirectoryState::Outdated, _) if has_no_position => Some(format!(
+                "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
+                 its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \
+                 and is lost, run `tailwater cluster recover`."
+            )),
             (DirectoryState::Outdated, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."

@@ -354,3 +354,45 @@ fn serve_through_crashes_of_each_node_without_bucket() {
         create_streams(&processes[0], 30..50).await;
     });
 }
+
+/// The winners publish no position. If they were only a drill's, `cluster claim-bucket` discards them.
+#[test]
+fn elect_no_leader_with_majority_of_lost_claims_until_claim_of_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(5)).await;
+        for process in processes.drain(1..) {
+            process.node.record_clean_stop(launcher.store_url, None).await;
+        }
+        let network = launcher.switch_to_new_network();
+        for id in [2, 3] {
+            let winner = launcher.start_node(id, &copy_to_new_machine(&machines[id as usize - 1])).unwrap();
+            winner.wait_for_router().await;
+        }
+        launcher.network = network;
+        processes.extend([2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(count_stream_leaders(&processes).await, 0);
+        let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("claim-bucket"), "{remedies}");
+        assert!(processes[0].node.claim_bucket());
+        wait_until(async || count_stream_leaders(&processes).await == 8).await;
+        check_streams(&processes[0], 20).await;
+    });
+}
+
+/// Node 3 has rebooted, so the election needs the vote of every replica.
+#[test]
+fn elect_leaders_with_old_machine_of_one_moved_node() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.remove(1);
+        processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(5)).await;
+        drop(processes);
+        machines[2].marker.clear_position();
+        check_streams(&launcher.start_nodes(&machines)[0], 20).await;
+    });
+}

@@ -181,6 +181,27 @@ fn rejoin_with_old_directory_of_survivor() {
 }
 
 #[test]
+fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        processes[index].node.record_clean_stop(launcher.store_url, None).await;
+        let network = launcher.switch_to_new_network();
+        launcher
+            .start_node(index as u32 + 1, &copy_to_new_machine(&machines[index]))
+            .unwrap()
+            .wait_for_router()
+            .await;
+        launcher.network = network;
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        assert_no_quorum(&[&processes[index]]).await;
+        assert!(processes[0].node.claim_bucket());
+        sleep(Duration::from_secs(10)).await;
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
 fn lead_no_group_after_lost_claim() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use tailwater_replication::GroupStatus;
 use tailwater_tiering::Ownership;
-use tailwater_types::Operation;
+use tailwater_types::{Operation, Trust};
 use tokio::time::{Instant, sleep};
 
 use super::{draw_victim, hold_fault};
@@ -72,6 +73,13 @@ fn has_conflict(process: &Process) -> bool {
         && process.get_sample().is_some_and(|sample| sample.groups.iter().any(|group| group.is_available))
 }
 
+/// An intact disk counts as lost if the copy has claimed its clean stop. Status then advises the same command.
+fn has_lost_claim(cluster: &Cluster, process: &Process) -> bool {
+    let is_refused = |group: &GroupStatus| group.trust == Trust::Lost && !group.has_live_leader;
+    cluster.find_machine(process.node_id).is_some_and(|machine| !machine.may_lack_data())
+        && process.get_sample().is_some_and(|sample| sample.groups.iter().any(is_refused))
+}
+
 async fn claim_bucket_after_conflicts(cluster: &Cluster) {
     let mut conflict_time = Instant::now();
     while conflict_time.elapsed() < CONFLICT_FREE_DURATION {
@@ -80,6 +88,11 @@ async fn claim_bucket_after_conflicts(cluster: &Cluster) {
             count_path("operator claims the bucket");
             process.get_node().claim_bucket();
             conflict_time = Instant::now();
+        }
+        for process in
+            cluster.list_serving_processes().iter().filter(|process| has_lost_claim(cluster, process))
+        {
+            process.get_node().claim_bucket();
         }
         if cluster.are_faults_active() {
             conflict_time = Instant::now();

@@ -249,6 +249,9 @@ impl Arbitration<'_> {
                 self.heartbeat_time = Instant::now();
                 self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
                 self.announce_ownership(build_result(ownership), &lineage);
+                if is_claiming && ownership != Ownership::Contested {
+                    service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed);
+                }
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&lineage, &self.records.list_records().await?);
                 }

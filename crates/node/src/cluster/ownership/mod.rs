@@ -63,6 +63,8 @@ pub(super) enum OwnershipMessage {
     Running(OwnerSessionId),
     /// To the coordinator, for `cluster claim-bucket`.
     Claim,
+    /// From the coordinator, after that command has succeeded.
+    Claimed,
     /// A node whose [`ServingPermit`] is granted answers `Permit`.
     PermitRequest,
     /// With the sender's [`RecoveryFences`].
@@ -87,6 +89,8 @@ struct OwnershipKnowledge {
     permit: ServingPermit,
     /// When the claim arrived that the next check handles.
     claim_time: Option<Instant>,
+    /// Whether a claim has succeeded during this run.
+    has_discarded_copies: bool,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
     /// Absent until this run has had a permit, or an answer of the bucket.
@@ -160,6 +164,11 @@ impl BucketOwnership {
     /// Returns the last heartbeat that a coordinator has announced while the cluster could write to the bucket.
     pub(crate) fn get_announced_heartbeat(&self) -> Option<Heartbeat> {
         Some(self.knowledge.lock().announced_heartbeat?.1)
+    }
+
+    /// Returns whether `cluster claim-bucket` has succeeded during this run.
+    pub(crate) fn has_discarded_copies(&self) -> bool {
+        self.knowledge.lock().has_discarded_copies
     }
 
     /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
@@ -303,6 +312,7 @@ impl OwnershipService {
             }
             OwnershipMessage::Running(session_id) => self.ownership.join_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
+            OwnershipMessage::Claimed => knowledge.lock().has_discarded_copies = true,
             OwnershipMessage::PermitRequest => self.ownership.share_permit(source),
             OwnershipMessage::Permit(group_epochs) => {
                 self.ownership.fences.fence_replicas(&group_epochs);
