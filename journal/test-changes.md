@@ -465,3 +465,8 @@ Not yet checked by somebody else. The restorations were run, but not with plante
 | 5ce1858 | The full promise check sends 3,000 bodies of 8 MiB at once, and 3,000 batches of 1,000 items. These two bursts have their own 120 s. Its client sends a body in chunks, and reads the answer meanwhile. In one run of the bursts alone, the slowest answer took 24.7 s, and a node peaked at 384 of 512 MiB |
 | 9f0642c | The harness has the faults `descriptor-limit` and `stalled-log`. That changes the schedule of every seed of `random`. They found nothing in a run of 50 s |
 | 6c6b24a | The simulator reads a view's Raft state from the rows. Its comparison of replicas skips a view whose read fails, as it already did for the other rows. `free_the_raft_states_of_other_groups_while_a_view_is_open` is stricter: no saved state may stay in memory |
+
+## The simulated operator claims the bucket after a lost claim
+
+Not yet checked. After `start_cluster_copy`, the operator ran `cluster claim-bucket` only in a contested or superseded cluster. It now also does if a node
+with an intact disk has a lost replica without a leader, where [status advises that](bugs/copy-outdates-sole-voter.md). No check of the swarm has changed.
