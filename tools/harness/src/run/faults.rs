@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 use serde_json::json;
+use tailwater_testkit::send_request;
 
 use super::cluster::Cluster;
 use super::disk::{copy_directory, corrupt_random_file};
@@ -154,7 +155,11 @@ impl<'a> FaultInjector<'a> {
         let can_be_second = !(second_fault.is_data_loss()
             || matches!(
                 second_fault,
-                Fault::Drain | Fault::OtherPrefix | Fault::ClusterCopy | Fault::DescriptorLimit
+                Fault::Drain
+                    | Fault::OtherPrefix
+                    | Fault::ClusterCopy
+                    | Fault::DescriptorLimit
+                    | Fault::StalledLog
             )
             || (second_fault.is_reboot() && self.has_removed_voter));
         if can_be_second && (is_membership_change || self.rng.random_bool(0.4)) {
@@ -215,11 +220,7 @@ impl<'a> FaultInjector<'a> {
             Fault::Pause => self.cluster.send_signal(node, Signal::STOP),
             Fault::HungDisk => self.stop_disk_threads(node)?,
             Fault::DescriptorLimit => self.limit_descriptors(node)?,
-            Fault::StalledLog => {
-                if let Some(process) = &self.cluster.nodes[node] {
-                    process.stall_log_reader().context("cannot fill the pipe of the log")?;
-                }
-            }
+            Fault::StalledLog => self.stall_log_reader(node)?,
             Fault::Isolate => self.set_node_links(node, LinkFault::Hold),
             Fault::OneWay => self.cut_one_direction(node),
             Fault::Partial => {
@@ -290,6 +291,22 @@ impl<'a> FaultInjector<'a> {
         self.history.write_note(format!("node {node} may have {percent}% of its open files"));
         let process = self.cluster.nodes[node].as_mut().context("the node is down")?;
         process.limit_descriptors(percent).context("cannot set the limit on open files")
+    }
+
+    /// The history allows any brief outage, so this requires that the node serves before the fault is healed.
+    fn stall_log_reader(&mut self, node: usize) -> anyhow::Result<()> {
+        self.cluster.wait_until_ready()?;
+        let process = self.cluster.nodes[node].as_ref().context("the node is down")?;
+        process.stall_log_reader().context("cannot fill the pipe of the log")?;
+        // The node logs the lost connections and the failed uploads.
+        self.set_store_faults(&json!({"outage": true}))?;
+        self.reset_links_repeatedly(node);
+        self.set_store_faults(&json!({}))?;
+        let url = format!("{}/v1/stream/harness/stalled-log", self.cluster.get_url(node));
+        self.cluster.wait_until("a node with a stalled log stores a write", |_| {
+            send_request("PUT", &url, &[], &[]).is_ok_and(|response| response.status < 300)
+        })?;
+        self.cluster.wait_until_ready()
     }
 
     fn cut_one_direction(&mut self, node: usize) {
