@@ -463,7 +463,7 @@ Not yet checked by somebody else. The restorations were run, but not with plante
 | fc8850e | `keep_every_write_out_of_later_incarnations` requires exactly one lookup for each write |
 | fc8850e | `run_main_job_with_default_group_count` allows only as many groups without a leader as transfers have started, so without a transfer it has the assertion of release 0.1. `require_leader_in_every_group` gives `dev` a status with one group missing |
 | 5ce1858 | The full promise check sends 3,000 bodies of 8 MiB at once, and 3,000 batches of 1,000 items. These two bursts have their own 120 s. Its client sends a body in chunks, and reads the answer meanwhile. In one run of the bursts alone, the slowest answer took 24.7 s, and a node peaked at 384 of 512 MiB |
-| 9f0642c | The harness has the faults `descriptor-limit` and `stalled-log`. That changes the schedule of every seed of `random`. They found nothing in a run of 50 s |
+| 9f0642c | The harness has the faults `descriptor-limit` and `stalled-log`. That changes the schedule of every seed of `random`. They found nothing in runs of 50 and 150 s. On de4f570, the first stops a node, but the second passed, because it healed within seconds. It now requires that the node stores a write while its log is stalled, which fails on de4f570 |
 | 6c6b24a | The simulator reads a view's Raft state from the rows. Its comparison of replicas skips a view whose read fails, as it already did for the other rows. `free_the_raft_states_of_other_groups_while_a_view_is_open` is stricter: no saved state may stay in memory |
 
 ## The simulated operator claims the bucket after a lost claim
