@@ -110,12 +110,19 @@ impl Writer {
         }
         let is_disk_low = self.is_disk_low()?;
         let trim_timer = self.get_first_trim_entry()?.map(|entry| self.get_trim_timer(&entry, is_disk_low));
-        let copy_timers = self.files.values().flat_map(|file| self.get_copy_timer(&file.record, is_disk_low));
+        let max_copied_bytes = self.get_max_copied_bytes()?;
+        let copy_timers = (self.files.values().filter(|file| file.record.live_bytes <= max_copied_bytes))
+            .flat_map(|file| self.get_copy_timer(&file.record, is_disk_low));
         Ok(copy_timers.chain(trim_timer).chain(self.get_change_log_timer()?).min_by_key(Timer::get_deadline))
     }
 
     fn is_disk_low(&self) -> Result<bool, StoreError> {
         Ok(self.hot_files.disk.get_available_bytes()? < self.config.min_available_bytes)
+    }
+
+    /// A copy frees its file only once it is complete, and must leave space for checkpoints until then.
+    fn get_max_copied_bytes(&self) -> Result<u64, StoreError> {
+        Ok(self.hot_files.disk.get_available_bytes()?.saturating_sub(self.config.min_available_bytes / 16))
     }
 
     fn get_first_trim_entry(&self) -> Result<Option<TrimEntry>, StoreError> {
@@ -278,6 +285,10 @@ impl Writer {
             .map(|(file_id, file)| (file.record.live_bytes, *file_id))
             .collect();
         due_files.sort_unstable();
+        let mut remaining_bytes = self.get_max_copied_bytes()?;
+        due_files.retain(|&(live_bytes, _)| {
+            remaining_bytes.checked_sub(live_bytes).map(|byte_count| remaining_bytes = byte_count).is_some()
+        });
         // No due file may be the destination of a copy.
         due_files.iter().try_for_each(|(_, file_id)| self.close_file(*file_id))?;
         let mut row_count = 0;

@@ -151,8 +151,13 @@ impl ReplicaStore {
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
             .is_some_and(|current| current.first_uncommitted_segment < header.first_uncommitted_segment);
-        let divisor = if frees_fragments || snapshot.may_use_reserve { 8 } else { 2 };
-        if available_bytes < self.config.min_available_bytes / divisor {
+        // One that is only needed for a quorum leaves space for those, and for the copies that reclaim discarded ones.
+        let sixteenth_count = match (frees_fragments, snapshot.may_use_reserve) {
+            (true, _) => 2,
+            (false, true) => 3,
+            (false, false) => 8,
+        };
+        if available_bytes < self.config.min_available_bytes / 16 * sixteenth_count {
             return Err(StoreError::DiskFull { available_bytes });
         }
         self.with_writer(|writer| {

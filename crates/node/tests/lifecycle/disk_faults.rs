@@ -265,6 +265,21 @@ fn accept_appends_in_other_groups_while_full_follower_blocks_one() {
     });
 }
 
+#[test]
+fn move_replicas_of_removed_node_past_a_full_destination() {
+    run_test(async |mut launcher| {
+        launcher.tuning.planner.move_timeout = Duration::from_secs(10);
+        let (machines, mut processes) = crate::membership::grow_cluster(&mut launcher, 6).await;
+        fill_disk(&machines[4], &processes[&5]);
+        processes.remove(&6);
+        let node = &processes[&1].node;
+        sleep(Duration::from_secs(5)).await;
+        node.change_members(tailwater_node::MemberChange::Remove(vec![NodeId(6)])).await.unwrap();
+        wait_until(async || node.get_cluster_status().await.nodes.len() == 5).await;
+        check_streams(&processes[&1], STREAM_COUNT).await;
+    });
+}
+
 /// The bucket keeps the first run's WAL position, so the third run must still know the first.
 #[test]
 fn lead_as_sole_voter_after_a_run_on_a_full_disk() {

@@ -193,7 +193,7 @@ impl SnapshotService {
     }
 
     /// Runs [`Self::fetch_changes`] if `accepts_delta`, or else [`Self::fetch_snapshot`]. With `may_use_reserve`, a
-    /// full disk still accepts the snapshot until a quarter of its reserve is left.
+    /// full disk still accepts the snapshot until three eighths of its reserve are left.
     pub async fn retry_transfer(
         &self,
         source: NodeId,

@@ -78,6 +78,31 @@ fn trim_early_under_disk_pressure() {
 }
 
 #[test]
+fn copy_fragments_on_low_disk_only_if_they_fit() {
+    let storage = Storage::default();
+    let store = storage.open(StoreConfig {
+        min_available_bytes: 64 << 10,
+        hot_file_bytes: 1 << 20,
+        ..build_config()
+    });
+    let (mut kept, mut removed) = (GroupModel::default(), GroupModel::default());
+    kept.append(1, 40_000);
+    removed.append(1, 50_000);
+    write_groups(&store, vec![kept.take_checkpoint(GROUP), removed.take_checkpoint(GroupId(1))], 0);
+    let (paths, used_bytes) = (storage.list_hot_files(), storage.disk.get_used_bytes());
+    storage.disk.set_capacity(used_bytes + 30_000);
+    write_groups(&store, vec![build_removal(GroupId(1))], 0);
+    finish_maintenance(&store, 0);
+    assert_eq!((storage.list_hot_files(), storage.disk.get_used_bytes()), (paths, used_bytes));
+
+    storage.disk.set_capacity(used_bytes + 50_000);
+    write_groups(&store, Vec::new(), 0);
+    finish_maintenance(&store, 0);
+    assert!(storage.disk.get_used_bytes() < used_bytes / 2);
+    kept.assert_matches(&store.open_view(GROUP));
+}
+
+#[test]
 fn keep_files_until_their_views_are_dropped() {
     let storage = Storage::default();
     let (store, model) = upload_segment(&storage, build_retaining_config());
