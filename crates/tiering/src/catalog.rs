@@ -19,6 +19,8 @@ const FORMAT_VERSION: u32 = 3;
 /// Has no `source_branch`, and its cluster may never have written a heartbeat.
 const RELEASE_0_1_VERSION: u32 = 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A response can be corrupt although the object is intact.
+const MAX_READ_COUNT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -267,9 +269,17 @@ pub async fn load_source_branch(
 async fn load_catalog(store: &dyn ObjectStore, cluster_id: ClusterId) -> Result<CatalogEntry, CatalogError> {
     let path = build_catalog_path(cluster_id);
     let reject = |cause| CatalogError::Invalid { path: path.clone(), cause };
-    match send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await {
-        Err(error) if error.is_not_found() => Err(reject(error.to_string())),
-        result => decode_catalog(&result?).map_err(reject),
+    let mut attempt = 1;
+    loop {
+        let bytes = match send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await
+        {
+            Err(error) if error.is_not_found() => return Err(reject(error.to_string())),
+            result => result?,
+        };
+        match decode_catalog(&bytes) {
+            Err(_) if attempt < MAX_READ_COUNT => attempt += 1,
+            result => return result.map_err(reject),
+        }
     }
 }
 

@@ -325,6 +325,19 @@ fn continue_restore_after_object_that_was_replaced_with_empty_one() {
 }
 
 #[test]
+fn choose_source_despite_corrupt_responses() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let store = connect_faulty_store(&mut launcher);
+        store.state.lock().corrupt_probability = 0.1;
+        let store: std::sync::Arc<dyn ObjectStore> = store;
+        for _ in 0..30 {
+            tailwater_tiering::find_restore_source(&store, RestoreOptions::default()).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn restore_objects_that_are_listed_out_of_order() {
     run_test(async |mut launcher| {
         upload_three_objects(&mut launcher).await;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::attribution::list_run_records;
 use super::{Branch, BranchId};
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, retry_with_limit};
 use crate::{CatalogError, OwnerRecords, RestoreOptions};
 
 /// A branch that the bucket does not show to be replaced or discarded.
@@ -17,7 +17,7 @@ struct Candidate {
 async fn list_candidates(bucket: &Bucket) -> Result<Vec<Candidate>, CatalogError> {
     let (records, mut heartbeats) = (OwnerRecords(bucket), Vec::new());
     for heartbeat in records.list_records().await?.heartbeats {
-        heartbeats.push(records.load_heartbeat(heartbeat).await?);
+        heartbeats.push(retry_with_limit(|| records.load_heartbeat(heartbeat)).await?);
     }
     heartbeats.sort_unstable_by_key(|(lineage, _)| Reverse(lineage.get_last_heartbeat()));
     let last_heartbeats: Vec<_> = (heartbeats.iter())
