@@ -52,7 +52,7 @@ fn build_closed_confirmation(command: &StreamCommand, result: &WriteResult) -> O
         matches!(result, WriteResult::Outcome(Outcome::Rejected(StreamError::ConfigurationMismatch)));
     let was_free = matches!(
         command.condition,
-        Some(IncarnationCondition::CreationToken(token)) if token != NameState::OCCUPIED_TOKEN
+        Some(IncarnationCondition::CreationToken(token) | IncarnationCondition::ShortHistoryToken(token)) if token != NameState::OCCUPIED_TOKEN
     );
     let mut confirmation = (is_mismatch && was_free).then(|| command.clone())?;
     match &mut confirmation.operation {
@@ -409,11 +409,18 @@ impl Group {
     ) -> Option<Applied<WriteResult>> {
         let condition = condition?;
         self.is_header_changed |= self.header.start_removal_history(self.entry_index);
+        if let (IncarnationCondition::CreationToken(_), Some(history)) =
+            (condition, &mut self.header.removals)
+        {
+            self.is_header_changed |= history.extend_capacity(self.group_count);
+        }
         let (row, _) = cache.get_stream_rows(slots.stream, None);
         let stream = row.as_ref().filter(|stream| !stream.is_expired(time, None));
         let rejection = match condition {
             // The history lacks the expired stream, which an earlier attempt may have created.
-            IncarnationCondition::CreationToken(_) if stream.is_none() && row.is_some() => {
+            IncarnationCondition::CreationToken(_) | IncarnationCondition::ShortHistoryToken(_)
+                if stream.is_none() && row.is_some() =>
+            {
                 StreamError::StaleCreationToken
             }
             _ => self.header.check_condition(condition, name, stream).err()?,
@@ -508,7 +515,7 @@ impl Group {
             previous_id.filter(|&id| row.as_ref().is_none_or(|stream| stream.stream_id != id))
             && let Some(history) = &mut self.header.removals
         {
-            history.record_removal(name, stream_id, self.entry_index, group_count);
+            history.record_removal(name, stream_id, self.entry_index);
         }
         if is_row_changed {
             self.mark_dirty(cache, slots.stream);

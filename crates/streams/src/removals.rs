@@ -46,16 +46,19 @@ fn hash_name(name: &StreamName) -> u32 {
 }
 
 impl RemovalHistory {
-    pub(crate) fn record_removal(
-        &mut self,
-        name: &StreamName,
-        stream_id: StreamId,
-        index: LogIndex,
-        group_count: u32,
-    ) {
-        let capacity =
-            (CLUSTER_REMOVAL_COUNT / group_count as usize).clamp(MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
-        if self.recent.len() >= capacity
+    /// Pads `recent` to the group's share, and returns whether it has grown. Only an entry of a kind that earlier
+    /// versions did not write may cause that, so that their entries have one effect on every replica.
+    pub(crate) fn extend_capacity(&mut self, group_count: u32) -> bool {
+        let capacity = (CLUSTER_REMOVAL_COUNT / group_count as usize).min(MAX_REMOVAL_COUNT);
+        let is_short = self.recent.len().max(MIN_REMOVAL_COUNT) < capacity;
+        while is_short && self.recent.len() < capacity {
+            self.recent.push_front((0, self.evicted));
+        }
+        is_short
+    }
+
+    pub(crate) fn record_removal(&mut self, name: &StreamName, stream_id: StreamId, index: LogIndex) {
+        if self.recent.len() >= MIN_REMOVAL_COUNT
             && let Some((_, oldest)) = self.recent.pop_front()
         {
             self.evicted = self.evicted.merge_bound(oldest);
@@ -120,9 +123,10 @@ impl GroupHeader {
             {
                 Err(StreamError::PossiblyRecreated(stream_id))
             }
-            (IncarnationCondition::CreationToken(token), None) if self.is_token_stale(token, name, row) => {
-                Err(StreamError::StaleCreationToken)
-            }
+            (
+                IncarnationCondition::CreationToken(token) | IncarnationCondition::ShortHistoryToken(token),
+                None,
+            ) if self.is_token_stale(token, name, row) => Err(StreamError::StaleCreationToken),
             // The operation itself reports a missing stream, and a creation never changes a visible one.
             _ => Ok(()),
         }
@@ -139,5 +143,30 @@ impl GroupHeader {
         token != current_token
             && (!(self.get_epoch_base()..current_token.0).contains(&token.0)
                 || self.may_have_removal(|history| history.find_bound(name).stream_id > token))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn keep_history_short_for_stored_entries() {
+        // The encoding of a creation token before the history could grow.
+        let condition: IncarnationCondition = codec::decode(&[2, 0]).unwrap();
+        assert_eq!(condition, IncarnationCondition::ShortHistoryToken(StreamId(0)));
+
+        let [name, other_name] = ["name", "other"].map(|name| StreamName::parse(name).unwrap());
+        for is_extended in [false, true] {
+            let mut header = GroupHeader { last_stream_id: StreamId(33), ..GroupHeader::default() };
+            header.start_removal_history(LogIndex(1));
+            let history = header.removals.as_mut().unwrap();
+            assert!(!is_extended || history.extend_capacity(24));
+            (1..=33).for_each(|id| history.record_removal(&other_name, StreamId(id), LogIndex(id + 1)));
+            assert_eq!(header.check_condition(condition, &name, None).is_ok(), is_extended);
+            assert!(header.check_condition(condition, &other_name, None).is_err());
+        }
     }
 }

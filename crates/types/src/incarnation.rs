@@ -12,6 +12,8 @@ pub enum IncarnationCondition {
     /// No stream with this name was removed after this index, which a router saw applied before its first
     /// attempt. So all attempts affect one incarnation. Fails with [`crate::StreamError::PossiblyRecreated`].
     NotRemovedAfter(LogIndex),
+    /// Only in stored log entries: like [`Self::CreationToken`], but it does not extend the history of removals.
+    ShortHistoryToken(StreamId),
     /// `Stream-Creation-Token`: no stream with this name and a higher ID was removed. So at most one attempt
     /// creates a stream. Fails with [`crate::StreamError::StaleCreationToken`].
     CreationToken(StreamId),

@@ -113,6 +113,9 @@ fn remove_other_streams(cluster: &TestCluster, name: &str, stream_count: usize) 
 fn accept_a_token_after_many_removals_in_a_cluster_of_few_groups() {
     let cluster = start_cluster(ClusterOptions::default());
     let url = cluster.get_stream_url(0, "s");
+    // A group's first creation with a token extends its history.
+    create_stream(&url, &[(CREATION_TOKEN, &look_up_header(&url, CREATION_TOKEN).unwrap())], b"");
+    delete_stream(&url);
     let token = look_up_header(&url, CREATION_TOKEN).unwrap();
     remove_other_streams(&cluster, "s", 300);
     create_stream(&url, &[(CREATION_TOKEN, &token)], b"");

@@ -87,7 +87,9 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
     };
     let client_condition = match command.condition {
         Some(IncarnationCondition::Equals(id)) => Some(("incarnation", id)),
-        Some(IncarnationCondition::CreationToken(id)) => Some(("creation_token", id)),
+        Some(IncarnationCondition::CreationToken(id) | IncarnationCondition::ShortHistoryToken(id)) => {
+            Some(("creation_token", id))
+        }
         Some(IncarnationCondition::NotRemovedAfter(_)) | None => None,
     };
     if let Some((field, id)) = client_condition {
