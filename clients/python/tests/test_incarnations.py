@@ -1,6 +1,7 @@
 """Attempts that a node executes after the client has abandoned them, and names that are used again."""
 
 import asyncio
+from contextlib import AsyncExitStack
 from urllib.parse import quote
 
 import httpx
@@ -224,6 +225,27 @@ async def test_fence_unanswered_append_when_client_closes(endpoints, transport, 
     http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
     async with AsyncClient(endpoints[1:], http_client=http_client, policy=RetryPolicy(10)) as reader_client:
         assert await read_state(reader_client.get_stream(handles[0].name)) == ("old text", None)
+
+
+async def test_require_no_fence_after_refused_connection(endpoints, handles):
+    async def close_connection(_, forward_request):
+        response = await forward_request()
+        response.force_close()
+        return response
+
+    policy = RetryPolicy()
+    async with AsyncExitStack() as stack:
+        async with HttpProxy(endpoints[0], close_connection) as proxy:
+            client = await stack.enter_async_context(AsyncClient([proxy.url], policy=policy))
+            producer = client.get_stream(handles[0].name).create_producer()
+            await producer.append(" one")
+        object.__setattr__(policy, "retry_timeout", 0)
+        with pytest.raises(RetryTimeoutError):
+            await producer.append(" two")
+        http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
+        reader_client = AsyncClient(endpoints, http_client=http_client, policy=RetryPolicy(10))
+        await stack.enter_async_context(reader_client)
+        assert await read_state(reader_client.get_stream(handles[0].name)) == ("old text one", None)
 
 
 async def test_keep_token_of_failed_producer_from_other_endpoints(endpoints, transport, handles):

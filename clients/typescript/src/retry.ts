@@ -23,6 +23,14 @@ function isDefiniteRefusal(error: unknown): boolean {
   return error instanceof ResponseError && [429, 503].includes(error.status) && error.code !== "http_error";
 }
 
+/** Whether Node.js has failed to connect. */
+function isRefusedConnection(error: unknown): boolean {
+  return (
+    error instanceof Error &&
+    (("code" in error && error.code === "ECONNREFUSED") || isRefusedConnection(error.cause))
+  );
+}
+
 function parseRetryAfterMs(headers: Headers): number {
   const milliseconds = headers.get("Retry-After-Ms") ?? "";
   if (/^\d+$/.test(milliseconds)) return Number(milliseconds);
@@ -71,7 +79,9 @@ export class RetryState {
         return;
       }
       if (!isRetryable(error)) throw error;
-      this.isOutcomeUnknown ||= !isDefiniteRefusal(error);
+      // A custom `fetch` can have repeated the request by itself.
+      const isUnsent = !transport.options.fetch && isRefusedConnection(error);
+      this.isOutcomeUnknown ||= !isUnsent && !isDefiniteRefusal(error);
       // A refreshed token can expire during an outage.
       this.#hasRefreshedToken = false;
       if (error instanceof IdleTimeoutError) this.timeoutCount++;

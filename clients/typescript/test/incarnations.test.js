@@ -1,6 +1,8 @@
 // Attempts that a node executes after the client has abandoned them, and names that are used again.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
 import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
 import { collectChunks, collectText, createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
@@ -230,6 +232,26 @@ test("incarnations", TEST_OPTIONS, async (context) => {
       await assert.rejects(misroutedStream.delete(), { status: 404 });
       await assert.rejects(misroutedStream.getMetadata(), { status: 404 });
     }
+  });
+
+  await testStream("a refused connection needs no fence", async ({ stream }) => {
+    const proxy = createServer(async (request, response) => {
+      const { status, headers } = await fetch(endpoints[0] + request.url, { method: "HEAD" });
+      // This acknowledges an append without storing it.
+      response.writeHead(status, { ...Object.fromEntries(headers), connection: "close" }).end();
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    const options = { endpoints: [`http://127.0.0.1:${proxy.address().port}`] };
+    const proxiedStream = new Client(options).getStream(stream.name);
+    const producer = proxiedStream.createProducer();
+    await producer.append(" one");
+    await once(proxy.close(), "close");
+    options.retryTimeoutMs = 0;
+    await assert.rejects(producer.append(" two"), RetryTimeoutError);
+    const refuseWrites = async (url, request) =>
+      request.method === "POST" ? new Response(null, { status: 401 }) : fetch(url, request);
+    const reader = new Client({ endpoints, fetch: refuseWrites }).getStream(stream.name);
+    assert.equal(await readState(reader), "old text: open");
   });
 
   /** Returns a handle whose first write is sent twice, as by a browser, with `runBetween` in between. */

@@ -79,7 +79,9 @@ def is_retryable(error: Exception) -> bool:
 def is_definite_refusal(error: Exception) -> bool:
     """Whether `error` proves that its attempt has no effect. A proxy's retryable status does not."""
     if not isinstance(error, ResponseError):
-        return isinstance(error, TokenProviderError)
+        return isinstance(error, TokenProviderError) or (
+            isinstance(error, NetworkError) and error.is_request_unsent()
+        )
     return not is_retryable(error) or (error.status in (429, 503) and error.code != "http_error")
 
 

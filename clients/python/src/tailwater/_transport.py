@@ -18,6 +18,10 @@ from yarl import URL
 class NetworkError(Exception):
     """A retryable failure or timeout of a connection."""
 
+    def is_request_unsent(self) -> bool:
+        """An `http_client` can have repeated the request by itself, so its errors do not show that."""
+        return isinstance(self.__cause__, aiohttp.ClientConnectorError)
+
 
 @dataclass(slots=True)
 class Request:
