@@ -127,6 +127,9 @@ def test_resend_appends_that_overtook_delayed_one(endpoints, stream):
     gap_event = asyncio.Event()
 
     async def delay_append(request, forward_request):
+        # On a busy machine, two appends can share a batch. After a refusal, the client sends them singly.
+        if request.url.path == "/v1/batch":
+            return httpx.Response(404)
         if request.headers["Producer-Seq"] == "1":
             await gap_event.wait()
         response = await forward_request(request)

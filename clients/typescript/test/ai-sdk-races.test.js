@@ -164,6 +164,20 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  const todo = "the route's answer does not say to which request a response belongs";
+  await context.test("a resumption ignores a response whose route's answer was lost", { todo }, async () => {
+    const stream = backendClient.getStream(crypto.randomUUID());
+    await stream.create({ contentType: "application/json" });
+    await stream.createMessageProducer().pipeFrom(buildText("First."));
+    const statuses = [502, 429, 200];
+    const answerRoute = async () => Response.json({ stream: stream.name }, { status: statuses.shift() });
+    const transport = new TailwaterChatTransport({ client: backendClient, fetch: answerRoute });
+    const chat = createMemoryChat(sdk, { transport });
+    for (const text of ["First", "Second"]) await chat.sendMessage({ text });
+    await chat.resumeStream();
+    assert.equal(chat.lastMessage.role, "user");
+  });
+
   await context.test("cancelResponse does not close a later response with the same name", async () => {
     const lookupGate = createGate();
     const nodeFetch = async (url, request) =>

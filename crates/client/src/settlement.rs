@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{HeaderValue, Method};
+use http::{HeaderValue, Method, StatusCode};
 use parking_lot::Mutex;
 use tailwater_types::StreamName;
 
@@ -75,7 +75,9 @@ impl Settlement {
             if self.appends.is_empty() { std::slice::from_ref(&self.fence) } else { &self.appends };
         for request in requests {
             match client.send_request(request).await?.require_success() {
-                Ok(_) => {}
+                Ok(response) if response.status == StatusCode::NO_CONTENT => {}
+                // A proxy's page has no offset.
+                Ok(response) => _ = response.get_next_offset()?,
                 Err(ClientError::Rejected { status: 401, .. }) => return Ok(false),
                 // Every other attempt is refused too, and so are those of the later appends.
                 Err(ClientError::Rejected { status: ..500, code, .. })

@@ -437,3 +437,13 @@ async fn take_no_proxy_404_for_a_missing_stream() {
     let result = create_with_responses(responses).await;
     assert!(matches!(&result, Err(ClientError::Rejected { code, .. }) if code.is_empty()), "{result:?}");
 }
+
+#[tokio::test]
+async fn take_no_proxy_page_for_a_settlement() {
+    let page = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n".to_owned();
+    let (url, _server) = start_server(vec![DISCONNECT, page, build_response(200, 0, "", "")]).await;
+    let stream = get_named_stream(&url, "page");
+    let mut producer = create_named_producer(&stream);
+    producer.append_bytes("abc").await.unwrap_err();
+    assert_eq!(stream.get_metadata().await.err(), Some(ClientError::InvalidResponse("Stream-Next-Offset")));
+}
