@@ -470,3 +470,10 @@ Not yet checked by somebody else. The restorations were run, but not with plante
 
 Not yet checked. After `start_cluster_copy`, the operator ran `cluster claim-bucket` only in a contested or superseded cluster. It now also does if a node
 with an intact disk has a lost replica without a leader, where [status advises that](bugs/copy-outdates-sole-voter.md). No check of the swarm has changed.
+
+## Pipelined appends in a Python test
+
+Not yet checked by somebody else.
+
+`test_resend_appends_that_overtook_delayed_one` failed once on a busy machine, with a `POST` that had no `Producer-Seq`. By reading, two appends had shared a batch; 25 more runs did not show that.
+Its proxy now refuses batches, so that the client sends each append singly.

@@ -9,6 +9,6 @@
 **Fix** (0ab74f8). Fewer groups remember more, up to 1,024 each. Repeating the creation when the history is merely too short was rejected, because that can revive a deleted stream. The tester's script has no failure.
 A token still becomes stale after that many removals, which is a refusal.
 
-**Cost.** A checkpoint of such a group saves up to 1,024 removals. The capacity is part of the state machine's rules, so log entries of unreleased commits before this one can apply differently.
+**Cost.** A checkpoint of such a group saves up to 1,024 removals. The first version [changed the effect of stored entries](removal-history-diverges-at-upgrade.md).
 
 **Test.** `accept_a_token_after_many_removals_in_a_cluster_of_few_groups` in `crates/cli/tests/cluster/incarnations.rs` fails without the fix.

@@ -1,6 +1,6 @@
 # The append of a dead process can be stored after its successor's read
 
-**Status: open. No fix exists for an unchanged program.**
+**Status: open.** No fix was built. The only known one adds a round trip to every append.
 
 **Found by** an independent tester (a model), as the remainder of the continuations in [Rust](rust-continuation-stores-value-twice.md) and in
 [TypeScript and Python](typescript-python-continuation-stores-value-twice.md).
@@ -10,7 +10,7 @@ value, and appends it with a new producer. The delayed append arrives, and the s
 
 **Cause.** A fence names a producer ID, and the ID died with its process. If the delayed append is the producer's first, no node knows the ID either.
 
-## Why no fix exists
+## Why a node cannot decide when the append arrives
 
 Let P send an append A that is delayed. Then Q reads, and appends B with another producer ID. Compare two executions:
 
@@ -20,10 +20,16 @@ Let P send an append A that is delayed. Then Q reads, and appends B with another
 Until P sends again, the nodes and Q receive the same messages in both, so they act alike. If they store A, they must later refuse B, in the second execution too, where
 Q's program has no reason to expect that: any append after any read could fail. So they must refuse A, and rely on a living P to send it again. A can arrive between
 Q's read and B, when the read is all that the nodes have seen of Q. So every read must invalidate all attempts that were sent before it, including P's repetition.
-A stream that is read more often than once in P's round trip would then accept no append. The read could instead wait until each producer has been heard from or
-its attempts have expired, but it cannot know of a producer before its first append, so every read would wait for a whole expiry.
+A stream that is read more often than once in P's round trip would then accept no append.
 
 The missing fact is that Q continues P's work, and only the program has it. It states that by giving both the same producer ID, or by closing the stream.
+
+## What this argument misses
+
+I first took it for a proof that no fix exists. An independent tester (a model) showed by reasoning that a node can also hold A undecided. P prepares A, and commits it after the
+answer. A read waits for the appends that were prepared before it, and aborts one after a timeout. A late preparation of a dead process is never committed.
+That takes two round trips and two log entries for each append, and makes reads wait for producers. A lease that a producer takes with its lookup would save the
+second round trip, but every read of an open stream would then wait for that producer's next message.
 
 ## Designs that were rejected
 
