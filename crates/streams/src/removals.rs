@@ -152,6 +152,20 @@ mod tests {
 
     use super::*;
 
+    /// Expected to fail: see journal/bugs/creation-of-unique-name-fails.md.
+    #[test]
+    #[should_panic(expected = "the token of an unused name is stale")]
+    fn accept_token_of_unused_name_after_many_removals() {
+        let [name, other_name] = ["name", "other"].map(|name| StreamName::parse(name).unwrap());
+        let mut header = GroupHeader { last_stream_id: StreamId(33), ..GroupHeader::default() };
+        header.start_removal_history(LogIndex(1));
+        let history = header.removals.as_mut().unwrap();
+        history.extend_capacity(3072);
+        (1..=33).for_each(|id| history.record_removal(&other_name, StreamId(id), LogIndex(id + 1)));
+        let result = header.check_condition(IncarnationCondition::CreationToken(StreamId(0)), &name, None);
+        assert!(result.is_ok(), "the token of an unused name is stale");
+    }
+
     #[test]
     fn keep_history_short_for_stored_entries() {
         // The encoding of a creation token before the history could grow.
