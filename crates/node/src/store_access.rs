@@ -21,6 +21,8 @@ use crate::store_binding::StoreBinding;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer must succeed within this time, which is below the timeout of a control call.
 const PEER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A peer's limit for the sender's failed GET. It expires first, so that the answer can name a GET that hangs.
+const PEER_RANGE_TIMEOUT: Duration = PEER_PROBE_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// Longer than a peer's, so that a store that is slow for every node moves no leader.
 const OWN_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node is cut off if its probes are slower than this, and returns once they meet an upload's timeout.
@@ -117,14 +119,19 @@ impl StoreMonitor {
     /// Answers [`ControlRequest::ProbeStore`]. A node whose own requests fail does not invite more of them.
     pub(crate) async fn probe_store_for_peer(&self, failed_range: Option<ObjectRange>) -> ProbeResult {
         let tiering = &self.shared.tiering;
+        if tiering.get_failed_put_bytes() > 0 {
+            return ProbeResult::Failed;
+        }
+        let probe_range = async {
+            let Some(range) = failed_range else { return true };
+            tiering.probe_range(range, PEER_RANGE_TIMEOUT).await
+        };
         let probe = async {
-            if tiering.get_failed_put_bytes() > 0
-                || self.binding.read_catalog(OWN_PROBE_TIMEOUT).await != Some(true)
-            {
+            let (has_catalog, is_range_readable) =
+                futures::join!(self.binding.read_catalog(PEER_RANGE_TIMEOUT), probe_range);
+            if has_catalog != Some(true) {
                 ProbeResult::Failed
-            } else if let Some(range) = failed_range
-                && !tiering.probe_range(range, OWN_PROBE_TIMEOUT).await
-            {
+            } else if !is_range_readable {
                 ProbeResult::RangeUnreadable
             } else if !tiering.has_failed_get() && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await {
                 ProbeResult::Succeeded

@@ -127,6 +127,9 @@ impl ObjectStore for FaultyStore {
         if is_unreadable
             || max_bytes.is_some_and(|max_bytes| result.range.end - result.range.start > max_bytes)
         {
+            if self.state.lock().stalls_unreadable_gets {
+                std::future::pending::<()>().await;
+            }
             return Err(self.convert_fault(Fault::Failed));
         }
         if self.state.may_corrupt_content()

@@ -366,6 +366,34 @@ fn keep_leadership_while_object_is_unreadable_on_every_node() {
 }
 
 #[test]
+fn yield_leadership_without_the_store_after_gets_have_timed_out_on_every_node() {
+    run_test(async |mut launcher| {
+        let stores = [1, 2, 3].map(|id| {
+            let objects = InMemory::clone(&launcher.object_store);
+            connect_store(&mut launcher, id, objects)
+        });
+        let (_machines, processes) = launcher.create_cluster().await;
+        for process in &processes {
+            wait_until(async || count_led_groups(process).await > 0).await;
+        }
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        for store in &stores {
+            // The catalog is smaller.
+            let mut state = store.state.lock();
+            (state.max_get_bytes, state.stalls_unreadable_gets) = (Some(90), true);
+        }
+        assert!(count_failed_reads(&processes[0], STREAM_COUNT).await > 0);
+        sleep(Duration::from_secs(15)).await;
+        assert!(count_led_groups(&processes[2]).await > 0);
+
+        stores[2].state.lock().is_down = true;
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        wait_until(async || count_led_groups(&processes[2]).await == 0).await;
+    });
+}
+
+#[test]
 fn yield_leadership_while_only_large_gets_fail() {
     run_test(async |mut launcher| {
         let objects = InMemory::clone(&launcher.object_store);
