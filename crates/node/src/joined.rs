@@ -63,6 +63,11 @@ impl JoinedNode {
         &self.cluster.descriptor
     }
 
+    /// Tells the node that its `file://` bucket does not use its disk. Call it after the startup checks.
+    pub fn mark_store_as_separate(&self) {
+        self.is_store_local.store(false, Ordering::Relaxed);
+    }
+
     /// Runs every check that must precede [`crate::Node::recover`], which takes the result.
     /// `url` and `endpoint` are the configured address of the object store.
     ///

@@ -18,6 +18,8 @@ use crate::{JoinedNode, NodeError, RunningNode};
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A WAL of this size starts a checkpoint, which bounds the disk space and the replay at a restart.
 const MAX_WAL_BYTES: u64 = 256 << 20;
+/// Exceeds one table of the row store's compaction.
+const MAX_ERASURE_MARGIN_BYTES: u64 = 40 << 20;
 
 pub(crate) async fn run_maintenance(
     joined: &JoinedNode,
@@ -63,7 +65,9 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
         shared.tiering.set_disk_full(is_full);
         if is_store_local {
             // Only erasure frees the bucket's space, so it may use all of the reserve but what checkpoints need.
-            shared.tiering.set_spare_disk_bytes(available_bytes.saturating_sub(reserved_bytes / 4));
+            shared
+                .tiering
+                .set_available_disk_bytes(available_bytes, MAX_ERASURE_MARGIN_BYTES.min(reserved_bytes / 4));
         }
         if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(

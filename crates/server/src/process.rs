@@ -234,6 +234,9 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let store_settings = &server.settings.object_store;
     let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
     let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
+    if wiring::is_on_other_file_system(store_url, &server.settings.data_directory) {
+        joined.mark_store_as_separate();
+    }
     let parts = tokio::task::spawn_blocking(move || node.recover(joined, claim)).await??;
     parts.node.fence_outdated_replicas().await;
 

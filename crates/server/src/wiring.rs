@@ -113,6 +113,28 @@ pub(crate) fn open_object_store(
     Ok(build_store_with_resolver(&config, Arc::new(crate::transport::StoreResolver))?)
 }
 
+/// Returns whether `store_url` names a directory on another device than `data_directory`.
+pub(crate) fn is_on_other_file_system(store_url: &str, data_directory: &Path) -> bool {
+    let find_device = |path: &Path| Some(std::os::unix::fs::MetadataExt::dev(&path.metadata().ok()?));
+    let url = url::Url::parse(store_url).ok().filter(|url| url.scheme() == "file");
+    let store_device = url.and_then(|url| find_device(&url.to_file_path().ok()?));
+    store_device.zip(find_device(data_directory)).is_some_and(|(store_device, device)| store_device != device)
+}
+
 fn read_wall_clock() -> UnixMillis {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(UnixMillis::ZERO, UnixMillis::from_duration)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detect_bucket_on_other_file_system() {
+        let directory = tempfile::tempdir().unwrap();
+        let own_url = url::Url::from_directory_path(directory.path()).unwrap();
+        for (store_url, expected) in [("file:///dev", true), (own_url.as_str(), false), ("", false)] {
+            assert_eq!(is_on_other_file_system(store_url, directory.path()), expected, "{store_url}");
+        }
+    }
 }

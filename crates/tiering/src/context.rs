@@ -184,9 +184,9 @@ impl TieringContext {
         self.bucket.probe_range(target, timeout).await
     }
 
-    /// Limits the outputs of rewrites, for a bucket that may be on the node's disk.
-    pub fn set_spare_disk_bytes(&self, spare_bytes: u64) {
-        self.disk_space.set_spare_bytes(spare_bytes);
+    /// Limits the outputs of rewrites, for a bucket on the node's disk. All but small ones leave `margin_bytes` free.
+    pub fn set_available_disk_bytes(&self, available_bytes: u64, margin_bytes: u64) {
+        self.disk_space.set_available_bytes(available_bytes, margin_bytes);
     }
 
     /// Suspends merges, whose outputs stay beside their inputs for a while. The bucket may be on the same disk.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tailwater_node::{Budgets, NodeError};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::{Disk, DiskOperation, FreshnessMarker};
@@ -277,6 +279,29 @@ fn move_replicas_of_removed_node_past_a_full_destination() {
         node.change_members(tailwater_node::MemberChange::Remove(vec![NodeId(6)])).await.unwrap();
         wait_until(async || node.get_cluster_status().await.nodes.len() == 5).await;
         check_streams(&processes[&1], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn erase_mostly_deleted_object_on_nearly_full_disk_that_holds_the_bucket() {
+    run_test(async |mut launcher| {
+        crate::restore::enable_frequent_erasure(&mut launcher);
+        (launcher.store_url, launcher.seed_count) = ("file:///bucket", 1);
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        process.node.initialize_cluster(1, Some(1)).await.unwrap();
+        let (router, mut data) = (process.wait_for_router().await, vec![0; 100_000]);
+        StdRng::seed_from_u64(1).fill_bytes(&mut data);
+        create_streams(&process, 0..2).await;
+        router.submit_write(build_name(1), build_append(data)).await.unwrap();
+        router.submit_write(build_name(0), build_append("more")).await.unwrap();
+        let get_bucket_bytes =
+            async || copy_objects(&launcher, 0).await.values().map(Bytes::len).sum::<usize>();
+        wait_until(async || get_bucket_bytes().await > 100_000).await;
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + (8 << 20));
+        sleep(Duration::from_secs(1)).await;
+        router.submit_write(build_name(1), Operation::Delete).await.unwrap();
+        wait_until(async || get_bucket_bytes().await < 10_000).await;
     });
 }
 

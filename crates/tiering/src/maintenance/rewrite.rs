@@ -137,8 +137,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 let (first_segment, last_segment) =
                     (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
                 let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
-                let _disk_reservation = (context.disk_space.try_reserve_bytes(segment.byte_count))
-                    .ok_or(MaintenanceError::DiskFull(segment.byte_count))?;
+                let _disk_reservation =
+                    (context.disk_space.try_reserve_bytes(segment.byte_count, input_bytes))
+                        .ok_or(MaintenanceError::DiskFull(segment.byte_count))?;
                 let uploaded = self.upload_object(identity, &segment).await?;
                 context.metrics.rewritten_bytes.add(segment.byte_count);
                 PreparedRewrite::Changed(Some(uploaded))
