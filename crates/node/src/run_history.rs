@@ -213,32 +213,50 @@ impl PositionRecords {
         self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await.into_iter().flatten().collect()
     }
 
-    /// Also returns the listed generations. A lost replica has acknowledged nothing that outdates another
-    /// directory's, so it is omitted.
-    async fn put_own_position(
-        &self,
-        position: WalPosition,
-        branch_id: BranchId,
-    ) -> object_store::Result<(Path, ReplicaGenerations)> {
+    /// A lost replica has acknowledged nothing that outdates another directory's, so it is omitted.
+    async fn list_intact_generations(&self) -> ReplicaGenerations {
         // A replica that rejoins between the two calls is omitted, and not listed with its earlier generation.
         let statuses = self.node.workers.list_group_statuses().await;
         let mut generations = self.list_own_generations().await;
         for status in statuses.iter().filter(|status| status.trust == Trust::Lost) {
             generations.remove(&status.group);
         }
+        generations
+    }
+
+    /// Returns whether `generations` lacks a replica that has yet to rejoin. Until then, only the position of an
+    /// earlier run shows a backup of it as outdated. A sole voter's backup lacks the new position too.
+    fn has_pending_rejoin(&self, generations: &ReplicaGenerations) -> bool {
+        let node = self.node.config.node_id;
+        self.cluster.has_other_replicas()
+            && self.cluster.get_map().iter_groups().any(|(group, placement)| {
+                !generations.contains_key(&group)
+                    && (placement.is_lasting_voter(node) || placement.previous_nodes.contains(&node))
+            })
+    }
+
+    /// Also returns the listed generations.
+    async fn put_own_position(
+        &self,
+        position: WalPosition,
+        branch_id: BranchId,
+    ) -> object_store::Result<(Path, ReplicaGenerations)> {
+        let generations = self.list_intact_generations().await;
         let content = GENERATIONS_FORMAT.encode(&generations);
         let path = self.put_position(self.node.config.node_id, position, branch_id, content.into()).await?;
         Ok((path, generations))
     }
 
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
-    async fn publish_position(&self, position: WalPosition, branch_id: BranchId) -> object_store::Result<()> {
+    /// Returns [`Self::has_pending_rejoin`].
+    async fn publish_position(
+        &self,
+        position: WalPosition,
+        branch_id: BranchId,
+    ) -> object_store::Result<bool> {
         let (path, generations) = self.put_own_position(position, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
-        // Until a replica has rejoined, only the position of an earlier run shows a backup of it as outdated.
-        let has_all_replicas = map.iter_groups().all(|(group, placement)| {
-            !placement.voters.contains(&self.node.config.node_id) || generations.contains_key(&group)
-        });
+        let keeps_earlier_runs = self.has_pending_rejoin(&generations);
         let is_removed =
             |node| map.members.get(&node).is_some_and(|member| member.state == MemberState::Removed);
         for (&node, member) in map.members.iter().filter(|(node, _)| is_removed(**node)) {
@@ -251,13 +269,13 @@ impl PositionRecords {
         for record in records.iter().filter(|record| record.path != path) {
             let is_replaced = match is_removed(record.node) {
                 true => record.position.run_id != REMOVAL_RUN_ID,
-                false => record.node == self.node.config.node_id && has_all_replicas,
+                false => record.node == self.node.config.node_id && !keeps_earlier_runs,
             };
             if is_replaced || record.is_replaced(&records) {
                 self.node.environment.object_store.delete(&record.path).await?;
             }
         }
-        Ok(())
+        Ok(keeps_earlier_runs)
     }
 
     /// For `cluster claim-bucket`, replaces each member's positions with equal ones that list no replica. These
@@ -382,9 +400,20 @@ impl PositionPublisher {
             self.has_voted.store(true, Ordering::Relaxed);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
             let publication = self.position_records.publish_position(position, branch_id);
-            if let Ok(Ok(())) = timeout(get_transfer_timeout(0), publication).await {
+            if let Ok(Ok(keeps_earlier_runs)) = timeout(get_transfer_timeout(0), publication).await {
                 (published, was_voting) = ((position.sequence, Instant::now()), false);
-                sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
+                // The directory looks outdated while those positions remain, so the end of the rejoin ends the pause.
+                let records = &self.position_records;
+                let wait_for_rejoin = async {
+                    if !keeps_earlier_runs {
+                        return std::future::pending().await;
+                    }
+                    while records.has_pending_rejoin(&records.list_intact_generations().await) {
+                        sleep(POLL_INTERVAL).await;
+                    }
+                };
+                let pause = PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32;
+                timeout(pause, wait_for_rejoin).await.ok();
             }
         }
     }
@@ -419,8 +448,10 @@ impl PositionPublisher {
     /// A drained node counts too, so that its position reveals the copies that still have replicas.
     async fn is_voting(&self) -> bool {
         let statuses = self.node.workers.list_group_statuses().await;
-        let state = self.position_records.cluster.get_map().get_member_state(self.node.config.node_id);
-        (statuses.is_empty() && state == MemberState::Draining)
+        let (map, node) = (self.position_records.cluster.get_map(), self.node.config.node_id);
+        (statuses.is_empty()
+            && map.get_member_state(node) == MemberState::Draining
+            && !map.list_used_nodes().contains(&node))
             || statuses.iter().any(|status| {
                 status.trust == Trust::Verified && (status.is_available || status.has_live_leader)
             })

@@ -341,3 +341,94 @@ fn name_recovery_as_remedy_for_empty_disk() {
         assert_remedy(&processes[0], "cluster recover").await;
     });
 }
+
+#[test]
+fn lead_on_new_disk_after_its_first_publication() {
+    run_test(async |mut launcher| {
+        let mut processes = launcher.start_nodes(&Default::default());
+        processes[0].node.initialize_cluster(72, Some(1)).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        let (node, machine) = (processes[0].node.clone(), Machine::default());
+        let count_replicas = async || node.get_cluster_status().await.nodes[2].replica_count;
+        node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
+        wait_until(async || count_replicas().await == 0).await;
+        sleep(Duration::from_secs(3)).await;
+        processes.pop();
+        node.change_members(MemberChange::Undrain(vec![NodeId(3)])).await.unwrap();
+        processes.push(launcher.start_node(3, &machine).unwrap());
+        while !node.get_cluster_map().unwrap().list_used_nodes().contains(&NodeId(3)) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // The moves from the node that does not coordinate outlast the first publication.
+        let source_id = 3 - node.get_cluster_status().await.coordinator.unwrap();
+        launcher.add_faults(|faults| faults.hung_wal_nodes.extend([source_id]));
+        sleep(Duration::from_secs(4)).await;
+        launcher.clear_faults();
+        restart_node(&mut launcher, &mut processes, 2, &machine);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(node.get_cluster_status().await.groups_available, 72);
+    });
+}
+
+#[test]
+fn lead_on_real_disk_after_start_without_volume_during_drain() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        restart_node(&mut launcher, &mut processes, index, &Machine::default());
+        let change = MemberChange::Drain(vec![NodeId(index as u32 + 1)]);
+        processes[(index + 1) % 3].node.change_members(change).await.unwrap();
+        // An idle node publishes after a minute.
+        sleep(Duration::from_secs(65)).await;
+        restart_node(&mut launcher, &mut processes, index, &copy_to_new_machine(&machines[index]));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
+/// Expected to fail. See journal/bugs/restart-forgets-recovered-backup.md.
+#[test]
+#[should_panic(expected = "the recovered groups are unavailable")]
+fn lead_on_recovered_backup_after_immediate_restart() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        sleep(Duration::from_secs(3)).await;
+        let plan = processes[index].node.plan_recovery().await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        sleep(Duration::from_secs(10)).await;
+        let status = processes[0].node.get_cluster_status().await;
+        assert_eq!(status.groups_available, 8, "the recovered groups are unavailable");
+    });
+}
+
+/// Expected to fail. See journal/bugs/unreplicated-backups-supersede-latest-disks.md.
+#[test]
+#[should_panic(expected = "the latest disks are superseded")]
+fn own_bucket_on_latest_disks_after_start_on_backups() {
+    run_test(async |mut launcher| {
+        // No upload causes a heartbeat.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        sleep(Duration::from_secs(5)).await;
+        let backups = machines.each_ref().map(copy_to_new_machine);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        drop(processes);
+        let copies = launcher.start_nodes(&backups);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(copies[0].node.get_cluster_status().await.groups_available, 0);
+        drop(copies);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        let ownership = processes[0].node.get_bucket_ownership();
+        assert_ne!(
+            ownership,
+            Some(tailwater_tiering::Ownership::Superseded),
+            "the latest disks are superseded"
+        );
+    });
+}
