@@ -2,11 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
-use tailwater_tiering::{GroupEpochs, LedGroup, ProposalResult, TieringHost, WriteAccess};
+use tailwater_tiering::{GroupEpochs, LedGroup, Ownership, ProposalResult, TieringHost, WriteAccess};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
@@ -20,6 +21,9 @@ use crate::store_binding::StoreBinding;
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 use crate::{JoinedNode, RunningNode};
+
+/// A run drops no uploaded segment until its first announcement, or for this long.
+const FIRST_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One shard's maintenance proposals that have no result yet.
 #[derive(Default)]
@@ -69,6 +73,7 @@ pub(crate) struct WorkerTieringHost<'a> {
     peer_retention_ms: Cell<u64>,
     /// When the node last led no group, or had no verified catalog.
     leadership_start: Cell<Instant>,
+    start_time: Instant,
     /// The groups that the node has led in this run.
     once_led_groups: RefCell<BTreeSet<GroupId>>,
 }
@@ -86,6 +91,7 @@ impl<'a> WorkerTieringHost<'a> {
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
+            start_time: Instant::now(),
             once_led_groups: RefCell::default(),
         }
     }
@@ -119,6 +125,13 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn get_write_access(&self) -> WriteAccess {
         self.ownership.get_write_access(self.leadership_start.get().elapsed())
+    }
+
+    fn is_bucket_suspected(&self) -> bool {
+        match self.ownership.get_bucket_ownership() {
+            Some(ownership) => ownership == Ownership::RolledBack,
+            None => self.start_time.elapsed() < FIRST_VERDICT_TIMEOUT,
+        }
     }
 
     fn has_shared_bucket(&self) -> bool {

@@ -50,6 +50,11 @@ impl ReplicaStore {
         })
     }
 
+    /// Keeps all local segments until they are confirmed again. Does not block.
+    pub fn clear_confirmations(&self) {
+        self.confirmations.0.lock().clear();
+    }
+
     /// Allows `segments` of `view` to be trimmed, if all earlier ones are confirmed. Does not block.
     pub fn confirm_segments(&self, view: &GroupView, segments: Range<SegmentId>) {
         if let Some(machine) = view.get_machine()

@@ -27,6 +27,10 @@ pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<Tieri
     let mut retries = FxHashMap::<GroupId, (u32, Instant)>::default();
     loop {
         sleep(POLL_INTERVAL).await;
+        if host.is_bucket_suspected() {
+            context.replicas.clear_confirmations();
+            continue;
+        }
         let mut groups = context.replicas.list_unconfirmed_groups();
         groups.retain(|group| retries.get(group).is_none_or(|&(_, time)| time <= Instant::now()));
         let checks =
@@ -46,6 +50,9 @@ pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<Tieri
 
 /// Returns whether the bucket has the next [`OBJECTS_PER_PASS`] objects of `group`.
 async fn confirm_group(host: &impl TieringHost, context: &Arc<TieringContext>, group: GroupId) -> bool {
+    if host.is_bucket_suspected() {
+        return false;
+    }
     let view = context.replicas.open_view(group);
     let (segments, task_view) = (context.replicas.get_unconfirmed_segments(&view), view.clone());
     let list = move || list_objects(&task_view, segments.start, OBJECTS_PER_PASS);
@@ -57,7 +64,7 @@ async fn confirm_group(host: &impl TieringHost, context: &Arc<TieringContext>, g
         .map(async |object| (object, confirm_object(host, context, group, *object).await));
     let mut results = checks.buffered(OBJECTS_PER_PASS / 4);
     while let Some((object, is_found)) = results.next().await {
-        if !is_found {
+        if !is_found || host.is_bucket_suspected() {
             return false;
         }
         context.replicas.confirm_segments(&view, segments.start..SegmentId(object.last_segment.0 + 1));

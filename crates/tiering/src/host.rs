@@ -53,6 +53,11 @@ pub trait TieringHost {
     /// Returns what the node may change in its bucket now.
     fn get_write_access(&self) -> WriteAccess;
 
+    /// Returns whether the bucket may be rolled back, so that its objects can vanish with the return of its latest state.
+    fn is_bucket_suspected(&self) -> bool {
+        false
+    }
+
     /// Returns whether heartbeats have shown that all nodes use this node's bucket. The default suits a single node.
     fn has_shared_bucket(&self) -> bool {
         true

@@ -202,6 +202,7 @@ pub struct Launcher {
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
+    pub hot_retention: Duration,
     pub lifecycle: LifecycleConfig,
     pub tuning: tailwater_node::Tuning,
     /// Whether the test forces a recovery with `--keep-uncommitted`.
@@ -235,7 +236,7 @@ impl Launcher {
             hot_budget_bytes: 1 << 30,
             lifecycle: self.lifecycle,
             flush_interval: self.flush_interval,
-            hot_retention: Duration::ZERO,
+            hot_retention: self.hot_retention,
             wal_file_bytes: 64 << 10,
             tuning: self.tuning.clone(),
         };
@@ -354,6 +355,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             worker_count: 2,
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
+            hot_retention: Duration::ZERO,
             lifecycle: LifecycleConfig::default(),
             tuning: Default::default(),
             keeps_uncommitted: false,

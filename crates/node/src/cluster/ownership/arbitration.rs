@@ -7,7 +7,7 @@ use tailwater_raft::get_epoch;
 use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
-    Arbiter, CHALLENGE_DURATION, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords,
+    Arbiter, CHALLENGE_DURATION, CatalogError, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords,
     OwnerSessionId, Ownership, OwnershipAction, ProposalResult, RequestError, WriteAccess, get_answer_delay,
     get_transfer_timeout, retry_with_limit,
 };
@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep};
 use super::{CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
 use crate::cluster::agent::get_interval;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 2, corruption_message: "it is damaged" };
+/// Has only the lineage, without [`Arbitration::stored_heartbeat`].
+const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,6 +44,13 @@ enum CheckError {
     CatalogUnverified,
 }
 
+fn decode_lineage(content: &[u8]) -> Result<(Lineage, Option<Heartbeat>), String> {
+    if content.is_empty() {
+        return Ok(Default::default());
+    }
+    FORMAT_V1.decode(content).map(|lineage| (lineage, None)).or_else(|_| FORMAT.decode(content))
+}
+
 /// One term as coordinator.
 struct Arbitration<'a> {
     service: &'a OwnershipService,
@@ -50,6 +59,9 @@ struct Arbitration<'a> {
     arbiter: Arbiter,
     listing_time: Instant,
     heartbeat_time: Instant,
+    /// The last heartbeat that any coordinator has known to be in the bucket. It is committed with the lineage, because
+    /// a node that was down, or has a new disk, has not saved it.
+    stored_heartbeat: Option<Heartbeat>,
     /// When the PUT of this term's first heartbeat had succeeded.
     first_heartbeat_time: Option<Instant>,
     /// See [`CheckResult::allows_deletion`].
@@ -75,6 +87,7 @@ impl OwnershipService {
                 ),
                 listing_time: Instant::now(),
                 heartbeat_time: Instant::now(),
+                stored_heartbeat: None,
                 first_heartbeat_time: None,
                 allows_deletion: false,
                 announcement: None,
@@ -132,14 +145,16 @@ impl Arbitration<'_> {
         while let Some((_, metadata)) =
             self.service.cluster.find_metadata_leadership().await.filter(|(term, _)| *term == self.term)
         {
-            let result =
-                match (!metadata.lineage.is_empty()).then(|| FORMAT.decode(&metadata.lineage)).transpose() {
-                    Ok(lineage) => self.check_bucket(lineage.unwrap_or_default()).await,
-                    Err(cause) => {
-                        tracing::error!(cause, "cannot use the lineage in the metadata group");
-                        Ok(())
-                    }
-                };
+            let result = match decode_lineage(&metadata.lineage) {
+                Ok((lineage, stored_heartbeat)) => {
+                    self.stored_heartbeat = stored_heartbeat.max(self.service.binding.get_saved_heartbeat());
+                    self.check_bucket(lineage).await
+                }
+                Err(cause) => {
+                    tracing::error!(cause, "cannot use the lineage in the metadata group");
+                    Ok(())
+                }
+            };
             let result = result
                 .inspect_err(|error| tracing::debug!(%error, "cannot check the ownership of the bucket"));
             sleep(match (result, self.arbiter.get_remaining_challenge_time()) {
@@ -156,7 +171,7 @@ impl Arbitration<'_> {
     async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
         let service = self.service;
         let mut continuity = service.find_continuity(&lineage).await;
-        let (listing_time, saved_heartbeat) = (Instant::now(), service.binding.get_saved_heartbeat());
+        let listing_time = Instant::now();
         let listing = self.records.list_records_with_hedge().await?;
         let listing_duration = listing_time.elapsed();
         // A prefix without heartbeats may be an absent mount.
@@ -182,7 +197,7 @@ impl Arbitration<'_> {
         let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion };
         let is_claiming = self.arbiter.is_claiming();
         // A heartbeat would hide the rollback, and uploads would be lost when the bucket's latest state returns.
-        if !is_claiming && listing.heartbeats.iter().copied().max() < saved_heartbeat {
+        if !is_claiming && listing.heartbeats.iter().copied().max() < self.stored_heartbeat {
             return self.confirm_and_announce(build_result(Ownership::RolledBack), &lineage).await;
         }
         // Until a heartbeat shows that the restore has ended, this cluster cannot be restored itself.
@@ -237,6 +252,8 @@ impl Arbitration<'_> {
                         .map_err(CheckError::Positions)?;
                 }
                 let heartbeat = next_lineage.get_last_heartbeat();
+                // A claim can discard a later epoch.
+                self.stored_heartbeat.take_if(|stored| *stored > heartbeat);
                 next_lineage.history =
                     service.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
                 let lineage = next_lineage;
@@ -294,7 +311,7 @@ impl Arbitration<'_> {
     async fn commit_lineage(&self, lineage: &Lineage) -> Result<(), CheckError> {
         let (group, command) = (
             self.service.cluster.get_map().get_metadata_group(),
-            Command::SetLineage(FORMAT.encode(lineage).into()),
+            Command::SetLineage(FORMAT.encode(&(lineage, self.stored_heartbeat)).into()),
         );
         match self.service.node.workers.propose_command(group, self.term, command).await {
             ProposalResult::Accepted => Ok(()),

@@ -14,7 +14,7 @@ use super::{STREAM_COUNT, assert_no_answer, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::restore::{copy_objects, enable_frequent_erasure};
 use crate::restore_branches::append_and_upload;
-use crate::store_binding::{copy_bucket, wait_until_trimmed};
+use crate::store_binding::{connect_faulty_store, copy_bucket, wait_until_trimmed};
 use crate::{check_streams, create_streams};
 
 async fn list_paths(store: &InMemory) -> Vec<Path> {
@@ -66,6 +66,46 @@ fn keep_appends_on_nodes_while_bucket_is_rolled_back() {
         wait_for_ownership(&processes, Ownership::Owner).await;
         wait_until_trimmed(&processes).await;
         check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+/// The uploads precede the coordinator's listing.
+#[test]
+fn keep_hot_copies_of_uploads_to_rolled_back_bucket() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(12);
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes, latest_state) = roll_back_bucket(&mut launcher).await;
+        store.state.lock().list_latency = Duration::from_secs(8);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        assert!(!copy_objects(&launcher, 0).await.is_empty());
+        store.state.lock().list_latency = Duration::ZERO;
+        sleep(Duration::from_secs(20)).await;
+        replace_bucket(&launcher, &latest_state).await;
+        wait_until_trimmed(&processes).await;
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn report_rollback_under_coordinator_without_saved_heartbeat() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, _) = roll_back_bucket(&mut launcher).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        processes.remove(1);
+        processes.insert(1, launcher.start_node(2, &Machine::default()).unwrap());
+        loop {
+            sleep(Duration::from_secs(4)).await;
+            let Some(id) = processes[1].node.get_cluster_status().await.coordinator else { continue };
+            if id == 2 {
+                break;
+            }
+            processes.remove(id as usize - 1);
+            processes.insert(id as usize - 1, launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(processes[1].node.get_bucket_ownership(), Some(Ownership::RolledBack));
     });
 }
 
