@@ -378,13 +378,36 @@ Since ea9a179 a 403 can have the stored append's original offset, which the harn
 
 A tail is counted while it opens, and then gets 410 for a soft deletion, which failed `release_waiting_readers_on_deletion_soft_deletion_and_expiry` on a busy machine.
 Since 8e73609, the test uses one worker thread and completes a read before it deletes. An independent reviewer (a model) read the change, and found it **slightly weaker**:
-it no longer releases a reader on another worker than its group's. That is not restored. It needs two workers, and a signal that counts only open tails.
+it no longer releases a reader on another worker than its group's. b04ec47 [restores it](#waiting-readers-timers-and-the-order-of-peer-messages).
 
 The same reviewer read f499586, 99d2725 and 9825d03, and found them as strict or stricter.
 
+## Independent check of the changes after 9b430bf
+
+An independent reviewer (a model) that wrote none of them read every changed or removed line of the tests, mocks, checkers, the harness,
+the simulator and CI, up to c6d3f50. It ran nothing. The sections that follow have the authors' descriptions, and link to this check.
+
+| Weaker | What was lost | Now |
+|---|---|---|
+| 9f0642c: two more faults in the harness | CI's `random` has a fixed seed, which then drew other faults | Restored by e9d6d80: that run names the 27 earlier faults in their order, and the new ones have their own run |
+| 717d870: the simulated operator claims the bucket for any lost replica without a leader on an intact disk | It checks neither the claim nor the advice of status, so it can hide a disk that wrongly counts as lost | Not restored |
+| e850d40 deletes `large_append_delays_other_streams.py` | Its limit of 3 s at 50 Mbit/s still fails in the large append's group, and its replacement checks only the order of messages | Not restored |
+
+| Other change | Verdict |
+|---|---|
+| `interrupted_init_never_finishes.py` is deleted | As strict: `finish_init_after_restart_of_all_nodes` interrupts at the same step, and needs no second command |
+| `removed_id_at_another_address.py` is deleted | Stricter: `admit_removed_id_at_another_address_and_stop_its_old_directory` |
+| `unreadable_object_moves_all_leaders.py` is deleted | Stricter: `keep_leadership_while_object_is_unreadable_on_every_node` requires unchanged counts of leaders |
+| `bad_sector_in_compaction_stops_node.py` is deleted | Narrower: `report_bad_sector_in_merge_as_corruption_unless_whole_disk_fails` covers the cause, but not the node's quarantine after it |
+| `long_names_exceed_memory_budget.py` became the expected failure for a budget of 96 MiB | Narrower: five tests cover the [causes](bugs/long-names-exceed-memory.md), but none measures a process with long names |
+| The two tests of a resumed restore and of detached generations, and that of a moved sole voter, are no longer expected to fail | As strict. The first compares an exact offset |
+| The simulator's links, forks and scenarios (191263d) | Only additions. The new settings are off in earlier scenarios, and add no draw there |
+| The harness reads each node's standard error through a pipe; `soak.py` shares its setup; test helpers have new fields with the old defaults | As strict |
+| Tests of unknown versions use the next number, and those of `clean-stop` and `identity` also read version 2 | As strict |
+
 ## A sole voter waits for the bucket after a crash
 
-Not yet checked.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict. The refusal follows a documented change, and every other assertion remains. The simulator is stricter.
 
 | Change | Reason |
 |---|---|
@@ -393,7 +416,7 @@ Not yet checked.
 
 ## Erasure on a full disk, and expiry after an upgrade
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): the first is as strict. The second is narrower, as is the promise: nothing expires while an active member is down after an upgrade.
 
 - `keep_erasure_within_free_space_of_disk` was expected to fail. It now gives its nodes the URL of a directory, since the limit applies only to those,
   and also checks that a remote bucket has no limit. Its sizes and durations are unchanged.
@@ -402,7 +425,7 @@ Not yet checked by somebody else.
 
 ## A majority of outdated voters supersedes a cluster
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict. The old case now has the opposite, documented result, which is compared exactly.
 
 `own_bucket_after_power_loss_if_one_voter_is_current` rolled back two of three disks without a repair, and required the cluster to use the bucket. That is the
 behavior that [reused offsets](bugs/snapshots-beside-current-voter.md). Two tests in `ownership/positions.rs` replace it, and also read every stream:
@@ -414,7 +437,8 @@ behavior that [reused offsets](bugs/snapshots-beside-current-voter.md). Two test
 
 ## A rolled-back bucket, and copies with memory
 
-Not yet checked by somebody else. Both replaced tests were expected to fail.
+[Checked](#independent-check-of-the-changes-after-9b430bf): stricter. What a copy with memory does before its next check has no test.
+Both replaced tests were expected to fail.
 
 | Test | Replacement |
 |---|---|
@@ -425,7 +449,7 @@ Not yet checked by somebody else. Both replaced tests were expected to fail.
 
 ## Waiting readers, timers and the order of peer messages
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict or stricter, except that the deleted script is weaker. The test of the congested link has an easier fault, which the tests of the transport justify.
 
 | Test | Change |
 |---|---|
@@ -439,13 +463,14 @@ Not yet checked by somebody else.
 
 ## The test of a bad sector in the WAL
 
-Not yet checked by somebody else. `report_unreadable_file_as_corruption` was expected to fail. It failed every read with an error that is not EIO, which is an outage
+[Checked](#independent-check-of-the-changes-after-9b430bf): stricter. The old fault is still injected, and must now change nothing.
+`report_unreadable_file_as_corruption` was expected to fail. It failed every read with an error that is not EIO, which is an outage
 of the disk and [must not count as corruption](bugs/transient-read-error-counts-as-corruption.md). In 1f80d3c, three tests with EIO in one block replace it. They also check
 the trust and the replayed frames.
 
 ## Error codes in the Rust client's mock, and the history of removals
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict. A new test has the 503 without a code.
 
 | Test | Change |
 |---|---|
@@ -454,7 +479,8 @@ Not yet checked by somebody else.
 
 ## Four restorations and two blind spots
 
-Not yet checked by somebody else. The restorations were run, but not with planted bugs.
+[Checked](#independent-check-of-the-changes-after-9b430bf): the four are restored, and the others are as strict, except that the new faults changed the run in CI.
+The restorations were run, but not with planted bugs.
 
 | Commit | Change |
 |---|---|
@@ -468,12 +494,13 @@ Not yet checked by somebody else. The restorations were run, but not with plante
 
 ## The simulated operator claims the bucket after a lost claim
 
-Not yet checked. After `start_cluster_copy`, the operator ran `cluster claim-bucket` only in a contested or superseded cluster. It now also does if a node
+[Checked](#independent-check-of-the-changes-after-9b430bf): weaker as first written.
+After `start_cluster_copy`, the operator ran `cluster claim-bucket` only in a contested or superseded cluster. It now also does if a node
 with an intact disk has a lost replica without a leader, where [status advises that](bugs/copy-outdates-sole-voter.md). No check of the swarm has changed.
 
 ## Pipelined appends in a Python test
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict. The old proxy raised an error for a batch, so no case is lost.
 
 `test_resend_appends_that_overtook_delayed_one` failed once on a busy machine, with a `POST` that had no `Producer-Seq`. By reading, two appends had shared a batch; 25 more runs did not show that.
 Its proxy now refuses batches, so that the client sends each append singly.
