@@ -14,3 +14,9 @@ for the groups with an unverified voter.
 
 **Tests.** `verify_rebooted_node_beside_full_follower_that_needs_a_snapshot` and `accept_appends_in_other_groups_while_full_follower_blocks_one` in
 `crates/node/tests/lifecycle/disk_faults.rs` each fail without their half of the fix. The tester's script passes.
+
+**A regression.** A tester (a model) showed that with a backlog that does not fit, the follower exited with ENOSPC and could not restart, or stayed stuck after the faults.
+Discarded snapshots left sparse hot files, which were copied without a check of the free space, and the snapshots that free space had the same limit. Since 9077b7f, a
+file is copied only if it fits, and a snapshot for a quorum leaves three eighths of the reserve. `copy_fragments_on_low_disk_only_if_they_fit` in
+`crates/replica-store/tests/store/maintenance.rs` fails without the first; only the script covers the second. That script failed in 7 of 9 runs, and passes 7 of 7.
+A snapshot that does not fit is still staged and discarded repeatedly.
