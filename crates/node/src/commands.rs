@@ -6,13 +6,15 @@ use std::time::Duration;
 use tailwater_placement::{ClusterDescriptor, MemberChange, MemberChangeError};
 use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_source_branch};
 use tailwater_types::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MEMBER_CHANGE_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The sum of the limits of recording a clean stop. The last publication gets only what they leave.
+const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl Node {
     /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
@@ -143,10 +145,15 @@ impl Node {
     /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
     /// accept a claim now. The process must then exit.
     pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
+        let deadline = Instant::now() + CLEAN_STOP_TIMEOUT;
         if let Some((joined, running)) = self.get_joined().zip(self.get_running())
             && joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await
         {
-            running.position_publisher.publish_last_position().await;
+            if timeout_at(deadline, running.position_publisher.publish_last_position()).await.is_err() {
+                tracing::warn!(
+                    "cannot publish the last WAL position within {CLEAN_STOP_TIMEOUT:?} of the stop"
+                );
+            }
         }
     }
 }

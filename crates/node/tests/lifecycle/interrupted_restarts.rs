@@ -214,3 +214,17 @@ fn refuse_to_trust_copy_from_finished_rejoin() {
         assert!(error.to_string().contains("a later generation"), "{error}");
     });
 }
+
+/// The handover and the open requests take up to 4 s of the 10 s that a supervisor allows.
+#[test]
+fn end_clean_stop_in_time_with_slow_store_and_hung_disk() {
+    run_test(async |mut launcher| {
+        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        store.state.lock().latency = Duration::from_millis(2900);
+        launcher.add_faults(|faults| faults.hung_wal_nodes.extend([2]));
+        let stop = processes[1].node.record_clean_stop(launcher.store_url, None);
+        tokio::time::timeout(Duration::from_millis(6100), stop).await.unwrap();
+    });
+}
