@@ -157,9 +157,22 @@ impl DirectoryCheck {
         self.suspected_replicas.lock().clone()
     }
 
-    /// Returns whether the directory is current, or no replica depends on that.
-    pub(crate) fn has_ended(&self) -> bool {
-        self.progress.lock().0 == DirectoryState::Current
+    /// Returns once this run may replace the position that its witnesses know: the directory is current, no replica
+    /// depends on that, or the bucket is silent and the witnesses have no evidence to lose.
+    pub(crate) async fn wait_until_unrefuted(&self) {
+        loop {
+            let state = self.progress.lock().0;
+            match state {
+                DirectoryState::Current => return,
+                DirectoryState::Unknown
+                    if self.cluster.find_lacked_position(&self.run_history).await.is_none() =>
+                {
+                    return;
+                }
+                DirectoryState::Unchecked => sleep(CLAIM_POLL_INTERVAL).await,
+                DirectoryState::Unknown | DirectoryState::Outdated => sleep(POLL_INTERVAL).await,
+            }
+        }
     }
 
     /// Returns whether an unverified replica or a sole voter depends on an answer that the bucket has not given yet.

@@ -101,9 +101,7 @@ pub(super) async fn send_presence(running: &RunningNode) {
     let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
     let has_voted = AtomicBool::new(false);
     let wait_for_vote = async {
-        while !running.directory_check.has_ended() {
-            sleep(SEND_INTERVAL).await;
-        }
+        running.directory_check.wait_until_unrefuted().await;
         running.position_publisher.wait_until_voting().await;
         has_voted.store(true, Ordering::Relaxed);
     };

@@ -441,3 +441,25 @@ fn accept_own_position_of_idle_run() {
         processes[&1].node.trust_disk(NodeId(4), false).await.unwrap();
     });
 }
+
+/// The bucket gets no position of the trusted run, so only the other nodes can know one.
+#[test]
+fn lead_no_group_on_copy_of_sole_voter_that_was_trusted_without_bucket() {
+    run_test(async |mut launcher| {
+        let machines = Default::default();
+        let mut processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        processes.remove(1);
+        disconnect_store(&mut launcher);
+        let backup = copy_to_new_machine(&machines[1]);
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        processes[0].node.trust_disk(NodeId(2), true).await.unwrap();
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(3)).await;
+        drop(process);
+        launcher.node_stores.clear();
+        assert_no_quorum(&[&launcher.start_node(2, &backup).unwrap()]).await;
+    });
+}
