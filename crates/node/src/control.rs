@@ -41,6 +41,7 @@ struct Addresses {
     by_node: BTreeMap<NodeId, String>,
     /// The members of the map that are not active. A removed node keeps its address, so that it gets replies.
     inactive_states: BTreeMap<NodeId, MemberState>,
+    admission_versions: BTreeMap<NodeId, MapVersion>,
 }
 
 impl Addresses {
@@ -81,6 +82,16 @@ impl AddressBook {
 
     pub(crate) fn set_member_states(&self, states: impl Iterator<Item = (NodeId, MemberState)>) {
         self.0.write().inactive_states = states.filter(|(_, state)| *state != MemberState::Active).collect();
+    }
+
+    /// Returns the map version in which `node_id` joined. A connection from before a change leads to a removed node.
+    pub fn get_admission_version(&self, node_id: NodeId) -> MapVersion {
+        self.0.read().admission_versions.get(&node_id).copied().unwrap_or_default()
+    }
+
+    /// Replaces the results of [`Self::get_admission_version`]. Set the new addresses first.
+    pub fn set_admission_versions(&self, versions: impl Iterator<Item = (NodeId, MapVersion)>) {
+        self.0.write().admission_versions = versions.collect();
     }
 
     /// Sets the address of `node_id`.

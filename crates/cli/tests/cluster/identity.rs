@@ -82,3 +82,27 @@ fn publish_position_before_exit_of_clean_stop() {
         cluster.restart_node(0);
     }
 }
+
+/// The peers still have connections to the removed process.
+#[test]
+fn join_with_id_of_removed_node_that_still_runs() {
+    let mut cluster = start_cluster(ClusterOptions::default());
+    let index = cluster.add_node("zone-1");
+    wait_until("node 4 has joined", || cluster.get_cluster_status(0)["nodes"][3].is_object());
+    let remove_node = |cluster: &TestCluster, id| {
+        run_tailwater(&["cluster", "--endpoint", cluster.get_node_url(0), "remove", id], b"").expect_success()
+    };
+    remove_node(&cluster, "3");
+    cluster.add_node("zone-2");
+    wait_until("node 5 has joined", || cluster.get_cluster_status(0)["nodes"][3].is_object());
+    remove_node(&cluster, "4");
+    cluster.kill_node(index);
+    cluster.erase_node_data(index);
+    cluster.add_node_setting(index, "node.id", "3");
+    cluster.restart_node(index);
+    wait_until("the removed process exits", || cluster.read_node_log(2).contains("node 3 was removed"));
+    wait_until("the new node 3 has replicas", || {
+        let node = &cluster.get_cluster_status(0)["nodes"][2];
+        node["id"] == 3 && node["is_ready"] == true && node["replica_count"].as_u64() > Some(0)
+    });
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tailwater_placement::{ClusterMap, NodeReport, get_report_interval};
+use tailwater_placement::{ClusterMap, MemberState, NodeReport, get_report_interval};
 use tailwater_types::{Bytes, NodeId, codec};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
@@ -169,14 +169,16 @@ impl ClusterAgent {
 
     /// While the coordinator is lost, asks seeds and members in turn. After a long absence, the
     /// metadata group may have left every node that the cached map names for it.
+    /// A removed node always asks, because messages for its ID go to a node that joins with it.
     pub(super) async fn poll_map_without_coordinator(&self) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         for attempt in 0usize.. {
             sleep(get_interval(&self.cluster.get_map())).await;
-            if self.cluster.find_coordinator().is_some() {
+            let map = self.cluster.get_map();
+            let is_removed = map.get_member_state(self.node.config.node_id) == MemberState::Removed;
+            if self.cluster.find_coordinator().is_some() && !is_removed {
                 continue;
             }
-            let map = self.cluster.get_map();
             let addresses: Vec<_> = if attempt % 2 == 0 && !self.node.config.seeds.is_empty() {
                 self.node.config.seeds.clone()
             } else {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_placement::{ClusterDescriptor, ClusterMap, Member};
+use tailwater_placement::{ClusterDescriptor, ClusterMap, MapVersion, Member};
 use tailwater_replication::ZoneMap;
 use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::codec::compute_checksum;
-use tailwater_types::{Bytes, GroupId, Priority};
+use tailwater_types::{Bytes, GroupId, NodeId, Priority};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -57,6 +57,10 @@ pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
     Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
 }
 
+fn iter_admission_versions(map: &ClusterMap) -> impl Iterator<Item = (NodeId, MapVersion)> {
+    map.members.iter().map(|(&node, member)| (node, member.admission_version))
+}
+
 /// Returns the saved map, if it is usable. Blocks on disk.
 pub(crate) fn load_saved_map(disk: &dyn Disk, descriptor: &ClusterDescriptor) -> Option<CachedMap> {
     let content = disk.read_file(PATH).map_err(|error| error.to_string()).transpose()?;
@@ -73,6 +77,7 @@ impl ClusterView {
         cached.map.members.iter().for_each(|(&id, member)| node.addresses.set_address(id, &member.address));
         node.addresses.set_address(node.config.node_id, &node.config.address);
         node.addresses.set_member_states(cached.map.members.iter().map(|(&id, member)| (id, member.state)));
+        node.addresses.set_admission_versions(iter_admission_versions(&cached.map));
         let map_changed = Notify::new();
         map_changed.notify_one();
         Self {
@@ -110,6 +115,7 @@ impl ClusterView {
             }
         }
         self.node.addresses.set_member_states(map.members.iter().map(|(&id, member)| (id, member.state)));
+        self.node.addresses.set_admission_versions(iter_admission_versions(&map));
         *current = Arc::new(cached);
         self.map_changed.notify_one();
         // Workers read the whole map when they start. The lock keeps these calls in order.

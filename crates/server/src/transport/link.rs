@@ -28,6 +28,7 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a link checks for idleness and releases an empty buffer.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const ADMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// No message can overtake the bytes in the socket, whose buffer would otherwise grow to several MiB.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 
@@ -189,12 +190,17 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut previous_error_kind = None;
     loop {
+        let admission_version = config.addresses.get_admission_version(destination);
         let error = match connect_link(header, config).await {
             Ok(stream) => {
                 tracing::debug!(node = %destination, "connected to peer");
                 (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
                 link.lock().set_stream(stream, config.uses_compression);
-                let Err(error) = use_connection(&link, &config.metrics).await else {
+                let result = tokio::select! {
+                    result = use_connection(&link, &config.metrics) => result,
+                    error = wait_for_readmission(config, destination, admission_version) => Err(error),
+                };
+                let Err(error) = result else {
                     header.follows_loss = false;
                     wait_for_demand(&link).await;
                     continue;
@@ -215,6 +221,14 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
         reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
         wait_for_demand(&link).await;
     }
+}
+
+/// A removed node can keep running, and must not receive the replicas of a node that joins with its ID.
+async fn wait_for_readmission(config: &OutboundConfig, node: NodeId, admission_version: u64) -> io::Error {
+    while config.addresses.get_admission_version(node) == admission_version {
+        sleep(ADMISSION_CHECK_INTERVAL).await;
+    }
+    io::Error::other("another node has joined with its ID")
 }
 
 async fn wait_for_demand(link: &Mutex<Link>) {
