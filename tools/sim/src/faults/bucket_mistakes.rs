@@ -74,10 +74,13 @@ fn has_conflict(process: &Process) -> bool {
 }
 
 /// An intact disk counts as lost if the copy has claimed its clean stop. Status then advises the same command.
-fn has_lost_claim(cluster: &Cluster, process: &Process) -> bool {
+async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
     let is_refused = |group: &GroupStatus| group.trust == Trust::Lost && !group.has_live_leader;
+    let node = process.get_node().clone();
     cluster.find_machine(process.node_id).is_some_and(|machine| !machine.may_lack_data())
         && process.get_sample().is_some_and(|sample| sample.groups.iter().any(is_refused))
+        && (process.run(async move { node.get_cluster_status().await }).await)
+            .is_some_and(|status| status.remedies.concat().contains("has claimed its clean stop"))
 }
 
 async fn claim_bucket_after_conflicts(cluster: &Cluster) {
@@ -89,10 +92,11 @@ async fn claim_bucket_after_conflicts(cluster: &Cluster) {
             process.get_node().claim_bucket();
             conflict_time = Instant::now();
         }
-        for process in
-            cluster.list_serving_processes().iter().filter(|process| has_lost_claim(cluster, process))
-        {
-            process.get_node().claim_bucket();
+        for process in cluster.list_serving_processes() {
+            if has_lost_claim(cluster, &process).await {
+                count_path("operator discards the claimant of a clean stop");
+                process.get_node().claim_bucket();
+            }
         }
         if cluster.are_faults_active() {
             conflict_time = Instant::now();
