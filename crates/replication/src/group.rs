@@ -30,6 +30,7 @@ use crate::proposals::ProposalContext;
 use crate::repair::Repair;
 use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
+use crate::stored_requests::StoredRequests;
 use crate::subscriptions::SubscriberCounts;
 use crate::successor::TransferBudget;
 use crate::target::Target;
@@ -55,6 +56,7 @@ pub(crate) struct Context {
     pub(crate) parking_budget: ParkingBudget,
     pub(crate) postponement_budget: PostponementBudget,
     pub(crate) page_windows: PageWindows,
+    pub(crate) stored_requests: StoredRequests,
     pub(crate) directory: DirectoryDependents,
     pub(crate) output: Output,
     pub(crate) stats: ShardStats,
@@ -80,6 +82,7 @@ impl Context {
             parking_budget: ParkingBudget::default(),
             postponement_budget: PostponementBudget::default(),
             page_windows: PageWindows::default(),
+            stored_requests: StoredRequests::default(),
             directory: DirectoryDependents::default(),
             output: Output::default(),
             stats: ShardStats::default(),

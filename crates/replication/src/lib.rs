@@ -45,6 +45,7 @@ mod row_loads;
 mod shard;
 mod snapshot_fetch;
 mod status;
+mod stored_requests;
 mod subscriptions;
 mod successor;
 mod target;

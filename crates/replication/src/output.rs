@@ -10,7 +10,7 @@ use crate::group::Context;
 const RETAINED_MESSAGE_COUNT: usize = 8192;
 
 /// The router that waits for a reply.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Requester {
     pub(crate) node: NodeId,
     pub(crate) worker: WorkerIndex,

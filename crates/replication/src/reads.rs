@@ -149,9 +149,14 @@ impl Group {
             Ok(ReadPlan::Stored(stored)) => {
                 let page_bytes = (stored.range.end - stored.range.start) as usize + stored.suffix.len();
                 let reserved_bytes = page_bytes + STORED_READ_OVERHEAD_BYTES;
-                if !context.reserve_read_bytes(reserved_bytes) {
+                let is_admitted =
+                    !context.stored_requests.has_older_waiting_read(read.arrival_time, context.now)
+                        && context.reserve_read_bytes(reserved_bytes);
+                context.stored_requests.record_admission(read.arrival_time, is_admitted, context.now);
+                if !is_admitted {
                     return read.wait_for_budget(context);
                 }
+                context.stored_requests.begin_job(read.requester, self.id, context.now);
                 context.page_windows.begin_stored_read(node, reserved_bytes);
                 self.subscribe_reader(&read, stored.info.stream_id, context);
                 let ticket =
@@ -186,6 +191,7 @@ impl Shard {
         let ReadTicket { group, stream_id, mut read, reserved_bytes } = ticket;
         let context = &mut self.context;
         context.release_read_bytes(reserved_bytes);
+        context.stored_requests.end_job(read.requester);
         context.page_windows.end_stored_read(read.requester.node, reserved_bytes);
         if result.is_err() && read.request.subscribes {
             // The router may never learn of its subscription.

@@ -40,6 +40,7 @@ impl Shard {
             }
         }
         self.check_subscribers();
+        self.extend_stored_attempts();
         self.groups.visit_due(now, |group| {
             group.handle_timers(&mut self.context);
             true

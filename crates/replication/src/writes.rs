@@ -112,6 +112,7 @@ impl Group {
             }
             WriteResult::NeedsReceipt(query) => {
                 if context.reserve_receipt_bytes(RECEIPT_LOOKUP_BYTES) {
+                    context.stored_requests.begin_job(requester, self.id, context.now);
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.output.start_job(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
@@ -166,6 +167,7 @@ impl Shard {
         result: Result<Outcome, StoredReadFailure>,
     ) {
         self.context.release_receipt_bytes(RECEIPT_LOOKUP_BYTES);
+        self.context.stored_requests.end_job(ticket.requester);
         let reply = match result {
             Ok(outcome) => Reply::Applied {
                 outcome,

@@ -99,6 +99,8 @@ pub enum Reply {
     Answer(Box<Answer>),
     /// The append waits for its producer's previous one. Another reply follows.
     Parked,
+    /// The request waits for the object store, so its attempt should not be repeated yet. Another reply follows.
+    Loading,
 }
 
 /// How well a node can lead. Leadership moves only to a fitter node, or to a fit preferred leader.

@@ -114,6 +114,8 @@ pub struct TestCluster {
     pub now: Duration,
     /// The messages that a router would have received.
     pub router_inbox: Vec<Packet>,
+    /// The number of [`Reply::Loading`] so far.
+    pub extension_count: usize,
     replies: BTreeMap<u64, Reply>,
     request_count: u64,
     packets_in_flight: Vec<Packet>,
@@ -207,6 +209,7 @@ impl TestCluster {
             nodes: NODES.map(create_node).into(),
             now: Duration::ZERO,
             router_inbox: Vec::new(),
+            extension_count: 0,
             replies: BTreeMap::new(),
             request_count: 0,
             packets_in_flight: Vec::new(),
@@ -297,6 +300,7 @@ impl TestCluster {
                 }
                 has_delivered = true;
                 match packet.message {
+                    Message::Reply { reply, .. } if *reply == Reply::Loading => self.extension_count += 1,
                     Message::Reply { request_id, reply, .. } => drop(self.replies.insert(request_id, *reply)),
                     Message::Push { .. } | Message::SubscriptionsLost { .. } => {
                         self.router_inbox.push(packet)

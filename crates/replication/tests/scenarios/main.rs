@@ -12,5 +12,6 @@ mod malformed_input;
 mod memory;
 mod packet_loss;
 mod parking;
+mod stored_requests;
 mod subscriptions;
 mod timers;

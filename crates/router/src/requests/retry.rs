@@ -9,8 +9,8 @@ use tailwater_types::{
 
 use super::credits::CREDIT_TIMEOUT;
 use super::{
-    Attempt, ClientClass, Entry, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests, SLOT_BITS, State,
-    build_request_id,
+    Attempt, ClientClass, Entry, FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests,
+    SLOT_BITS, State, build_request_id,
 };
 use crate::config::Millis;
 use crate::futures::ReplyFuture;
@@ -82,6 +82,14 @@ impl Requests {
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
         match reply {
             Reply::Parked => self.credits.release_units(sender, &mut self.entries[slot], None),
+            Reply::Loading => {
+                let entry = &mut self.entries[slot];
+                let deadline =
+                    (self.now + FIRST_ATTEMPT_TIMEOUT).min(entry.last_attempt.1 + MAX_ATTEMPT_TIMEOUT);
+                entry.state =
+                    State::InFlight(Attempt { deadline: deadline.max(attempt.deadline), ..attempt });
+                self.credits.release_units(sender, entry, None);
+            }
             Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
                 self.routes[group.0 as usize].known_index = index;
