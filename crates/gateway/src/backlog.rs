@@ -7,11 +7,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::{Buf, Bytes};
 use rustc_hash::FxHashMap;
 use tailwater_budget::{Budget, Reservation};
+
+use crate::GatewayMetrics;
 
 /// Charged for each entry in addition to its buffer.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
@@ -58,6 +61,12 @@ impl Backlog {
             capacity_bytes: budget.get_capacity_bytes(),
             count_eviction: Box::new(count_eviction),
         })))
+    }
+
+    /// Creates a backlog whose evictions abort clients, and count in `metrics`.
+    pub fn create_counted(budget: &Budget, metrics: &Arc<GatewayMetrics>) -> Self {
+        let metrics = metrics.clone();
+        Self::new(budget, move || metrics.evicted_clients.add(1))
     }
 
     pub fn get_used_percent(&self) -> usize {

@@ -21,6 +21,8 @@ pub struct WorkerResources {
     pub metrics: Arc<GatewayMetrics>,
     pub scheduler: Scheduler,
     pub page_cache: Backlog,
+    /// Unsent output and incomplete input.
+    pub backlog: Backlog,
 }
 
 /// One connection, which is the unit of fairness.

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tailwater_access::{Action, Denial, Grant, Selector};
+use tailwater_access::{Action, Denial, Grant};
 
 use super::dispatch::Route;
 use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
@@ -51,10 +51,6 @@ pub(super) fn authorize_batch(
         }
     }
     Ok(items)
-}
-
-pub(super) fn iter_writable_selectors(grant: &Grant) -> impl Iterator<Item = &Selector> {
-    grant.scopes.iter().filter(|scope| scope.actions.contains(&Action::Write)).map(|scope| &scope.selector)
 }
 
 fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> {

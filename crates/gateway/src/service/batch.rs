@@ -2,9 +2,11 @@
 //!
 //! Results are sent in their order of completion, so that a group without a leader delays only its own
 //! items. A task collects them, which releases the router's budget also if the client does not read.
+//! They then wait in the worker's backlog, where an eviction aborts the response.
 
+use std::cell::RefCell;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,15 +19,17 @@ use tokio::task::spawn_local;
 
 use super::bulk_write::convert_append;
 use super::deadline::{Deadline, refuse_queued_write};
+use super::delays::report_delays;
 use super::dispatch::Dispatcher;
 use super::shedding::refuse_shed_write;
 use super::write::CompleteAppend;
-use super::{MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
+use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
+use crate::backlog::HeldBytes;
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
-/// Reserved for each item's result line, until the response ends. The router's budget covers the rest.
+/// Reserved for each item until it has its result, and for the response. The router's budget covers the rest.
 const RESULT_BYTES: usize = 256;
 
 fn get_byte_count(item: &BatchItem) -> usize {
@@ -34,16 +38,18 @@ fn get_byte_count(item: &BatchItem) -> usize {
 
 /// The body of the response to a batch.
 pub struct BatchResults {
-    first_lines: Option<Bytes>,
-    lines: mpsc::UnboundedReceiver<Bytes>,
-    _reservation: Rc<Reservation>,
+    first_lines: Option<HeldBytes>,
+    lines: mpsc::UnboundedReceiver<HeldBytes>,
+    _reservation: Rc<RefCell<Reservation>>,
 }
 
 impl BatchResults {
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
-        self.first_lines
-            .take()
-            .map_or_else(|| self.lines.poll_recv(context), |lines| Poll::Ready(Some(lines)))
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, BodyAborted>>> {
+        let lines = match self.first_lines.take() {
+            None => ready!(self.lines.poll_recv(context)),
+            first_lines => first_lines,
+        };
+        Poll::Ready(lines.map(|lines| lines.get_bytes().map_err(|_| BodyAborted)))
     }
 }
 
@@ -58,11 +64,12 @@ impl Dispatcher {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         let budgets = &self.service.metrics.budgets;
         let budget = if class == ClientClass::Quiet { &budgets.uploads } else { &budgets.bulk_uploads };
-        let Some(reservation) = budget.try_reserve_bytes(items.len() * RESULT_BYTES) else {
-            items.iter().flatten().for_each(|(head, _)| self.service.router.record_refusal(&head.name));
+        let Some(reservation) = budget.try_reserve_bytes((items.len() + 1) * RESULT_BYTES) else {
+            self.report_delayed_items(&items);
             return Err(Problem::new(ErrorCode::Overloaded, "too many batches are in progress"));
         };
-        let (reservation, (sender, mut lines)) = (Rc::new(reservation), mpsc::unbounded_channel());
+        let (reservation, (sender, mut lines)) =
+            (Rc::new(RefCell::new(reservation)), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
             self.submit_in_parts(items, deadline, sender, &reservation).await;
         } else {
@@ -78,13 +85,17 @@ impl Dispatcher {
         Ok(Response { head, body: ResponseBody::Results(Box::new(results)) })
     }
 
+    fn report_delayed_items(&self, items: &[BatchItem]) {
+        items.iter().flatten().for_each(|(head, _)| self.service.router.record_refusal(&head.name));
+    }
+
     /// Submits a large batch as consecutive bulk writes.
     async fn submit_in_parts(
         self: &Rc<Self>,
         items: Vec<BatchItem>,
         deadline: Deadline,
-        sender: mpsc::UnboundedSender<Bytes>,
-        reservation: &Rc<Reservation>,
+        sender: mpsc::UnboundedSender<HeldBytes>,
+        reservation: &Rc<RefCell<Reservation>>,
     ) {
         let (mut items, mut first_index) = (items.into_iter(), 0);
         while items.len() > 0 {
@@ -94,8 +105,8 @@ impl Dispatcher {
                 item_count += 1;
             }
             let admission = self.service.worker.scheduler.admit_bulk_write(byte_count);
-            let names = items.as_slice().iter().flatten().map(|(head, _)| &head.name);
-            let admission = self.service.report_delays(names, deadline.limit_admission(admission)).await.ok();
+            let report_delay = || self.report_delayed_items(items.as_slice());
+            let admission = report_delays(deadline.limit_admission(admission), report_delay).await.ok();
             let mut part = Vec::with_capacity(item_count);
             for item in items.by_ref().take(item_count) {
                 let item =
@@ -121,9 +132,10 @@ impl Dispatcher {
         items: Vec<BatchItem>,
         class: ClientClass,
         deadline: Deadline,
-        sender: mpsc::UnboundedSender<Bytes>,
-        _reservation: Rc<Reservation>,
+        sender: mpsc::UnboundedSender<HeldBytes>,
+        reservation: Rc<RefCell<Reservation>>,
     ) {
+        let mut reserved_count = items.len();
         let (mut appends, timeout) = (Vec::with_capacity(items.len()), deadline.get_remaining_time());
         let (mut lines, mut shed_indexes, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         for (index, item) in (first_index..).zip(items) {
@@ -149,13 +161,23 @@ impl Dispatcher {
                 let poll = append.poll_unpin(context);
                 poll.map(|result| self.record_result(*index, result, &mut lines)).is_pending()
             });
-            let is_cancelled = !lines.is_empty() && sender.send(Bytes::copy_from_slice(&lines)).is_err();
-            lines.clear();
-            if (appends.is_empty() && shed_indexes.is_empty()) || is_cancelled {
-                Poll::Ready(())
-            } else {
-                Poll::Pending
+            let hold_lines = |lines: Vec<u8>| {
+                self.service.worker.backlog.hold_bytes(lines.into_boxed_slice().into(), 0, Waker::noop())
+            };
+            let is_cancelled =
+                !lines.is_empty() && sender.send(hold_lines(std::mem::take(&mut lines))).is_err();
+            let pending_count = appends.len() + shed_indexes.len();
+            // One item of a group without a leader must not hold the memory of all others.
+            if pending_count <= reserved_count / 4 {
+                let mut reservation = reservation.borrow_mut();
+                let byte_count =
+                    reservation.get_byte_count() - (reserved_count - pending_count) * RESULT_BYTES;
+                reservation.shrink_to(byte_count);
+                reserved_count = pending_count;
+                appends.shrink_to_fit();
+                shed_indexes.shrink_to_fit();
             }
+            if pending_count == 0 || is_cancelled { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
     }

@@ -1,12 +1,10 @@
 //! Writes with large bodies. They are validated off the worker thread, and wait for the scheduler.
 
 use std::cell::Cell;
-use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_router::ClientClass;
-use tailwater_types::{MediaType, StreamName};
+use tailwater_types::MediaType;
 
 use super::deadline::Deadline;
 use super::retry::retry_overload_until;
@@ -16,9 +14,6 @@ use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, check_stored_size, convert_to_stored_form};
 use crate::scheduler::BulkWrite;
-
-/// A waiting append is reported this often, so that its stream's TTL and writer timeout do not fire.
-pub const DELAY_REPORT_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Like [`convert_to_stored_form`]. Validating the largest JSON array takes about 100 ms.
 pub(super) async fn convert_body(media_type: MediaType, body: Bytes) -> Result<Bytes, Problem> {
@@ -52,32 +47,7 @@ impl StreamService {
         Some(self.worker.scheduler.admit_bulk_write(byte_count).await)
     }
 
-    /// Runs `wait`, which delays appends to `names`.
-    pub(super) async fn report_delays<'a, T>(
-        &self,
-        names: impl Iterator<Item = &'a StreamName> + Clone,
-        wait: impl Future<Output = T>,
-    ) -> T {
-        let mut wait = pin!(wait);
-        loop {
-            match tokio::time::timeout(DELAY_REPORT_INTERVAL, &mut wait).await {
-                Ok(output) => return output,
-                Err(_) => names.clone().for_each(|name| self.router.record_refusal(name)),
-            }
-        }
-    }
-
     pub(super) async fn execute_bulk_append(
-        &self,
-        head: AppendHead,
-        body: Bytes,
-        deadline: Deadline,
-    ) -> Result<Response, Problem> {
-        let name = head.name.clone();
-        self.report_delays([&name].into_iter(), self.submit_bulk_append(head, body, deadline)).await
-    }
-
-    async fn submit_bulk_append(
         &self,
         head: AppendHead,
         body: Bytes,

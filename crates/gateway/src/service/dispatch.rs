@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tailwater_access::{Grant, Selector};
+use tailwater_access::Grant;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ByteString, ClusterId, GroupId, StreamName};
+use tailwater_types::{ByteString, ClusterId, GroupId};
 
-use super::authorization::{authorize_batch, authorize_route, iter_writable_selectors};
+use super::authorization::{authorize_batch, authorize_route};
 use super::deadline::Deadline;
+use super::delays::{find_renewed_stream, report_delays};
 use super::routes::ROUTES_PATH;
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
@@ -23,9 +24,7 @@ use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::{
-    AppendHead, ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name,
-};
+use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 use crate::{AdminHandler, AdminRequest, Credentials};
 
@@ -150,26 +149,9 @@ impl Dispatcher {
         }
     }
 
-    /// Tells the leaders that `request` waits or is refused for lack of upload memory.
+    /// Tells the leaders that `request` waits or is refused before its body has arrived.
     pub fn report_delay(&self, request: &ParsedRequest) {
-        let router = &self.service.router;
-        match &request.route {
-            Ok(Route::Stream(
-                StreamRequest::Append(AppendHead { name, .. }) | StreamRequest::Create { name, .. },
-            )) => {
-                router.record_refusal(name);
-            }
-            // The names are in the body, so each stream that the client may append to counts.
-            Ok(Route::Batch(Some(grant))) => {
-                iter_writable_selectors(grant).for_each(|selector| match selector {
-                    Selector::Stream(name) => {
-                        StreamName::parse(name).iter().for_each(|name| router.record_refusal(name))
-                    }
-                    Selector::Prefix(_) => router.record_unknown_refusal(),
-                })
-            }
-            _ => {}
-        }
+        request.route.iter().for_each(|route| self.service.report_delayed_head(route));
     }
 
     /// Answers `request`. `body` is the complete body with the guard of its memory, or why it was not received.
@@ -221,10 +203,27 @@ impl Dispatcher {
                     (client.clone(), request.trace, Deadline::new(request.queue_time));
                 let name = if let Route::Stream(request) = &route { request.get_name() } else { None };
                 let group = name.and_then(|name| self.service.router.find_group(name));
+                let renewed_stream =
+                    find_renewed_stream(&route).map(|(name, is_write)| (name.clone(), is_write));
+                // A long-poll waits in no queue of the gateway, and its tail renews its stream.
+                let is_long_poll = matches!(&route, Route::Stream(StreamRequest::Read(query)) if query.mode == ReadMode::LongPoll);
                 return Box::pin(async move {
                     let _guard = guard;
-                    let result =
-                        dispatcher.execute_route(route, body, trace, write_count, deadline, &client).await;
+                    let report_delay = || {
+                        if let Some((name, is_write)) = &renewed_stream {
+                            dispatcher.service.router.record_delay(name, *is_write);
+                        }
+                    };
+                    let execute =
+                        || dispatcher.execute_route(route, body, trace, write_count, deadline, &client);
+                    let result = if is_long_poll || renewed_stream.is_none() {
+                        execute().await
+                    } else {
+                        Box::pin(report_delays(execute(), report_delay)).await
+                    };
+                    if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
+                        report_delay();
+                    }
                     dispatcher.finish_response(result, group, options)
                 });
             }

@@ -5,6 +5,7 @@ mod batch;
 mod bulk_write;
 mod catch_up;
 mod deadline;
+mod delays;
 pub mod dispatch;
 mod event_stream;
 mod extended;
@@ -31,8 +32,8 @@ use tailwater_router::{ClientClass, RouterHandle};
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
-pub use self::bulk_write::DELAY_REPORT_INTERVAL;
 use self::deadline::Deadline;
+pub use self::delays::DELAY_REPORT_INTERVAL;
 pub use self::event_stream::EventStream;
 use self::page_stream::PageStream;
 use crate::backlog::Backlog;
@@ -65,11 +66,13 @@ impl StreamService {
     pub fn new(router: RouterHandle, config: GatewayConfig) -> Self {
         let metrics = Arc::new(GatewayMetrics { budgets: ClientBudgets::new(&config), ..Default::default() });
         let page_cache = Backlog::new(&metrics.budgets.page_cache, || ());
+        let backlog = Backlog::create_counted(&metrics.budgets.backlog, &metrics);
         Self {
             worker: Rc::new(WorkerResources {
                 metrics: metrics.clone(),
                 scheduler: Scheduler::new(),
                 page_cache,
+                backlog,
             }),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
@@ -189,7 +192,7 @@ impl ResponseBody {
         match self {
             Self::Complete(bytes) => Poll::Ready((!bytes.is_empty()).then(|| Ok(std::mem::take(bytes)))),
             Self::Pages(pages) => pages.poll_next(max_bytes, context),
-            Self::Results(results) => results.poll_next(context).map(|lines| lines.map(Ok)),
+            Self::Results(results) => results.poll_next(context),
             Self::Events(events) => events.poll_next(max_bytes, context),
         }
     }

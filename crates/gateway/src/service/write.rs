@@ -98,8 +98,7 @@ impl StreamService {
         class: ClientClass,
         deadline: Deadline,
     ) -> Result<Outcome, Problem> {
-        let admission = deadline.limit_admission(self.admit_bytes(body.len()));
-        let admission = self.report_delays([&name].into_iter(), admission).await?;
+        let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
         create.data = convert_body(MediaType::parse(&create.content_type), body).await?;
         let (byte_count, operation) =
             (create.data.len(), Mutation::Create(create).into_operation(precondition));

@@ -49,11 +49,8 @@ impl Gateway {
         let service = StreamService::new(router.clone(), config);
         tokio::task::spawn_local(run_fan_out(router, service.worker.scheduler.clone()));
         tokio::task::spawn_local(service.worker.scheduler.clone().run_slices());
-        let budgets = &service.metrics.budgets;
-        let [backlog, downloads] = [&budgets.backlog, &budgets.downloads].map(|budget| {
-            let metrics = service.metrics.clone();
-            Backlog::new(budget, move || metrics.evicted_clients.add(1))
-        });
+        let backlog = service.worker.backlog.clone();
+        let downloads = Backlog::create_counted(&service.metrics.budgets.downloads, &service.metrics);
         let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog, downloads)),

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
-use tailwater_types::{Append, Bytes, Operation, StreamName, Unavailability};
+use tailwater_gateway::GatewayConfig;
+use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_BATCH_ITEM_COUNT};
+use tailwater_types::{Append, Bytes, Operation, Request, StreamName, Unavailability};
 
 use crate::client::{Client, JSON, TEXT};
-use crate::server::run_test;
+use crate::server::{run_test, run_test_with_config};
 
 fn encode_item(stream: &str, sequence: u64, data: &str, extra_fields: Value) -> String {
     let mut line = json!({
@@ -127,4 +128,26 @@ fn delay_every_refusal_for_overload() {
         .await;
         assert_eq!(server.gateway.get_metrics().shed_writes.get_value(), 2);
     });
+}
+
+#[test]
+fn serve_batches_beside_others_with_unread_results_or_an_unanswered_item() {
+    for first_name in ["missing", "unanswered"] {
+        let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..Default::default() };
+        run_test_with_config(config, async |server| {
+            server.set_reply_delay(|request| match request {
+                Request::Write(command) if command.name.as_str() == "unanswered" => Duration::from_secs(60),
+                _ => Duration::ZERO,
+            });
+            let build_item =
+                |name| format!("{}\nx", json!({"stream": name, "length": 1, "content-type": "text/plain"}));
+            let mut items = vec![build_item("missing"); MAX_BATCH_ITEM_COUNT];
+            items[0] = build_item(first_name);
+            let (stalled_client, mut unread_replies) = (server.create_http2_client().await, Vec::new());
+            for _ in 0..120 {
+                unread_replies.push(stalled_client.send("POST", "/v1/batch", &[], items.concat()).await);
+            }
+            assert_eq!(send_batch(&server.create_http1_client(), &items[1..]).await.len(), items.len() - 1);
+        });
+    }
 }

@@ -115,6 +115,8 @@ fn limit_connections_and_tails() {
         client.create_stream("s", &[TEXT], "").await;
         let _tail = client.send_get("s?offset=0&live=sse").await;
         client.send_get("s?offset=0&live=long-poll").await.assert_problem(503, "overloaded").await;
+        client.send_get("t?offset=0&live=long-poll").await.assert_problem(503, "overloaded").await;
+        wait_until(|| server.is_reported_as_delayed("t")).await;
         let refused = TcpStream::connect(server.address).await.unwrap();
         assert!(read_until_closed(refused).await.starts_with("HTTP/1.1 503"));
         client.append_bytes("s", &[TEXT], "x").await;

@@ -1,11 +1,11 @@
-//! Reports slow and refused requests to their leaders, which would otherwise take those streams for idle and let their
+//! Reports slow and refused requests to their groups, whose leaders would otherwise take those streams for idle and let their
 //! TTLs and writer timeouts fire.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tailwater_types::{GroupId, Message, Request, StreamName};
 
-use super::{Requests, State};
+use super::{Entry, Requests, State};
 use crate::RouterHandle;
 use crate::config::Millis;
 
@@ -30,6 +30,16 @@ pub(super) struct DelayedStreams {
 }
 
 impl DelayedStreams {
+    pub(super) fn add_request(&mut self, entry: &Entry) {
+        match &entry.request {
+            Request::Write(command) if command.operation.can_restart_timers() => {
+                self.add_stream(entry.group, &command.name, true);
+            }
+            Request::Read(read) if read.renews_ttl => self.add_stream(entry.group, &read.name, false),
+            _ => {}
+        }
+    }
+
     fn add_stream(&mut self, group: GroupId, name: &StreamName, is_write: bool) {
         if self.names.get(&(group, is_write)).is_some_and(|names| names.is_empty() || names.contains(name)) {
             return;
@@ -47,7 +57,13 @@ impl DelayedStreams {
 impl RouterHandle {
     /// Records that a write to `name` was refused before it reached this router.
     pub fn record_refusal(&self, name: &StreamName) {
-        self.update_router(|router| router.requests.record_refusal(name, true));
+        self.record_delay(name, true);
+    }
+
+    /// Records that a request waits or was refused outside this router. `is_write` is whether it would restart a
+    /// writer timeout, and not only a TTL.
+    pub fn record_delay(&self, name: &StreamName, is_write: bool) {
+        self.update_router(|router| router.requests.record_refusal(name, is_write));
     }
 
     /// Like [`Self::record_refusal`], for writes whose names have not arrived.
@@ -69,16 +85,10 @@ impl Requests {
             return;
         }
         for (_, entry) in &self.entries {
-            if matches!(entry.state, State::Finished) || self.now < entry.submission_time + MIN_REPORTED_WAIT
+            if !matches!(entry.state, State::Finished)
+                && self.now >= entry.submission_time + MIN_REPORTED_WAIT
             {
-                continue;
-            }
-            match &entry.request {
-                Request::Write(command) if command.operation.can_restart_timers() => {
-                    streams.add_stream(entry.group, &command.name, true);
-                }
-                Request::Read(read) if read.renews_ttl => streams.add_stream(entry.group, &read.name, false),
-                _ => {}
+                streams.add_request(entry);
             }
         }
         if streams.has_unknown_streams && self.now >= streams.next_broadcast_time {
@@ -90,7 +100,9 @@ impl Requests {
         (streams.name_bytes, streams.next_report_time) = (0, self.now + REPORT_INTERVAL);
         for ((group, is_write), names) in std::mem::take(&mut streams.names) {
             let route = &self.routes[group.0 as usize];
-            for &node in route.leader.as_ref().map_or(&route.replicas[..], std::slice::from_ref) {
+            // Only a request reveals a new leader, and these may all have been refused here.
+            let other_leader = route.leader.filter(|leader| !route.replicas.contains(leader));
+            for node in route.replicas.iter().copied().chain(other_leader) {
                 let names = names.iter().cloned().collect();
                 self.outgoing.push((node, Message::DelayedRequests { group, is_write, names }));
             }

@@ -79,6 +79,7 @@ impl Requests {
     pub(super) fn fail_request(&mut self, slot: usize, error: RouteError) {
         self.end_attempt(slot);
         let entry = &self.entries[slot];
+        self.delayed_streams.add_request(entry);
         let error = if entry.is_ambiguous { RouteError::Unknown } else { error };
         match entry.request {
             Request::Write(_) => self.finish_client_request::<Outcome>(slot, Err(error)),

@@ -1,6 +1,7 @@
 //! Leaders learn of the requests that a router holds or refuses.
 
-use tailwater_types::{Operation, Term};
+use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::{Operation, ReadStart, Reply, Term, Unavailability};
 
 use crate::harness::*;
 
@@ -25,7 +26,9 @@ fn report_refused_writes_once_and_omit_names_beyond_the_limit() {
     harness.advance_time(1000);
     (0..10_000).for_each(|index| harness.router.record_refusal(&build_name(&index.to_string())));
     harness.advance_time(1000);
-    assert_eq!(harness.delay_reports, [(NODES[0], vec![build_name("b")]), (NODES[0], Vec::new())]);
+    let expected_reports =
+        [vec![build_name("b")], Vec::new()].map(|names| NODES.map(|node| (node, names.clone())));
+    assert_eq!(harness.delay_reports, expected_reports.concat());
 }
 
 #[test]
@@ -35,7 +38,7 @@ fn report_unanswered_append_but_no_check_of_a_timer() {
     let _check = harness.router.submit_write(build_name("b"), Operation::CheckTimer);
     assert_eq!(harness.take_requests().len(), 2);
     harness.advance_time(560);
-    assert_eq!(harness.delay_reports, [(NODES[0], vec![build_name("a")])]);
+    assert_eq!(harness.delay_reports, NODES.map(|node| (node, vec![build_name("a")])));
 }
 
 #[test]
@@ -44,10 +47,10 @@ fn report_unknown_streams_to_every_group_until_after_the_last_refusal() {
     for _ in 0..2 {
         harness.router.record_unknown_refusal();
         harness.advance_time(500);
-        assert_eq!(harness.delay_reports.len(), 3);
+        assert_eq!(harness.delay_reports.len(), 3 * NODES.len());
     }
     harness.advance_time(10_000);
-    assert_eq!(harness.delay_reports.len(), 6);
+    assert_eq!(harness.delay_reports.len(), 6 * NODES.len());
     assert!(harness.delay_reports.iter().all(|(_, names)| names.is_empty()));
 }
 
@@ -60,4 +63,36 @@ fn give_first_attempt_of_large_write_time_for_its_transfer() {
     assert_eq!(harness.take_requests().len(), 0);
     harness.advance_time(1_000);
     assert!(!harness.take_requests().is_empty());
+}
+
+#[test]
+fn report_read_that_its_leader_refuses() {
+    let mut harness = Harness::new();
+    let _tail = harness.router.open_tail(build_name("a"), ReadStart::Tail);
+    let request = harness.take_request();
+    harness.send_reply(&request, Reply::Refused(Unavailability::Overloaded));
+    harness.advance_time(260);
+    assert_eq!(harness.delay_reports, NODES.map(|node| (node, vec![build_name("a")])));
+}
+
+#[test]
+fn extend_attempt_that_waits_for_the_store_until_its_refusal_or_the_longest_timeout() {
+    for is_refused in [true, false] {
+        let mut harness = Harness::new();
+        let mut write = Task::new(harness.router.submit_write(build_name("a"), build_append("x", Some(0))));
+        let request = harness.take_request();
+        for _ in 0..11 {
+            harness.advance_time(1000);
+            harness.send_reply(&request, Reply::Loading);
+        }
+        assert_eq!(harness.take_requests().len(), 0);
+        if is_refused {
+            harness.send_reply(&request, Reply::Refused(Unavailability::StorageUnavailable));
+            let expected_error = RouteError::Unavailable(UnavailableCause::StorageUnavailable);
+            assert_eq!(write.poll_output(), Some(Err(expected_error)));
+        } else {
+            harness.advance_time(1200);
+            assert!(!harness.take_requests().is_empty());
+        }
+    }
 }
