@@ -400,3 +400,17 @@ fn fire_timer_while_the_link_of_one_follower_stays_congested() {
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
+
+/// Expected to fail. See journal/bugs/unnamed-delays-stop-timers.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_while_batches_of_unknown_streams_wait() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    for _ in 0..TIMEOUT_SECONDS {
+        let report =
+            tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names: Vec::new() };
+        cluster.send_message(2, 1, report);
+        cluster.advance_time(Duration::from_secs(2));
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
