@@ -80,4 +80,4 @@ pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
 pub use trust_disk::TrustDiskError;
 pub use wal::WalCommitter;
-pub use worker::{PeerSender, Worker, WorkerParts};
+pub use worker::{PeerSender, RelayedOrder, Worker, WorkerParts};

@@ -151,6 +151,8 @@ pub(crate) struct LeaderClock {
     service: Option<ServiceClock>,
     /// The applied index at the previous check, if entries were waiting then.
     waiting_index: Option<LogIndex>,
+    /// Until when the reports of delayed requests that this replica got as a follower would have stopped the clock.
+    reported_pause_end: Duration,
 }
 
 impl LeaderClock {
@@ -223,6 +225,11 @@ impl Group {
         self.leader.clock.service =
             last_time.map(|time| ServiceClock::start(time, log.get_membership(), context));
         self.leader.clock.waiting_index = None;
+        // The previous leader may not have acted on those reports.
+        let pause_end = self.leader.clock.reported_pause_end;
+        if let Some(clock) = self.leader.clock.service.as_mut().filter(|_| pause_end > context.now) {
+            clock.stop_until(pause_end);
+        }
         // Unlike a transfer, an election after a leader's silence ends an outage.
         if self.has_silent_voter(context) {
             self.leader.clock.record_refusal(context.now);
@@ -277,7 +284,7 @@ impl Group {
                 && context.health.get_silence(node, now) >= DELAYING_SILENCE.start
         });
         let Some(clock) = &mut self.leader.clock.service else { return };
-        // Even heartbeats and reports of delayed requests wait behind a large message that a voter relays.
+        // If even a voter's heartbeats wait behind a backlog, its reports of delayed requests may too.
         if has_congested_link {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
@@ -298,7 +305,11 @@ impl Group {
         is_write: bool,
         context: &mut Context,
     ) {
-        if self.get_led_term().is_none() || !context.machines.get_header(self.id).has_short_timers() {
+        if self.get_led_term().is_none() {
+            self.leader.clock.reported_pause_end = context.now + DELAY_REPORT_PAUSE;
+            return;
+        }
+        if !context.machines.get_header(self.id).has_short_timers() {
             return;
         }
         let can_propose = self.replica.accepts_proposals()

@@ -19,6 +19,8 @@ pub enum OrderingKey {
     Replies(u64),
     /// All snapshot transfers.
     Snapshots,
+    /// The numbered messages on their way through a relay.
+    Relayed,
 }
 
 /// Returns `None` for a message that is always small, and may overtake any large one.

@@ -7,6 +7,7 @@ use tailwater_router::ClientClass;
 use tailwater_types::MediaType;
 
 use super::deadline::Deadline;
+use super::delays::report_delays;
 use super::retry::retry_overload_until;
 use super::write::CompleteAppend;
 use super::{Response, SMALL_BODY_BYTES, StreamService};
@@ -53,13 +54,28 @@ impl StreamService {
         body: Bytes,
         deadline: Deadline,
     ) -> Result<Response, Problem> {
-        let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
-        let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
-        let append = CompleteAppend::new(head, body)?;
-        let submit = async || {
-            self.submit_append(append.clone(), ClientClass::Busy, deadline.get_remaining_time()).await
+        let (name, is_submitted) = (head.name.clone(), Cell::new(false));
+        let execute = async {
+            let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
+            let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
+            let append = CompleteAppend::new(head, body)?;
+            let submit = async || {
+                is_submitted.set(true);
+                let result = self
+                    .submit_append(append.clone(), ClientClass::Busy, deadline.get_remaining_time())
+                    .await;
+                is_submitted.set(false);
+                result
+            };
+            self.run_admitted_write(admission, byte_count, deadline, submit).await.map(Response::from)
         };
-        self.run_admitted_write(admission, byte_count, deadline, submit).await.map(Response::from)
+        // Only the router knows whether a submitted append is delayed or parked.
+        let report_delay = || {
+            if !is_submitted.get() {
+                self.router.record_refusal(&name);
+            }
+        };
+        report_delays(execute, report_delay).await
     }
 
     /// Calls `submit`. A bulk write, which has an `admission`, queues again while its leader defers it.

@@ -9,7 +9,7 @@ use tailwater_types::StreamName;
 use super::StreamService;
 use super::dispatch::Route;
 use crate::protocol::extended::ExtendedRequest;
-use crate::protocol::request::{AppendHead, StreamRequest};
+use crate::protocol::request::{AppendHead, ReadMode, StreamRequest};
 
 /// A waiting request is reported this often.
 pub const DELAY_REPORT_INTERVAL: Duration = Duration::from_millis(300);
@@ -30,6 +30,16 @@ pub(super) fn find_renewed_stream(route: &Route) -> Option<(&StreamName, bool)> 
             _ => None,
         },
         StreamRequest::Delete(..) | StreamRequest::Head(..) | StreamRequest::Preflight => None,
+    }
+}
+
+/// Returns whether `route` counts as delayed for as long as it runs. An append reports its own waits. A long-poll waits
+/// in no queue of the gateway, and its tail renews its stream.
+pub(super) fn needs_periodic_reports(route: &Route) -> bool {
+    match route {
+        Route::Stream(StreamRequest::Append(_)) => false,
+        Route::Stream(StreamRequest::Read(query)) => query.mode != ReadMode::LongPoll,
+        _ => find_renewed_stream(route).is_some(),
     }
 }
 

@@ -11,7 +11,7 @@ use tailwater_types::{ByteString, ClusterId, GroupId};
 
 use super::authorization::{authorize_batch, authorize_route};
 use super::deadline::Deadline;
-use super::delays::{find_renewed_stream, report_delays};
+use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
 use super::routes::ROUTES_PATH;
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
@@ -205,8 +205,7 @@ impl Dispatcher {
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 let renewed_stream =
                     find_renewed_stream(&route).map(|(name, is_write)| (name.clone(), is_write));
-                // A long-poll waits in no queue of the gateway, and its tail renews its stream.
-                let is_long_poll = matches!(&route, Route::Stream(StreamRequest::Read(query)) if query.mode == ReadMode::LongPoll);
+                let needs_periodic_reports = needs_periodic_reports(&route);
                 return Box::pin(async move {
                     let _guard = guard;
                     let report_delay = || {
@@ -216,10 +215,10 @@ impl Dispatcher {
                     };
                     let execute =
                         || dispatcher.execute_route(route, body, trace, write_count, deadline, &client);
-                    let result = if is_long_poll || renewed_stream.is_none() {
-                        execute().await
-                    } else {
+                    let result = if needs_periodic_reports {
                         Box::pin(report_delays(execute(), report_delay)).await
+                    } else {
+                        execute().await
                     };
                     if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
                         report_delay();

@@ -17,7 +17,7 @@ use tailwater_types::{BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, R
 
 use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
-use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender};
+use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender, RelayedOrder};
 
 /// A search for a relay begins with this many nodes, which follow this one in the order of IDs, active ones first. Otherwise
 /// slow paths would open connections to the whole cluster. It continues with all active nodes, at its decreasing rate.
@@ -53,6 +53,8 @@ enum Body {
     },
     /// The receiver's bytes are arriving at the sender, ahead of its probes.
     Backlog,
+    /// An encoded [`Message::DelayedRequests`], which must not wait behind those requests.
+    Report(Bytes),
 }
 
 /// A message's index in the traffic from one worker to one node.
@@ -174,6 +176,10 @@ impl<S: PeerSender> RelayingSender<S> {
             },
             Body::Backlog => self.dispatcher.broadcast_backlog(source, false),
             Body::Data { position, message } => self.receive_data(source, worker, position, &message),
+            Body::Report(message) => match codec::decode(&message) {
+                Ok(decoded) => self.dispatcher.dispatch_message(source, decoded, message.len()),
+                Err(error) => tracing::warn!(%source, %error, "dropping an invalid relayed report"),
+            },
         }
     }
 
@@ -293,7 +299,15 @@ impl<S: PeerSender> RelayingSender<S> {
     }
 
     fn send_envelope(&mut self, destination: NodeId, worker: WorkerIndex, envelope: &Envelope) {
-        self.transport.send(destination, Message::Relay { worker, payload: codec::encode(envelope).into() });
+        let message = Message::Relay { worker, payload: codec::encode(envelope).into() };
+        let (Envelope::Forward { body, .. } | Envelope::Forwarded { body, .. }) = envelope else {
+            return self.transport.send(destination, message);
+        };
+        match body {
+            Body::Data { .. } => self.transport.send_relayed(destination, message, RelayedOrder::Numbered),
+            Body::Report(_) => self.transport.send_relayed(destination, message, RelayedOrder::Urgent),
+            Body::Probe | Body::Answer(_) | Body::Backlog => self.transport.send(destination, message),
+        }
     }
 }
 
@@ -321,6 +335,12 @@ impl<S: PeerSender> RelayingSender<S> {
 
 impl<S: PeerSender> Outbox for RelayingSender<S> {
     fn send(&mut self, destination: NodeId, message: Message) {
+        if matches!(message, Message::DelayedRequests { .. })
+            && let Some(session) = self.paths.get(&destination).and_then(|path| path.session)
+        {
+            let body = Body::Report(codec::encode(&message).into());
+            return self.send_body(destination, Some(session.relay), self.worker, body);
+        }
         let encode = |message| codec::encode(&message);
         self.send_on_path(destination, message, encode, |transport, message| {
             transport.send(destination, message)
@@ -378,6 +398,30 @@ mod tests {
             last_tick_at: Duration::ZERO,
             now: Duration::ZERO,
         }
+    }
+
+    #[test]
+    fn deliver_report_of_delays_ahead_of_earlier_relayed_messages() {
+        let (mut sender, mut receiver, relay) = (create_sender(), create_sender(), NodeId(3));
+        let report = Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() };
+        sender.paths.entry(NodeId(2)).or_default().start_session(relay, 1, Duration::ZERO);
+        sender.send(NodeId(2), Message::Ping { worker: 0 });
+        sender.send(NodeId(2), report.clone());
+        for (_, message) in sender.transport.drain(..).rev() {
+            let Message::Relay { payload, .. } = message else { panic!("{message:?} is not relayed") };
+            let Ok(Envelope::Forward { body, .. }) = codec::decode(&payload) else {
+                panic!("expected Forward")
+            };
+            receiver.receive_body(NodeId(1), Some(relay), 0, body);
+        }
+        receiver.flush();
+        let mut events = Vec::new();
+        receiver.mailboxes.take_events(0, &mut events, std::task::Waker::noop());
+        let messages = events.into_iter().filter_map(|event| match event {
+            Event::Message(_, message) => Some(message),
+            _ => None,
+        });
+        assert!(messages.eq([report, Message::Ping { worker: 0 }]));
     }
 
     #[test]

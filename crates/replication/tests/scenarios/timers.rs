@@ -248,6 +248,27 @@ fn fire_timer_while_another_stream_of_its_group_is_delayed_indefinitely() {
 }
 
 #[test]
+fn heed_report_that_reached_only_the_followers_before_a_change_of_leader() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_millis(500));
+    // This saves the service time.
+    cluster.call_node(1, build_write(Operation::CheckTimer));
+    for id in [2, 3] {
+        let names = vec![build_name("stream")];
+        cluster.send_message(
+            2,
+            id,
+            tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names },
+        );
+    }
+    cluster.restart_node(1);
+    cluster.advance_time(Duration::from_millis(3500));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
 fn postpone_ttl_but_no_writer_timeout_for_delayed_read() {
     for timer in [Timer::Ttl, Timer::WriterTimeout] {
         let mut cluster = start_timer(timer);

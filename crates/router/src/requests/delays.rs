@@ -1,8 +1,11 @@
-//! Reports slow and refused requests to their groups, whose leaders would otherwise take those streams for idle and let their
-//! TTLs and writer timeouts fire.
+//! Reports slow and refused requests to their groups, whose leaders would otherwise take those streams for idle and let
+//! their TTLs and writer timeouts fire.
+//!
+//! Reports overtake the requests on a congested link, so their own bandwidth is bounded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, Message, Request, StreamName};
 
 use super::{Entry, Requests, State};
@@ -10,47 +13,89 @@ use crate::RouterHandle;
 use crate::config::Millis;
 
 const REPORT_INTERVAL: Millis = 250;
-/// A report of unknown streams goes to every group, and stops its timers for twice this long.
-const BROADCAST_INTERVAL: Millis = 2_000;
+/// A stream is reported once in this time. A report protects it for twice as long.
+const REPETITION_INTERVAL: Millis = 2_000;
 /// A shorter wait for a leader, for credit or for a reply is not reported.
 const MIN_REPORTED_WAIT: Millis = 300;
-/// Further groups are reported without names, and so are those with a further name.
-const MAX_NAME_BYTES: usize = 256 << 10;
-const NAME_OVERHEAD_BYTES: usize = 64;
+/// The limit for each [`REPETITION_INTERVAL`]. The groups of further streams are reported without names.
+const MAX_NAME_BYTES: usize = 64 << 10;
+const NAME_OVERHEAD_BYTES: usize = 8;
 
-/// The streams with a delayed request since the last report.
+/// The group, whether the request would restart a writer timeout, and the stream. `None` stands for all streams.
+type DelayKey = (GroupId, bool, Option<StreamName>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReportState {
+    Due,
+    Sent,
+    /// The stream was delayed again after its report.
+    DueInNextInterval,
+}
+
+/// The streams with a delayed request in the current [`REPETITION_INTERVAL`].
 #[derive(Default)]
 pub(super) struct DelayedStreams {
-    /// By group, and by whether the request would restart a writer timeout. An empty set stands for all streams.
-    names: BTreeMap<(GroupId, bool), BTreeSet<StreamName>>,
+    states: FxHashMap<DelayKey, ReportState>,
     name_bytes: usize,
-    next_report_time: Millis,
     has_unknown_streams: bool,
-    next_broadcast_time: Millis,
+    next_report_time: Millis,
+    next_repetition_time: Millis,
+}
+
+fn count_name_bytes((_, _, name): &DelayKey) -> usize {
+    name.as_ref().map_or(0, |name| name.as_str().len() + NAME_OVERHEAD_BYTES)
 }
 
 impl DelayedStreams {
     pub(super) fn add_request(&mut self, entry: &Entry) {
         match &entry.request {
             Request::Write(command) if command.operation.can_restart_timers() => {
-                self.add_stream(entry.group, &command.name, true);
+                self.add_key((entry.group, true, Some(command.name.clone())));
             }
-            Request::Read(read) if read.renews_ttl => self.add_stream(entry.group, &read.name, false),
+            Request::Read(read) if read.renews_ttl => {
+                self.add_key((entry.group, false, Some(read.name.clone())))
+            }
             _ => {}
         }
     }
 
-    fn add_stream(&mut self, group: GroupId, name: &StreamName, is_write: bool) {
-        if self.names.get(&(group, is_write)).is_some_and(|names| names.is_empty() || names.contains(name)) {
-            return;
+    fn add_key(&mut self, key: DelayKey) {
+        let byte_count = count_name_bytes(&key);
+        match self.states.get_mut(&key) {
+            Some(ReportState::Due) => {}
+            Some(state) => *state = ReportState::DueInNextInterval,
+            None if self.name_bytes + byte_count > MAX_NAME_BYTES => self.add_key((key.0, key.1, None)),
+            None => {
+                self.name_bytes += byte_count;
+                self.states.insert(key, ReportState::Due);
+            }
         }
-        let names = self.names.entry((group, is_write)).or_default();
-        self.name_bytes += name.as_str().len() + NAME_OVERHEAD_BYTES;
-        if self.name_bytes <= MAX_NAME_BYTES {
-            names.insert(name.clone());
-        } else {
-            names.clear();
+    }
+
+    /// Makes the next report repeat the streams that are still delayed, because the last one may have been lost.
+    pub(super) fn request_repetition(&mut self) {
+        self.next_repetition_time = self.next_repetition_time.min(self.next_report_time + REPORT_INTERVAL);
+    }
+
+    fn begin_interval(&mut self) {
+        self.states.retain(|_, state| std::mem::replace(state, ReportState::Due) != ReportState::Sent);
+        self.states.shrink_to_fit();
+        self.name_bytes = self.states.keys().map(count_name_bytes).sum();
+    }
+
+    /// Returns the names for each group and kind of request. An empty list stands for all streams.
+    fn take_due_names(&mut self) -> Vec<((GroupId, bool), Vec<StreamName>)> {
+        let (mut reports, mut unnamed_reports) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for ((group, is_write, name), state) in
+            self.states.iter_mut().filter(|(_, state)| **state == ReportState::Due)
+        {
+            *state = ReportState::Sent;
+            match name {
+                Some(name) => reports.entry((*group, *is_write)).or_default().push(name.clone()),
+                None => unnamed_reports.push(((*group, *is_write), Vec::new())),
+            }
         }
+        reports.into_iter().chain(unnamed_reports).collect()
     }
 }
 
@@ -75,7 +120,7 @@ impl RouterHandle {
 impl Requests {
     pub(super) fn record_refusal(&mut self, name: &StreamName, is_write: bool) {
         if let Ok(group) = self.get_group(name) {
-            self.delayed_streams.add_stream(group, name, is_write);
+            self.delayed_streams.add_key((group, is_write, Some(name.clone())));
         }
     }
 
@@ -84,27 +129,28 @@ impl Requests {
         if self.now < streams.next_report_time {
             return;
         }
+        streams.next_report_time = self.now + REPORT_INTERVAL;
         for (_, entry) in &self.entries {
-            if !matches!(entry.state, State::Finished)
-                && self.now >= entry.submission_time + MIN_REPORTED_WAIT
-            {
+            // A parked append restarts no timer without its predecessor, which is reported itself if it is delayed.
+            let is_waiting = !matches!(entry.state, State::Finished) && !entry.is_parked;
+            if is_waiting && self.now >= entry.submission_time + MIN_REPORTED_WAIT {
                 streams.add_request(entry);
             }
         }
-        if streams.has_unknown_streams && self.now >= streams.next_broadcast_time {
-            (streams.has_unknown_streams, streams.next_broadcast_time) =
-                (false, self.now + BROADCAST_INTERVAL);
-            streams.names =
-                (0..self.config.group_count).map(|id| ((GroupId(id), true), BTreeSet::new())).collect();
+        if std::mem::take(&mut streams.has_unknown_streams) {
+            (0..self.config.group_count).for_each(|id| streams.add_key((GroupId(id), true, None)));
         }
-        (streams.name_bytes, streams.next_report_time) = (0, self.now + REPORT_INTERVAL);
-        for ((group, is_write), names) in std::mem::take(&mut streams.names) {
+        if self.now >= streams.next_repetition_time {
+            streams.next_repetition_time = self.now + REPETITION_INTERVAL;
+            streams.begin_interval();
+        }
+        for ((group, is_write), names) in streams.take_due_names() {
             let route = &self.routes[group.0 as usize];
-            // Only a request reveals a new leader, and these may all have been refused here.
+            // Only a reply reveals a new leader, and these requests have none.
             let other_leader = route.leader.filter(|leader| !route.replicas.contains(leader));
             for node in route.replicas.iter().copied().chain(other_leader) {
-                let names = names.iter().cloned().collect();
-                self.outgoing.push((node, Message::DelayedRequests { group, is_write, names }));
+                self.outgoing
+                    .push((node, Message::DelayedRequests { group, is_write, names: names.clone() }));
             }
         }
     }

@@ -100,6 +100,8 @@ struct Entry {
     attempt_timeout: Millis,
     /// Whether an earlier attempt of this write may have been, or may yet be, executed.
     is_ambiguous: bool,
+    /// Whether the current attempt has reached its leader, and waits there for its predecessor.
+    is_parked: bool,
     /// Whether the router has added the write's condition, which its client therefore does not know.
     has_implicit_condition: bool,
     /// What the current attempt takes of its node's credit.
@@ -353,6 +355,7 @@ impl Requests {
             deadline: self.now + REQUEST_TIMEOUT,
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
+            is_parked: false,
             has_implicit_condition: false,
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
@@ -394,7 +397,7 @@ impl Requests {
     fn end_attempt(&mut self, slot: usize) -> Option<Attempt> {
         let entry = &mut self.entries[slot];
         let State::InFlight(attempt) = entry.state else { return None };
-        entry.state = State::Waiting;
+        (entry.state, entry.is_parked) = (State::Waiting, false);
         self.peers.remove_attempt(attempt.node);
         self.credits.release_units(attempt.node, entry, None);
         Some(attempt)

@@ -81,7 +81,10 @@ impl Requests {
         }
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
         match reply {
-            Reply::Parked => self.credits.release_units(sender, &mut self.entries[slot], None),
+            Reply::Parked => {
+                self.entries[slot].is_parked = true;
+                self.credits.release_units(sender, &mut self.entries[slot], None);
+            }
             Reply::Loading => {
                 let entry = &mut self.entries[slot];
                 let deadline =
@@ -210,6 +213,7 @@ impl Requests {
     /// Retries all attempts on `node`, after a link reset, a restart or silence.
     pub fn handle_node_failure(&mut self, node: NodeId) {
         self.peers.record_failure(node, self.now);
+        self.delayed_streams.request_repetition();
         for route in &mut self.routes {
             route.clear_leader(node);
         }

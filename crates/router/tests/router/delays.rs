@@ -26,9 +26,10 @@ fn report_refused_writes_once_and_omit_names_beyond_the_limit() {
     harness.advance_time(1000);
     (0..10_000).for_each(|index| harness.router.record_refusal(&build_name(&index.to_string())));
     harness.advance_time(1000);
-    let expected_reports =
-        [vec![build_name("b")], Vec::new()].map(|names| NODES.map(|node| (node, names.clone())));
-    assert_eq!(harness.delay_reports, expected_reports.concat());
+    let name_counts: Vec<_> =
+        harness.delay_reports.iter().step_by(NODES.len()).map(|(_, names)| names.len()).collect();
+    assert_eq!(harness.delay_reports[0], (NODES[0], vec![build_name("b")]));
+    assert!(matches!(name_counts[..], [1, 1000..10_000, 0]), "{name_counts:?}");
 }
 
 #[test]
@@ -94,5 +95,37 @@ fn extend_attempt_that_waits_for_the_store_until_its_refusal_or_the_longest_time
             harness.advance_time(1200);
             assert!(!harness.take_requests().is_empty());
         }
+    }
+}
+
+#[test]
+fn report_parked_append_only_once_its_attempt_has_ended() {
+    let mut harness = Harness::new();
+    let _write = harness.router.submit_write(build_name("a"), build_append("x", Some(2)));
+    let request = harness.take_request();
+    harness.send_reply(&request, Reply::Parked);
+    harness.advance_time(2500);
+    assert_eq!(harness.delay_reports, []);
+    harness.send_reply(&request, build_hint(None, Term::ZERO));
+    harness.advance_time(260);
+    assert!(!harness.delay_reports.is_empty());
+}
+
+#[test]
+fn repeat_reports_every_two_seconds_within_a_bounded_size() {
+    for stream_count in [1, 2000] {
+        let mut harness = Harness::new();
+        let names: Vec<_> = (0..stream_count).map(|index| build_name(&format!("{index:0200}"))).collect();
+        for _ in 0..70 {
+            names.iter().for_each(|name| harness.router.record_refusal(name));
+            harness.advance_time(100);
+        }
+        let reports =
+            harness.delay_reports.iter().filter(|(node, names)| *node == NODES[0] && !names.is_empty());
+        let name_counts: Vec<_> = reports.map(|(_, names)| names.len()).collect();
+        assert!(
+            name_counts.len() == 4 && name_counts.iter().all(|count| 200 * count <= 64 << 10),
+            "{name_counts:?}"
+        );
     }
 }

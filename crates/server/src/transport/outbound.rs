@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tailwater_node::PeerSender;
+use tailwater_node::{PeerSender, RelayedOrder};
 use tailwater_types::{
     BorrowedAppend, GroupId, LossRate, Message, NodeId, OrderingKey, Outbox, find_ordering_key,
 };
@@ -145,6 +145,13 @@ impl Outbox for TcpPeerSender {
 }
 
 impl PeerSender for TcpPeerSender {
+    fn send_relayed(&mut self, node: NodeId, message: Message, order: RelayedOrder) {
+        match order {
+            RelayedOrder::Numbered => self.push_message(node, &message, false, || Some(OrderingKey::Relayed)),
+            RelayedOrder::Urgent => self.push_urgent_message(node, &message),
+        }
+    }
+
     fn get_loss_rate(&self, node: NodeId) -> LossRate {
         self.destinations.get(&node).map(|destination| destination.queue.get_loss_rate()).unwrap_or_default()
     }

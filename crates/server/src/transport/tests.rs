@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::poll_fn;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender};
+use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender, RelayedOrder};
 use tailwater_types::{
     Append, BorrowedAppend, ClusterId, Entry, GroupId, LogIndex, LogPosition, Message, NodeId, Operation,
     Outbox, Payload, Request, StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, Term,
@@ -464,4 +464,27 @@ fn build_keyed_message(key_index: usize, byte_count: usize) -> Message {
             Message::Raft { group, message: append.into_message() }
         }
     }
+}
+
+#[tokio::test]
+async fn let_only_urgent_relayed_message_overtake_a_large_one() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, _) = create_sender(CLUSTER, &address);
+        sender.send(RECEIVER, build_message(0));
+        sender.flush();
+        wait_for_events(&mailboxes, 0, 1).await;
+        let messages =
+            [8 << 20, 1, 2].map(|length| Message::Relay { worker: 0, payload: vec![7; length].into() });
+        for (message, order) in
+            messages.iter().zip([RelayedOrder::Numbered, RelayedOrder::Numbered, RelayedOrder::Urgent])
+        {
+            sender.send_relayed(RECEIVER, message.clone(), order);
+            sender.flush();
+        }
+        assert!(
+            wait_for_events(&mailboxes, 0, 3).await == [2, 0, 1].map(|index| Some(messages[index].clone()))
+        );
+    };
+    LocalSet::new().run_until(test).await;
 }
