@@ -497,6 +497,7 @@ The restorations were run, but not with planted bugs.
 [Checked](#independent-check-of-the-changes-after-9b430bf): weaker as first written.
 After `start_cluster_copy`, the operator ran `cluster claim-bucket` only in a contested or superseded cluster. It now also does if a node
 with an intact disk has a lost replica without a leader, where [status advises that](bugs/copy-outdates-sole-voter.md). No check of the swarm has changed.
+An independent reviewer (a model) found the first version weaker, because it did not read the status. Since bcb16bd it requires that advice.
 
 ## Pipelined appends in a Python test
 

@@ -25,10 +25,15 @@ The earlier argument holds, but it was applied to cases in which something had r
 | The node was drained or removed since the copy | [Closed](removed-node-copy-leads.md) from the next publication on |
 | A removed replica's tombstone is rolled back, a lagging replica still has the old voter set, and one more disk is lost | Closed (3e21e09) from the next publication on: positions list tombstones, so the replica [votes as lost](outdated-majority-elects-leader.md). Before it, the proof applies |
 | The original crashed before its next publication | Open, by the proof |
-| A sole voter's copy starts beside its original, and no peer hears both | Open, by the proof: the original has sent nothing that the copy can see. The copy stops only if it starts after the original's next publication |
-| The original crashed, and a node outside Q heard its later heartbeats and still runs | Open, and not covered by the proof. Heartbeats could carry the WAL position, and peers could answer with it. That is not built |
-| The old machine of a moved sole voter starts without a reboot while the bucket is silent | [Open](moved-sole-voter-serves-without-bucket.md), and not covered by the proof. It could wait for the bucket, which would stop a sole voter after any crash in an outage |
+| A sole voter's copy starts beside its original, and [no peer hears both](duplicate-without-replication-peers.md) | Open, by the proof: the original has sent nothing that the copy can see. The copy stops only if it starts after the original's next publication |
+| The original crashed, and a node outside Q heard from it later and still runs | Narrowed (246bb77, 610721a). A node sends its position to its peers every 100 ms, from about a second after it starts voting. `cluster trust-disk` and a starting sole voter ask them. The last 100 ms, and that first second, stay open |
+| The copy is from a rejoin, whose generation names its run | Open until the third voter has the entry that confirms the generation. On in-memory nodes, `cluster trust-disk` accepted the copy if that voter stopped 0 or 300 ms after the rejoin, and refused it from 600 ms on. Until then its log is the same as after [an interrupted rejoin](trust-disk-refuses-own-rejoin.md) |
+| The old machine of a moved sole voter starts without a reboot while the bucket is silent | [Closed](moved-sole-voter-serves-without-bucket.md) |
 
-**Tests.** `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
+The positions cost up to ten small messages a second to each replication peer, and a silent peer delays those two checks by a second. An independent tester (a model) found that a run which was
+trusted without the bucket sent none, which 610721a fixes.
+
+**Tests.** `refuse_to_trust_copy_from_finished_rejoin` covers the confirmed generation. `lead_no_group_on_copy_that_lacks_position_known_to_peer`, `refuse_to_trust_copy_that_lacks_position_known_to_peer`,
+`lead_no_group_on_copy_of_sole_voter_that_was_trusted_without_bucket`, `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
 `lead_no_group_on_copy_from_after_last_publication` show the open case, and are expected to fail. The simulator's scenario `undetectable-copy` lets a survivor of
 `cluster recover` return to such a copy. Only its runs that do so may fail. Its first 40 seeds pass.

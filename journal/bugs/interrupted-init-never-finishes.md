@@ -1,16 +1,16 @@
-# An interrupted `cluster init` leaves a cluster that never starts
+# An interrupted `cluster init` left a cluster that never started
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
 **How it showed.** All nodes were killed once the first had saved its identity. After their restart no group became available, and a second
-`cluster init` got 409. At random times, 3 of 89 kills during `init` and 1 of 33 interrupted first starts of `tailwater dev` had this effect. No stream
-exists yet, so the way out is to delete the data directories and start again with an empty bucket prefix.
+`cluster init` got 409. At random times, 3 of 89 kills during `init` and 1 of 33 interrupted first starts of `tailwater dev` had this effect.
 
-**Cause.** An empty node is a founder only while its current run ID is in the cluster's descriptor. After a restart, the nodes that had saved nothing
-count as replaced disks, so no election is possible.
+**Cause.** An empty node was a founder only while its current run ID was in the cluster's descriptor. After a restart, the nodes that had saved nothing
+counted as replaced disks, so no election was possible.
 
-**Attempts.** None.
+**Fix** (9c66e45). A node saves its run ID in `founder-runs` before it introduces itself to the command, and removes the file before its first message. If the descriptor names
+such a run, the node starts unverified initial replicas, which elect their leaders unanimously.
 
-**Left to try.** Let `cluster init` replace a cluster if all its founders answer, none has a log entry, and the bucket has only its first heartbeat.
+**Cost.** One file write on each node. As after any reboot of all nodes, such a cluster is `waiting` for `tiering.takeover_delay`.
 
-**Test.** `tests/known-bugs/interrupted_init_never_finishes.py` is expected to fail.
+**Test.** `finish_init_after_restart_of_all_nodes` fails without the fix. The tester's script passes, and the second `tailwater dev` became ready in 10 of 10 attempts.

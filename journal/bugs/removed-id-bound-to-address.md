@@ -1,16 +1,21 @@
-# A removed node cannot join again at another address
+# A removed node could not join again at another address
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
-**How it showed.** The empty node exits, because its ID belongs to a node that `cluster status` does not list. A new ID works.
+**How it showed.** The empty node exited, because its ID belonged to a node that `cluster status` did not list.
 
-**Cause.** The check of the address includes removed members.
+**Cause.** The check of the address included removed members, because nothing tied a directory to one membership of its ID.
 
-**Failed attempt.** b1bac30 ignored them. Another independent tester (a model) then left the removed process running: it saw its ID become active,
-registered its own address, and took the replicas. With one replica, the machine that the operator was about to destroy held the only copy of two
-groups. 6460481 restored the refusal, whose message now says that the node may be a removed one.
+**Failed attempt.** b1bac30 only ignored them. A removed process that kept running then saw its ID become active, and took the replicas. 6460481 restored the refusal.
 
-**Left to try.** Record the map version of each admission in the member and in the data directory, and refuse a directory of an earlier admission.
-Remembering only that a directory has seen its own removal misses a node that was down at the time.
+**Fix** (1008067). The member and the `identity` file record the map version of the admission. Peers ignore the address and the reports of an earlier admission,
+and its process exits.
 
-**Test.** `tests/known-bugs/removed_id_at_another_address.py` is expected to fail.
+**Second fix** (737b342). Another independent tester (a model) found that the peers' connections stayed with a running removed process, so its successor heard nothing and exited as a
+duplicate. In-memory nodes have no connections. A link is now reset when its node is admitted again, and a removed node keeps polling the map.
+
+**Cost.** `identity` has format 3, and the cluster map format 2; earlier formats are read. Each connection checks the admission every 200 ms.
+
+**Tests.** `admit_removed_id_at_another_address_and_stop_its_old_directory` fails without the first fix. `join_with_id_of_removed_node_that_still_runs`, on real processes, did not finish
+in 100 s without the second. The testers' scripts pass, with one and three replicas. The second tester also saw the exit when a killed, removed node restarted together with
+its successor, which was not run again.

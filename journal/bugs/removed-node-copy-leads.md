@@ -12,5 +12,5 @@ publishing for the same reason. The planner ignores the groups that a removed no
 
 **Cost.** One empty object for each removed node, for good.
 
-**Test.** `lead_no_group_on_old_directory_of_removed_node` fails without the fix. The tester's script passes, with and without restarts. The planner's
-check has no test of its own, since such a copy no longer leads.
+**Test.** `lead_no_group_on_old_directory_of_removed_node` fails without the fix. The tester's script passes, with and without restarts.
+`ignore_groups_that_removed_node_reports` (3dc2622) fails without the planner's check.

@@ -12,4 +12,4 @@ If all voters answer, the node still gives up after 5 s, and rejoins.
 
 **Cost.** A request that never answers is repeated after 10 s instead of 5 s.
 
-**Test.** `win_claim_with_slow_store` fails without the fix. In the tester's script, appends resume after 12 s.
+**Test.** `win_claim_with_slow_store` fails without the fix, and also passed with each request limited to 5 s. In the tester's script, appends resume after 12 s.
