@@ -391,7 +391,7 @@ the simulator and CI, up to c6d3f50. It ran nothing. The sections that follow ha
 |---|---|---|
 | 9f0642c: two more faults in the harness | CI's `random` has a fixed seed, which then drew other faults | Restored by e9d6d80: that run names the 27 earlier faults in their order, and the new ones have their own run |
 | 717d870: the simulated operator claims the bucket for any lost replica without a leader on an intact disk | It checks neither the claim nor the advice of status, so it can hide a disk that wrongly counts as lost | Not restored |
-| e850d40 deletes `large_append_delays_other_streams.py` | Its limit of 3 s at 50 Mbit/s still fails in the large append's group, and its replacement checks only the order of messages | Not restored |
+| e850d40 deletes `large_append_delays_other_streams.py` | Its limit of 3 s at 50 Mbit/s still fails in the large append's group, and its replacement checks only the order of messages | Restored unchanged, as an expected failure |
 
 | Other change | Verdict |
 |---|---|
@@ -459,7 +459,7 @@ Both replaced tests were expected to fail.
 | `deliver_message_that_exceeds_one_frame` | Its large message is now a `Control`, because other kinds may overtake a `Snapshot`. A large `Snapshot` must still precede the next one |
 | The two earlier tests of `crates/router/tests/router/delays.rs` | Unanswered requests are now reported. One test redirects its write at once, and the other drops its writes |
 | `report_appends_that_wait_for_upload_memory_or_for_the_scheduler` | Stricter: a paused batch must be reported too |
-| `tests/known-bugs/large_append_delays_other_streams.py` | Replaced by `let_only_other_streams_overtake_a_large_write`. The script also timed streams of the large append's own group, which wait 2.4 to 3.0 s for its commit, against its limit of 3 s |
+| `tests/known-bugs/large_append_delays_other_streams.py` | Deleted, and restored unchanged. Streams of the large append's own group wait 2.4 to 3.0 s for its commit, against its limit of 3 s |
 
 ## The test of a bad sector in the WAL
 
@@ -505,3 +505,12 @@ An independent reviewer (a model) found the first version weaker, because it did
 
 `test_resend_appends_that_overtook_delayed_one` failed once on a busy machine, with a `POST` that had no `Producer-Seq`. By reading, two appends had shared a batch; 25 more runs did not show that.
 Its proxy now refuses batches, so that the client sends each append singly.
+
+## Reports of delays to all replicas
+
+Not yet checked by somebody else.
+
+| Commit | Change |
+|---|---|
+| bf8e684 | `stalled_store_delays_cold_read_refusal.py` passes, and is replaced by a test of the leader and one of the router. The replication tests' cluster counts the new interim reply instead of storing it as the answer |
+| 9db0a43, 6883d80 | The router's tests of delays expect each report at all replicas. Beyond the limit of names, they expect the names within it before the report without names |

@@ -1,4 +1,4 @@
-# The tables of subscriptions and readers never shrink (open)
+# The tables of subscriptions and readers never shrank
 
 **Found by** the developers (models), [by reading](../routing-and-tails.md).
 
@@ -6,7 +6,9 @@
 
 **Cause.** Both tables are slabs, whose indexes are held by open tails, timers and queues.
 
-**Not fixed, and no fix was built.** `Slab::shrink_to_fit` frees only the slots after the last occupied one, and a slab reuses the slot that was freed last, so it would rarely help a
-node that keeps serving. Compaction must change the indexes that open tails hold.
+**Fix** (92d3231). The tables consist of pages of 256 slots. A new tail takes the first page with a free slot, and an empty page is freed. The hash tables beside them shrink too.
+`Slab::shrink_to_fit` would free only the slots after the last occupied one.
 
-**Test.** `shrink_tables_after_a_burst_of_tails` in `crates/router/src/tails/mod.rs` is expected to fail.
+**Cost.** One more indirection for each access. A page stays while one of its tails is open.
+
+**Test.** `shrink_tables_after_a_burst_of_tails` in `crates/router/src/tails/mod.rs` was expected to fail, and now passes.

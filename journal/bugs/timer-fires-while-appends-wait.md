@@ -20,3 +20,5 @@ that a backlog explains stops the clock without a bound, and the same load fires
 
 **Tests.** `compensate_for_time_until_outage_is_detected`, `ignore_time_in_which_writes_can_wait_on_the_link_of_a_voter` and
 `ignore_time_in_which_a_router_delays_a_request_of_the_stream` in `crates/replication`, and `delays.rs` in `crates/router`, fail without it.
+
+Since be51a33, a report [postpones only its own stream](congested-link-stops-timers.md).
