@@ -385,13 +385,13 @@ The same reviewer read f499586, 99d2725 and 9825d03, and found them as strict or
 ## Independent check of the changes after 9b430bf
 
 An independent reviewer (a model) that wrote none of them read every changed or removed line of the tests, mocks, checkers, the harness,
-the simulator and CI, up to c6d3f50. It ran nothing. The sections that follow have the authors' descriptions, and link to this check.
+the simulator and CI, up to 46e572c. It ran nothing. The sections that follow have the authors' descriptions, and link to this check.
 
 | Weaker | What was lost | Now |
 |---|---|---|
 | 9f0642c: two more faults in the harness | CI's `random` has a fixed seed, which then drew other faults | Restored by e9d6d80: that run names the 27 earlier faults in their order, and the new ones have their own run |
-| 717d870: the simulated operator claims the bucket for any lost replica without a leader on an intact disk | It checks neither the claim nor the advice of status, so it can hide a disk that wrongly counts as lost | Not restored |
-| e850d40 deletes `large_append_delays_other_streams.py` | Its limit of 3 s at 50 Mbit/s still fails in the large append's group, and its replacement checks only the order of messages | Restored unchanged, as an expected failure |
+| 717d870: the simulated operator claims the bucket for any lost replica without a leader on an intact disk | It checks neither the claim nor the advice of status, so it can hide a disk that wrongly counts as lost | Restored by bcb16bd: it requires that status names a claimed clean stop |
+| e850d40 deletes `large_append_delays_other_streams.py` | Its limit of 3 s at 50 Mbit/s can still fail in the large append's group, and its replacement checks only the order of messages | Restored unchanged, as an expected failure. It now often passes, which does not fail CI |
 
 | Other change | Verdict |
 |---|---|
@@ -449,7 +449,7 @@ Both replaced tests were expected to fail.
 
 ## Waiting readers, timers and the order of peer messages
 
-[Checked](#independent-check-of-the-changes-after-9b430bf): as strict or stricter, except that the deleted script is weaker. The test of the congested link has an easier fault, which the tests of the transport justify.
+[Checked](#independent-check-of-the-changes-after-9b430bf): as strict or stricter, except for the deletion of the script, which is undone. The test of the congested link has an easier fault, which the tests of the transport justify.
 
 | Test | Change |
 |---|---|
@@ -463,7 +463,7 @@ Both replaced tests were expected to fail.
 
 ## The test of a bad sector in the WAL
 
-[Checked](#independent-check-of-the-changes-after-9b430bf): stricter. The old fault is still injected, and must now change nothing.
+[Checked](#independent-check-of-the-changes-after-9b430bf): stricter. The old test required a verdict that is wrong for its fault, and allowed a start without any check.
 `report_unreadable_file_as_corruption` was expected to fail. It failed every read with an error that is not EIO, which is an outage
 of the disk and [must not count as corruption](bugs/transient-read-error-counts-as-corruption.md). In 1f80d3c, three tests with EIO in one block replace it. They also check
 the trust and the replayed frames.
@@ -508,7 +508,8 @@ Its proxy now refuses batches, so that the client sends each append singly.
 
 ## Reports of delays to all replicas
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-9b430bf): the tests of delays are as strict. The two tests that replace the script cover its cause on each side, but
+none measures the 8 s on processes.
 
 | Commit | Change |
 |---|---|
