@@ -148,12 +148,9 @@ impl Node {
         let deadline = Instant::now() + CLEAN_STOP_TIMEOUT;
         if let Some((joined, running)) = self.get_joined().zip(self.get_running())
             && joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await
+            && timeout_at(deadline, running.position_publisher.publish_last_position()).await.is_err()
         {
-            if timeout_at(deadline, running.position_publisher.publish_last_position()).await.is_err() {
-                tracing::warn!(
-                    "cannot publish the last WAL position within {CLEAN_STOP_TIMEOUT:?} of the stop"
-                );
-            }
+            tracing::warn!("cannot publish the last WAL position within {CLEAN_STOP_TIMEOUT:?} of the stop");
         }
     }
 }
