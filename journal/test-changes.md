@@ -385,7 +385,7 @@ The same reviewer read f499586, 99d2725 and 9825d03, and found them as strict or
 ## Independent check of the changes after 9b430bf
 
 An independent reviewer (a model) that wrote none of them read every changed or removed line of the tests, mocks, checkers, the harness,
-the simulator and CI, up to 46e572c. It ran nothing. The sections that follow have the authors' descriptions, and link to this check.
+the simulator and CI, up to db49084. It ran nothing. The sections that follow have the authors' descriptions, and link to this check.
 
 | Weaker | What was lost | Now |
 |---|---|---|
