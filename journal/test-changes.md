@@ -515,3 +515,7 @@ none measures the 8 s on processes.
 |---|---|
 | bf8e684 | `stalled_store_delays_cold_read_refusal.py` passes, and is replaced by a test of the leader and one of the router. The replication tests' cluster counts the new interim reply instead of storing it as the answer |
 | 9db0a43, 6883d80 | The router's tests of delays expect each report at all replicas. Beyond the limit of names, they expect the names within it before the report without names |
+
+## The wire version in the test of handshakes
+
+Not yet checked by somebody else. Since 251626d the wire version is 4, so the two corrupt frames of `explain_invalid_handshakes_and_keep_serving` have that version instead of 3.

@@ -13,7 +13,7 @@ and votes as lost in the latter case. While the bucket is silent it votes after 
 
 **Cost.** A majority that crashes during an outage of the store can wait for it, or for `cluster resume`.
 
-**What remains,** by reading. Both cases need a silent bucket. A node without a permit campaigns if all voters are up, so that a crashed cluster still rebuilds lost disks. And with five replicas,
+**What remains,** by reading. The first case [has been reproduced](old-machines-elect-before-bucket-answers.md), also with a slow bucket. A node without a permit campaigns if all voters are up, so that a crashed cluster still rebuilds lost disks. And with five replicas,
 two old machines can vote for a candidate that has missed both moves. The metadata group is exempt, as before.
 
 **Tests.** `elect_no_leader_on_old_machines_of_moved_majority` fails without the fix. `serve_through_crashes_of_each_node_without_bucket` and
