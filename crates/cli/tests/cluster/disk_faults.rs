@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
 use crate::support::{
-    RecordedStream, append_to_streams, assert_streams_read_back, create_stream_per_group, get_config_path,
-    run_tailwater, start_cluster,
+    NO_UPLOAD_SETTINGS, RecordedStream, append_to_streams, assert_streams_read_back, create_stream_per_group,
+    get_config_path, run_tailwater, start_cluster,
 };
 
 /// Returns a cluster in which node 0 has checkpointed streams that are in no object.
 fn start_cluster_with_fragments(node_count: u16) -> (TestCluster, Vec<RecordedStream>) {
-    let options = ClusterOptions::default().with_setting("tiering.flush_interval", "1h");
+    let options = NO_UPLOAD_SETTINGS
+        .into_iter()
+        .fold(ClusterOptions::default(), |options, (key, value)| options.with_setting(key, value));
     let cluster = start_cluster(ClusterOptions { node_count, group_count: 6, ..options });
     let mut streams = create_stream_per_group(&cluster);
     append_to_streams(&mut streams, 0, 3_000);

@@ -3,8 +3,8 @@
 use tailwater_testkit::{ClusterOptions, wait_until};
 
 use crate::support::{
-    EventReader, MIB, RecordedStream, append_to_streams, assert_bytes_equal, assert_problem,
-    assert_streams_read_back, build_tiering_options, create_stream_per_group, generate_bytes,
+    EventReader, MIB, NO_UPLOAD_SETTINGS, RecordedStream, append_to_streams, assert_bytes_equal,
+    assert_problem, assert_streams_read_back, build_tiering_options, create_stream_per_group, generate_bytes,
     measure_directory_bytes, send_once, send_with_retries, start_cluster, sum_metric, wait_until_tiered,
 };
 
@@ -88,7 +88,9 @@ fn read_cold_and_hot_bytes_in_one_response() {
     // With a long flush interval, the later bytes stay on local disk.
     cluster.kill_all_nodes();
     for index in 0..3 {
-        cluster.add_node_setting(index, "tiering.flush_interval", "1h");
+        for (key, value) in NO_UPLOAD_SETTINGS {
+            cluster.add_node_setting(index, key, value);
+        }
         cluster.restart_node(index);
     }
     cluster.wait_until_ready();

@@ -23,6 +23,11 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tailwater");
 pub const BINARY_TYPE: (&str, &str) = ("content-type", "application/octet-stream");
 pub const MIB: usize = 1 << 20;
 
+/// Settings with which appended bytes are not uploaded during a test. A group is sealed at a fixed wall-clock
+/// phase of the flush interval, however recent its bytes are, and the erasure deadline limits that interval.
+pub const NO_UPLOAD_SETTINGS: [(&str, &str); 2] =
+    [("tiering.flush_interval", "3650d"), ("streams.erasure_deadline", "3650d")];
+
 pub fn start_cluster(options: ClusterOptions) -> TestCluster {
     TestCluster::start(PROGRAM, options)
 }
