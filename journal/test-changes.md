@@ -519,3 +519,8 @@ none measures the 8 s on processes.
 ## The wire version in the test of handshakes
 
 Not yet checked by somebody else. Since 251626d the wire version is 4, so the two corrupt frames of `explain_invalid_handshakes_and_keep_serving` have that version instead of 3.
+
+## Tests that need untiered bytes
+
+Not yet checked by somebody else. 4e91c7a gives the tests of corrupt files and `read_cold_and_hot_bytes_in_one_response` a longer flush interval, so that
+[no upload removes the bytes that they corrupt or read](bugs/disk-fault-tests-depend-on-time-of-day.md). Their faults, limits and assertions are unchanged.
