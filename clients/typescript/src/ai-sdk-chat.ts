@@ -4,7 +4,7 @@
  */
 
 import { AbstractChat, type UIMessage, type UIMessageChunk } from "ai";
-import { cloneJson } from "./ai-sdk-replay.js";
+import { CONTINUATION_TYPE, cloneJson } from "./ai-sdk-replay.js";
 import type { Stream } from "./stream.js";
 
 export interface Chat {
@@ -59,7 +59,8 @@ export class ChatSearch {
 /** Waits until the stream has a message ID or any content, and returns all of its current chunks. */
 async function readStoredChunks(stream: Stream, signal: AbortSignal): Promise<UIMessageChunk[]> {
   for await (const { data } of stream.readMessages<UIMessageChunk>({ signal })) {
-    if (data.some((chunk) => chunk.type !== "start" || chunk.messageId)) break;
+    const chunks = data.filter((chunk) => chunk.type !== CONTINUATION_TYPE || chunk.data);
+    if (chunks.some((chunk) => chunk.type !== "start" || chunk.messageId)) break;
   }
   const pages: UIMessageChunk[][] = [];
   for await (const { data } of stream.readMessages<UIMessageChunk>({ signal, live: false })) pages.push(data);

@@ -2,7 +2,7 @@
 
 import type { UIMessage, UIMessageChunk } from "ai";
 import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
-import { type ChatView, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
+import { type ChatView, findAnsweredId, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
 import { createDeferred, raceWithSignal, sleep } from "./signals.js";
 import type { Stream } from "./stream.js";
 
@@ -31,6 +31,8 @@ export interface ResponseReadOptions {
   getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
   /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
   getSentMessages: () => readonly UIMessage[];
+  /** Returns whether a resumption may show the response, before its first chunk. */
+  acceptResponse: (answeredId: string | undefined, messages: readonly UIMessage[]) => boolean;
 }
 
 /** Only an error of this name keeps the SDK from sending the next request automatically. */
@@ -130,7 +132,12 @@ export class ResponseRead implements ChatView {
       this.#search?.endSearch();
       this.#replaceInitialRead();
     }
+    let isAccepted = !this.options.isResumption;
     for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
+      if (!isAccepted && (data.length > 0 || closeReason)) {
+        isAccepted = this.options.acceptResponse(findAnsweredId(data), this.getChatMessages());
+        if (!isAccepted) throw buildAbortError();
+      }
       if (!response.isOriginKnown) {
         response.continuedMessage ??= await inferContinuedMessage(
           this.getChatMessages().at(-1),

@@ -13,8 +13,17 @@ type Part = UIMessage["parts"][number];
 type StartChunk = Extract<UIMessageChunk, { type: "start" }>;
 type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
 
-/** The type of a stream's first message if the response continues an assistant message, which is its `data`. */
+/**
+ * The type of the message that `includeContinuedMessage` stores first. Its `id` is that of the request's last
+ * message, and its `data` is the assistant message that the response continues, or `null`.
+ */
 export const CONTINUATION_TYPE = "data-tailwater-continuation";
+
+/** Returns the ID of the message that the response answers, if `chunks` have it. */
+export function findAnsweredId(chunks: UIMessageChunk[]): string | undefined {
+  const chunk = chunks.find(({ type }) => type === CONTINUATION_TYPE);
+  return chunk && "id" in chunk ? chunk.id : undefined;
+}
 
 interface ToolCall {
   readonly chunk: ToolCallChunk;
@@ -113,7 +122,7 @@ export class ResponseReplay {
     for (const message of messages) {
       const index = this.#chunkCount++;
       if (message.type === CONTINUATION_TYPE) {
-        this.history.continuedMessage = message.data as UIMessage;
+        if (message.data) this.history.continuedMessage = message.data as UIMessage;
         continue;
       }
       if (this.#messageId === undefined && changesMessage(message))

@@ -15,6 +15,7 @@ import {
   recordStoppedCalls,
 } from "./ai-sdk-read.js";
 import { CONTINUATION_TYPE, cloneJson } from "./ai-sdk-replay.js";
+import { findLastUserMessage, RequestHistory } from "./ai-sdk-requests.js";
 import type { Client } from "./client.js";
 import type { Closure } from "./protocol.js";
 import { raceWithSignal } from "./signals.js";
@@ -33,7 +34,10 @@ export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTranspo
 
 interface ChatState {
   /** The last response that a route has named. */
-  response?: ChatResponse;
+  response?: ChatResponse | undefined;
+  /** The last `response` that a send has named or `acceptResponse` has accepted. */
+  acceptedResponse?: ChatResponse;
+  readonly requests: RequestHistory;
   /** By stream name, the responses that may still run, but that a later request of this chat has superseded. */
   readonly supersededResponses: Map<string, ChatResponse>;
   /** The last request that starts a response. */
@@ -47,15 +51,16 @@ interface ChatState {
 }
 
 /**
- * For the route that writes a response. If the response continues an assistant message, as after a tool
- * approval or a client tool's output, this stores that message before `chunks`, so that any device can resume.
+ * For the route that writes a response. Before `chunks`, this stores the ID of the request's last message, and
+ * the assistant message that the response continues, as after a tool approval or a client tool's output. Any
+ * device can then resume the response, and shows it only as the answer to that request.
  */
 export async function* includeContinuedMessage(
   request: { messages: readonly UIMessage[]; messageId?: string | undefined; trigger?: string },
   chunks: AsyncIterable<UIMessageChunk>,
 ): AsyncGenerator<UIMessageChunk> {
-  const data = findContinuedMessage(request);
-  if (data) yield { type: CONTINUATION_TYPE, data, transient: true };
+  const [id, data] = [request.messages.at(-1)?.id, findContinuedMessage(request) ?? null];
+  yield { type: CONTINUATION_TYPE, ...(id && { id }), data, transient: true };
   yield* chunks;
 }
 
@@ -107,6 +112,28 @@ function isSuperseded(chat: ChatState, response: ChatResponse): boolean {
   return chat.supersededResponses.get(response.stream.name) === response;
 }
 
+/** Returns whether a resumption may show `response`. See `RequestHistory.isResponseOutdated`. */
+function acceptResponse(
+  chat: ChatState,
+  response: ChatResponse,
+  answeredId: string | undefined,
+  messages: readonly UIMessage[],
+): boolean {
+  if (response === chat.acceptedResponse) return true;
+  const isOutdated = chat.requests.isResponseOutdated(answeredId, messages);
+  // A send or another resumption may have followed the lookup.
+  if (response !== chat.response || isSuperseded(chat, response)) return !isOutdated;
+  if (isOutdated) {
+    // `cancelResponse` must close both responses.
+    chat.response = chat.acceptedResponse;
+    chat.isResponseUnknown = true;
+  } else {
+    chat.acceptedResponse = response;
+    if (answeredId === undefined) chat.requests.recordAnswer();
+  }
+  return !isOutdated;
+}
+
 /** Whether the route has used the name of `response` again for a later one. */
 async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortSignal): Promise<boolean> {
   const metadata = incarnation === undefined ? undefined : await stream.getMetadata(signal && { signal });
@@ -145,7 +172,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     if (takeStoppedCalls(chat.response, findContinuedMessage(options))) throw buildAbortError();
     const sendRequest = this.#startResponse(chat, options);
     chat.sendRequest = sendRequest;
-    const userMessage = options.messages.filter(({ role }) => role === "user").at(-1);
+    const userMessage = findLastUserMessage(options.messages);
     const response = await raceWithSignal(sendRequest, options.abortSignal);
     const read = this.#createRead(response, options, false);
     response.initialRead = { read, userMessage };
@@ -196,7 +223,10 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   }
 
   #getChat(chatId: string): ChatState {
-    const chat = this.#chats.get(chatId) ?? { supersededResponses: new Map() };
+    const chat = this.#chats.get(chatId) ?? {
+      supersededResponses: new Map(),
+      requests: new RequestHistory(),
+    };
     this.#chats.set(chatId, chat);
     return chat;
   }
@@ -221,6 +251,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
 
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
     const continuedMessage = findContinuedMessage(options);
+    const request = chat.requests.addRequest(options.messages);
     Object.assign(chat, { sendOptions: options, isSendUnanswered: true, isResponseUnknown: true });
     if (chat.response?.isClosed === false)
       chat.supersededResponses.set(chat.response.stream.name, chat.response);
@@ -229,6 +260,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       await super.sendMessages({ ...options, abortSignal: undefined }),
     );
     Object.assign(response, { continuedMessage, isOriginKnown: true });
+    chat.requests.recordAnswer(request);
     // After `stop`, a later message can have its answer first.
     if (chat.sendOptions !== options) {
       chat.supersededResponses.set(response.stream.name, response);
@@ -236,7 +268,12 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     }
     saveContinuedMessage(options.chatId, response);
     chat.supersededResponses.delete(response.stream.name);
-    Object.assign(chat, { response, isSendUnanswered: false, isResponseUnknown: false });
+    Object.assign(chat, {
+      response,
+      acceptedResponse: response,
+      isSendUnanswered: false,
+      isResponseUnknown: false,
+    });
     return response;
   }
 
@@ -269,8 +306,14 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     { chatId, abortSignal }: { chatId: string; abortSignal?: AbortSignal | undefined },
     isResumption: boolean,
   ): ResponseRead {
-    const getSentMessages = () => this.#getChat(chatId).sendOptions?.messages ?? [];
-    const getMessages = this.#getMessages;
-    return new ResponseRead(response, { chatId, isResumption, abortSignal, getMessages, getSentMessages });
+    const chat = this.#getChat(chatId);
+    return new ResponseRead(response, {
+      chatId,
+      isResumption,
+      abortSignal,
+      getMessages: this.#getMessages,
+      getSentMessages: () => chat.sendOptions?.messages ?? [],
+      acceptResponse: (answeredId, messages) => acceptResponse(chat, response, answeredId, messages),
+    });
   }
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "@tailwater/client";
-import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
 import * as sdk7 from "ai-7";
 import { createMemoryChat } from "./memory-chat.js";
@@ -164,18 +164,107 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
-  const todo = "the route's answer does not say to which request a response belongs";
-  await context.test("a resumption ignores a response whose route's answer was lost", { todo }, async () => {
-    const stream = backendClient.getStream(crypto.randomUUID());
-    await stream.create({ contentType: "application/json" });
-    await stream.createMessageProducer().pipeFrom(buildText("First."));
-    const statuses = [502, 429, 200];
-    const answerRoute = async () => Response.json({ stream: stream.name }, { status: statuses.shift() });
-    const transport = new TailwaterChatTransport({ client: backendClient, fetch: answerRoute });
-    const chat = createMemoryChat(sdk, { transport });
-    for (const text of ["First", "Second"]) await chat.sendMessage({ text });
+  /** Each send starts a response that repeats its last message, unless the next of `statuses` is 429. */
+  function createEchoRoutes(statuses, includesMessage = true) {
+    const routes = { streams: [], resumedIndex: 0 };
+    const answerRoute = async (_, { method, body }) => {
+      if (method !== "POST") return Response.json({ stream: routes.streams[routes.resumedIndex].name });
+      const [status, request] = [statuses.shift(), JSON.parse(body)];
+      if (status === 429) return new Response(null, { status });
+      const stream = backendClient.getStream(crypto.randomUUID());
+      await stream.create({ contentType: "application/json" });
+      routes.streams.push(stream);
+      const chunks = buildText(`Re: ${request.messages.at(-1).parts[0].text}`);
+      const producer = stream.createMessageProducer();
+      for await (const chunk of includesMessage ? includeContinuedMessage(request, chunks) : chunks)
+        await producer.append(chunk);
+      if (!routes.keepsStreamsOpen) await producer.close();
+      return Response.json({ stream: stream.name }, { status });
+    };
+    routes.createChat = (messages) => {
+      const transport = new TailwaterChatTransport({ client: backendClient, fetch: answerRoute });
+      return createMemoryChat(sdk, { transport, messages });
+    };
+    return routes;
+  }
+  const resumeTexts = async (chat) => {
     await chat.resumeStream();
-    assert.equal(chat.lastMessage.role, "user");
+    assert.equal(chat.status, "ready");
+    return chat.messages.map(({ parts }) => parts[0].text).join();
+  };
+
+  for (const includesMessage of [false, true]) {
+    for (const secondStatus of [200, 429, 502]) {
+      const parameters = `includesMessage = ${includesMessage}, secondStatus = ${secondStatus}`;
+      await context.test(`a resumption ignores a response whose name was lost, ${parameters}`, async () => {
+        const routes = createEchoRoutes([502, secondStatus], includesMessage);
+        const chat = routes.createChat();
+        for (const text of ["a", "b"]) await chat.sendMessage({ text });
+        assert.equal(await resumeTexts(chat), secondStatus === 200 ? "a,b,Re: b" : "a,b");
+        if (secondStatus !== 502 || !includesMessage) return;
+        routes.resumedIndex = 1;
+        assert.equal(await resumeTexts(chat), "a,b,Re: b");
+      });
+    }
+
+    await context.test(
+      `a resumption recovers each lost name, includesMessage = ${includesMessage}`,
+      async () => {
+        const routes = createEchoRoutes([502, 502, 429], includesMessage);
+        const chat = routes.createChat();
+        await chat.sendMessage({ text: "a" });
+        assert.equal(await resumeTexts(chat), "a,Re: a");
+        await chat.sendMessage({ text: "b" });
+        await chat.regenerate();
+        routes.resumedIndex = 1;
+        assert.equal(await resumeTexts(chat), "a,Re: a,b,Re: b");
+      },
+    );
+
+    const name = `a resumption ignores the response to an edited message, includesMessage = ${includesMessage}`;
+    await context.test(name, async () => {
+      const chat = createEchoRoutes([502, 429], includesMessage).createChat();
+      await chat.sendMessage({ text: "a" });
+      await chat.sendMessage({ text: "b", messageId: chat.lastMessage.id });
+      assert.equal(await resumeTexts(chat), "b");
+    });
+
+    await context.test(
+      `a refused chat follows another device, includesMessage = ${includesMessage}`,
+      async () => {
+        const routes = createEchoRoutes([429, 429, 502], includesMessage);
+        const [chat, otherChat] = [routes.createChat(), routes.createChat()];
+        for (const text of ["a", "b"]) await chat.sendMessage({ text });
+        await otherChat.sendMessage({ text: "c" });
+        assert.equal(await resumeTexts(chat), "a,b");
+        chat.messages = otherChat.messages;
+        assert.equal(await resumeTexts(chat), "c,Re: c");
+      },
+    );
+  }
+
+  await context.test("a resumption after a reload ignores the response to an earlier message", async () => {
+    const routes = createEchoRoutes([502, 429]);
+    const chat = routes.createChat();
+    for (const text of ["a", "b"]) await chat.sendMessage({ text });
+    assert.equal(await resumeTexts(routes.createChat(chat.messages)), "a,b");
+    assert.equal(await resumeTexts(routes.createChat(chat.messages.slice(0, 1))), "a,Re: a");
+  });
+
+  await context.test("cancelResponse closes an ignored response and that of the last message", async () => {
+    const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    const completion = chat.sendMessage({ text: "b" });
+    await waitForText(chat, "Re: b");
+    let isIgnored = false;
+    chat.resumeStream().then(() => {
+      isIgnored = true;
+    });
+    await waitUntil("the resumption has an outcome", () => isIgnored || chat.messages.length > 3);
+    await chat.transport.cancelResponse(chat.id);
+    for (const stream of routes.streams) assert.equal((await stream.close()).closeReason, "cancelled");
+    await completion;
   });
 
   await context.test("cancelResponse does not close a later response with the same name", async () => {

@@ -1,4 +1,4 @@
-// The AI SDK transport in a page, with a route that does not use `includeContinuedMessage`.
+// The AI SDK transport in a page. By default, the route does not use `includeContinuedMessage`.
 
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
@@ -31,7 +31,7 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
   let interceptAnswer;
   const startBackend = (options) => {
     interceptAnswer = undefined;
-    backend = new ChatBackend(sdk, client, { ...options, includesMessage: false });
+    backend = new ChatBackend(sdk, client, { includesMessage: false, ...options });
   };
   server.on("request", async (request, response) => {
     const { url, method } = request;
@@ -118,6 +118,33 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       ["step-start", "Checking.", 1, " Wait."],
     );
   });
+
+  for (const isReloaded of [false, true]) {
+    await context.test(
+      `a resumption shows no earlier message's response, isReloaded = ${isReloaded}`,
+      async () => {
+        startBackend({ includesMessage: isReloaded });
+        interceptAnswer = () => 502;
+        const messages = await page.evaluate(async (endpoints) => {
+          openChat(endpoints, []);
+          for (const text of ["First", "Second"]) await chat.sendMessage({ text });
+          return JSON.stringify(chat.messages);
+        }, endpoints);
+        interceptAnswer = undefined;
+        // The resume route then names the first response.
+        backend.responses.pop();
+        if (isReloaded) {
+          await page.reload();
+          await page.evaluate((...parameters) => openChat(...parameters), endpoints, JSON.parse(messages));
+        }
+        await page.evaluate(() => chat.resumeStream());
+        assert.deepEqual(await page.evaluate(() => [chat.status, JSON.stringify(chat.messages)]), [
+          "ready",
+          messages,
+        ]);
+      },
+    );
+  }
 
   const sendMessage = () =>
     page.evaluate((endpoints) => {

@@ -1,0 +1,59 @@
+/**
+ * Decides whether a resumed response answers an earlier message than the chat's last one. The resume route
+ * names only a stream, and the transport never learns the stream of a request whose answer is lost.
+ */
+
+import type { UIMessage } from "ai";
+
+/** A request for a response. The SDK may change its messages in place afterwards. */
+export interface SentRequest {
+  readonly lastMessageId: string | undefined;
+  /** An edit or a tool's output changes a message, but not its ID. */
+  readonly lastMessageJson: string | undefined;
+  readonly userMessageId: string | undefined;
+}
+
+export function findLastUserMessage(messages: readonly UIMessage[]): UIMessage | undefined {
+  return messages.filter(({ role }) => role === "user").at(-1);
+}
+
+/** The requests of one chat. */
+export class RequestHistory {
+  #lastRequest: SentRequest | undefined;
+  /** The requests that may have started a response whose name is unknown. */
+  readonly #unansweredRequests = new Set<SentRequest>();
+
+  addRequest(messages: readonly UIMessage[]): SentRequest {
+    this.#lastRequest = {
+      lastMessageId: messages.at(-1)?.id,
+      lastMessageJson: JSON.stringify(messages.at(-1)),
+      userMessageId: findLastUserMessage(messages)?.id,
+    };
+    this.#unansweredRequests.add(this.#lastRequest);
+    return this.#lastRequest;
+  }
+
+  /** Records that the response to `request` is known. */
+  recordAnswer(request = this.#lastRequest): void {
+    if (request) this.#unansweredRequests.delete(request);
+  }
+
+  /**
+   * Whether a response would be, or may be, shown as the answer to a message that it does not answer.
+   * `answeredId` is the ID of the last message of its request, if its stream has that. `messages` are the chat's.
+   */
+  isResponseOutdated(answeredId: string | undefined, messages: readonly UIMessage[]): boolean {
+    const index = messages.findIndex(({ id }) => id === answeredId);
+    if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
+    const lastRequest = this.#lastRequest;
+    // The application may have loaded the later messages of another device.
+    if (!lastRequest || lastRequest.userMessageId !== findLastUserMessage(messages)?.id) return false;
+    const earlierRequests = [...this.#unansweredRequests].filter(
+      ({ lastMessageJson }) => lastMessageJson !== lastRequest.lastMessageJson,
+    );
+    if (answeredId === undefined) return earlierRequests.length > 0;
+    if (earlierRequests.some(({ lastMessageId }) => lastMessageId === answeredId)) return true;
+    // Another device's response is not the answer to a message that still lacks one.
+    return index < 0 && messages.at(-1)?.role === "user";
+  }
+}
