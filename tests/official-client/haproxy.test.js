@@ -1,15 +1,19 @@
 // The configuration in deploy/haproxy with the real program, in front of a real cluster.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:http";
 import { connect } from "node:http2";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { connect as connectTls } from "node:tls";
 import { fileURLToPath } from "node:url";
 import { DurableStream, IdempotentProducer, stream } from "@durable-streams/client";
-import { DevCluster, reservePorts, TEST_OPTIONS, waitUntil } from "./dev-cluster.js";
+import { DevCluster, PROGRAM, reservePorts, TEST_OPTIONS, waitUntil } from "./dev-cluster.js";
 
 const CONFIG_PATH = fileURLToPath(new URL("../../deploy/haproxy/haproxy.cfg", import.meta.url));
 const ROUTE_KEYS = ["n1", "n2", "n3"];
@@ -21,14 +25,30 @@ function fetchStatus(url) {
     .catch(() => 0);
 }
 
+/** Writes a copy of the configuration that also listens on `TLS_ADDRESS`, with the TLS options of its comment. */
+function writeTlsConfig(context) {
+  const directory = mkdtempSync(join(tmpdir(), "tailwater-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  execFileSync(PROGRAM, ["keys", "generate", "--directory", directory], { stdio: "ignore" });
+  const readKeyFile = (name) => readFileSync(join(directory, name), "utf8");
+  const [certificatePath, configPath] = ["server.pem", "haproxy.cfg"].map((name) => join(directory, name));
+  writeFileSync(certificatePath, readKeyFile("http.pem") + readKeyFile("http-key.pem"));
+  const config = readFileSync(CONFIG_PATH, "utf8");
+  const options = /For TLS, append: (.*)/.exec(config)[1].replace(/\S+\.pem/, certificatePath);
+  writeFileSync(configPath, config.replace(/^ +bind .*/m, `$&\n    bind "$TLS_ADDRESS" ${options}`));
+  return { configPath, ca: readKeyFile("ca.pem") };
+}
+
 /** Starts a cluster and HAProxy, which stop when the test of `context` ends. */
-async function startProxiedCluster(context) {
+async function startProxiedCluster(context, configPath = CONFIG_PATH) {
   const cluster = await DevCluster.start(context);
   const { port, lock } = await reservePorts();
   context.after(() => lock.close());
   const env = { PATH: `${process.env.PATH}:/usr/sbin`, FRONTEND_ADDRESS: `127.0.0.1:${port}` };
+  const tlsPort = port + 1;
+  env.TLS_ADDRESS = `127.0.0.1:${tlsPort}`;
   for (const { id, url } of cluster.nodes) env[`NODE_${id}_ADDRESS`] = new URL(url).host;
-  const child = spawn("haproxy", ["-db", "-n", "1000", "-f", CONFIG_PATH], {
+  const child = spawn("haproxy", ["-db", "-n", "1000", "-f", configPath], {
     env,
     stdio: ["ignore", "ignore", "inherit"],
   });
@@ -39,7 +59,7 @@ async function startProxiedCluster(context) {
     assert.equal(child.exitCode, null, "haproxy exited");
     return (await fetchStatus(`${proxyUrl}/readyz`)) === 200;
   });
-  return { cluster, proxyUrl };
+  return { cluster, proxyUrl, tlsPort };
 }
 
 async function fetchServerName(url) {
@@ -140,6 +160,37 @@ test("let an EventSource reconnect while no node is reachable", TEST_OPTIONS, as
     [200, "text/event-stream", "*"],
   );
   assert.ok((await fetchStatus(url)) >= 502);
+});
+
+// The official client takes the incomplete event of a cleanly ended response for data, and then reads it again.
+test("abort a browser's event stream over TLS when its node dies", TEST_OPTIONS, async (context) => {
+  const { configPath, ca } = writeTlsConfig(context);
+  const { cluster, proxyUrl, tlsPort } = await startProxiedCluster(context, configPath);
+  const openSocket = async (ALPNProtocols) => {
+    const socket = connectTls({ host: "127.0.0.1", port: tlsPort, ca, ALPNProtocols });
+    context.after(() => socket.destroy());
+    await once(socket, "secureConnect");
+    return socket;
+  };
+  assert.equal((await openSocket(["h2"])).alpnProtocol, "h2");
+
+  const path = "/v1/stream/chat/42?route=n1&offset=-1&live=sse";
+  await DurableStream.create({ url: `${proxyUrl}/v1/stream/chat/42`, contentType: "text/plain" });
+  await waitUntil("node 1 is ready", async () => {
+    const names = await Promise.all(
+      [1, 2, 3].map(() => fetchServerName(`${proxyUrl}/v1/stream/chat/42?route=n1`)),
+    );
+    return names.every((name) => name === "n1");
+  });
+  const socket = await openSocket(["h2", "http/1.1"]);
+  const options = { createConnection: () => socket };
+  const response =
+    socket.alpnProtocol === "h2"
+      ? connect(proxyUrl, options).request({ ":path": path })
+      : (await once(request(`${proxyUrl}${path}`, options).end(), "response"))[0];
+  await once(response, "readable");
+  cluster.killNode(0);
+  await assert.rejects(response.toArray());
 });
 
 test("keep official producers and readers working through a SIGTERM", TEST_OPTIONS, async (context) => {
