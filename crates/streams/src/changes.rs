@@ -44,6 +44,12 @@ impl RowWrites {
         }
     }
 
+    /// Returns the key and value of each write that is not a deletion, oldest first.
+    pub fn iter_puts(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let puts = self.entries.iter().filter(|(key, end)| *end > key.end);
+        puts.map(|(key, end)| (&self.buffer[key.clone()], &self.buffer[key.end..*end]))
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.buffer.len() + size_of_val(self.entries.as_slice())
     }

@@ -113,7 +113,9 @@ pub fn list_garbage_keys(
     limit: usize,
 ) -> io::Result<Vec<Bytes>> {
     let mut garbage_keys = Vec::new();
-    if tombstone.kind == (TombstoneKind::Deleted { has_spilled_rows: true }) {
+    if let TombstoneKind::Deleted { has_spilled_rows: true }
+    | TombstoneKind::DeletedByName { has_spilled_rows: true, .. } = tombstone.kind
+    {
         let stream_id = tombstone.stream_id.0;
         for tag in [keys::EXTENT_PAGE_TAG, keys::PRODUCER_TAG, keys::SEQUENCE_PAGE_TAG] {
             let start = RowKey::new(tag).add_number(stream_id).to_vec().max([previous_key, &[0]].concat());

@@ -39,7 +39,7 @@ struct CommandSlots {
 /// What an unfinished checkpoint keeps in memory, besides its buffers.
 struct Capture {
     slots: Vec<Slot>,
-    /// The changes of the timer index, the release queue and the extent pages, for queries.
+    /// The changes of the timer index, the release queue, the extent pages and the tombstones, for queries.
     task_writes: RowWrites,
     byte_count: usize,
 }
@@ -285,7 +285,7 @@ impl Group {
         self.dirty_key_bytes = 0;
         let mut writes = mem::take(&mut self.writes);
         let mut task_writes = RowWrites::default();
-        let queried_tags = [keys::TIMER_TAG, keys::RELEASE_TAG, keys::EXTENT_PAGE_TAG];
+        let queried_tags = [keys::TIMER_TAG, keys::RELEASE_TAG, keys::EXTENT_PAGE_TAG, keys::TOMBSTONE_TAG];
         task_writes.copy_matching_rows(&writes, |key| queried_tags.contains(&key[0]));
         slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
         self.capture = Some(Capture { slots, task_writes, byte_count });

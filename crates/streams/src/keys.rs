@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Deref;
 
 use smallvec::SmallVec;
-use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, UnixMillis};
+use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, TombstonePosition, UnixMillis};
 
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
@@ -99,6 +99,10 @@ pub(crate) fn build_manifest_key(last_segment: SegmentId) -> RowKey {
 /// `tag` is [`DEADLINE_TAG`], [`RETENTION_TAG`] or [`TIMER_TAG`].
 pub(crate) fn build_expiry_key(tag: u8, time: UnixMillis, stream_id: StreamId) -> RowKey {
     RowKey::new(tag).add_number(time.0).add_number(stream_id.0)
+}
+
+pub(crate) fn build_tombstone_prefix((segment_id, stream_id): TombstonePosition) -> RowKey {
+    RowKey::new(TOMBSTONE_TAG).add_number(segment_id.0).add_number(stream_id.0)
 }
 
 pub(crate) fn build_reference_key(key: ObjectKey) -> RowKey {

@@ -31,6 +31,7 @@ mod manifest;
 mod precondition;
 mod query;
 mod read;
+mod removal_search;
 mod removals;
 mod restore;
 mod rows;

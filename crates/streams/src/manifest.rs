@@ -50,7 +50,7 @@ pub enum ErasurePhase {
         /// The delete queue must reach this index.
         queue_end: u64,
     },
-    /// Objects are rewritten without the deletion markers. Then the rows are purged.
+    /// Objects are rewritten without the deletion markers. Then the rows are purged, once this phase is saved.
     Markers,
 }
 

@@ -8,14 +8,15 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
     Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
-    PendingTasks, ProducerTuple, Query, SegmentId, SourceState, StreamName, StreamOffset, StreamReport,
-    UnixMillis, Visibility,
+    PendingTasks, ProducerTuple, Query, RemovalSearch, SegmentId, SourceState, StreamName, StreamOffset,
+    StreamReport, UnixMillis, Visibility,
 };
 
 use crate::changes::RowWrites;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, visit_pages};
+use crate::removal_search::RemovalFilter;
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::segment_index::{IndexPage, SegmentIndex};
 use crate::time::GroupTime;
@@ -45,6 +46,7 @@ enum StoredQueryKind {
         has_releases: bool,
     },
     ListReleases,
+    FindRemoval(RemovalFilter),
 }
 
 /// A query that must be finished off the shard, on a view that is opened after it was planned.
@@ -118,6 +120,12 @@ pub(crate) fn plan_query(
         (Query::ListReleases, _) => {
             let Range { start, end } = header.release_queue;
             (StoredQueryKind::ListReleases, keys::build_release_key(start)..keys::build_release_key(end))
+        }
+        (Query::FindRemoval { name, creation_token, start }, _) => {
+            let Some(key_range) = header.find_tombstone_range(*creation_token, *start) else {
+                return QueryPlan::Ready(Answer::Removal(RemovalSearch::Possible));
+            };
+            (StoredQueryKind::FindRemoval(RemovalFilter::new(name, *creation_token)), key_range)
         }
     };
     let first_uncommitted_segment = header.first_uncommitted_segment;
@@ -199,7 +207,15 @@ impl StoredQuery {
             StoredQueryKind::ListReleases => {
                 decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?).map(Answer::Releases)
             }
+            StoredQueryKind::FindRemoval(filter) => {
+                filter.search_rows(rows, &scan.key_range).map(Answer::Removal)
+            }
         }
+    }
+
+    /// Returns whether this is a [`Query::FindRemoval`] that `writes` already answers.
+    pub(crate) fn finds_removal(&self, writes: &RowWrites) -> bool {
+        matches!(&self.kind, StoredQueryKind::FindRemoval(filter) if filter.matches_writes(writes, &self.scan.key_range))
     }
 }
 

@@ -1,15 +1,16 @@
 //! A group's recent removals, against which it checks an [`IncarnationCondition`].
 //!
 //! The history is bounded. An evicted removal counts for every name, so eviction can make a condition
-//! fail although it holds, but never the reverse. Such a write is repeated with a current condition.
+//! fail although it holds, but never the reverse. Such a write is repeated with a current condition,
+//! a creation only after a [search of the tombstones](crate::removal_search).
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{IncarnationCondition, LogIndex, NameState, StreamError, StreamId, StreamName};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::header::GroupHeader;
+use crate::removal_search::compute_name_hash;
 use crate::rows::StreamRow;
 
 /// The groups share this many removals, because each of fewer groups has a larger part of the cluster's removals.
@@ -42,7 +43,7 @@ pub struct RemovalHistory {
 
 /// The names of one group can agree in the hash's low bits.
 fn hash_name(name: &StreamName) -> u32 {
-    (xxh3_64(name.as_str().as_bytes()) >> 32) as u32
+    (compute_name_hash(name) >> 32) as u32
 }
 
 impl RemovalHistory {
@@ -101,7 +102,7 @@ impl GroupHeader {
             Some(_) => NameState::OCCUPIED_TOKEN,
             None => StreamId(row.map_or(last_used_id, |stream| stream.stream_id.0 - 1)),
         };
-        NameState { stream_id, creation_token }
+        NameState { stream_id, creation_token, open_segment: self.open_segment }
     }
 
     /// Fails unless a write with `condition` may be applied to `row`, the row of `name`.
@@ -151,20 +152,6 @@ mod tests {
     use tailwater_types::codec;
 
     use super::*;
-
-    /// Expected to fail: see journal/bugs/creation-of-unique-name-fails.md.
-    #[test]
-    #[should_panic(expected = "the token of an unused name is stale")]
-    fn accept_token_of_unused_name_after_many_removals() {
-        let [name, other_name] = ["name", "other"].map(|name| StreamName::parse(name).unwrap());
-        let mut header = GroupHeader { last_stream_id: StreamId(33), ..GroupHeader::default() };
-        header.start_removal_history(LogIndex(1));
-        let history = header.removals.as_mut().unwrap();
-        history.extend_capacity(3072);
-        (1..=33).for_each(|id| history.record_removal(&other_name, StreamId(id), LogIndex(id + 1)));
-        let result = header.check_condition(IncarnationCondition::CreationToken(StreamId(0)), &name, None);
-        assert!(result.is_ok(), "the token of an unused name is stale");
-    }
 
     #[test]
     fn keep_history_short_for_stored_entries() {

@@ -289,7 +289,7 @@ pub struct Tombstone {
 /// What a [`Tombstone`] removed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TombstoneKind {
-    /// The whole stream, by deletion or expiry.
+    /// Only in rows of earlier versions: like [`Self::DeletedByName`], but the stream may have had any name.
     Deleted {
         /// Whether the stream may have page or producer rows, which are garbage too.
         has_spilled_rows: bool,
@@ -299,15 +299,22 @@ pub enum TombstoneKind {
         /// The removed bytes. Earlier trims have their own tombstones.
         range: Range<StreamOffset>,
     },
+    /// The whole stream, by deletion or expiry.
+    DeletedByName {
+        /// Whether the stream may have page or producer rows, which are garbage too.
+        has_spilled_rows: bool,
+        /// The hash of the stream's name. Absent for an incomplete fork, which no client has seen.
+        name_hash: Option<u64>,
+    },
 }
 
 impl Tombstone {
     /// A stream's tombstones sort in the order of their creation.
     pub(crate) fn build_key(&self) -> RowKey {
-        let key = RowKey::new(keys::TOMBSTONE_TAG).add_number(self.segment_id.0).add_number(self.stream_id.0);
+        let key = keys::build_tombstone_prefix((self.segment_id, self.stream_id));
         match &self.kind {
             TombstoneKind::Trimmed { range } => key.add_number(range.start.0),
-            TombstoneKind::Deleted { .. } => key.add_bytes(&[u8::MAX]),
+            TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. } => key.build_upper_bound(),
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::descriptor::StreamDescriptor;
 use crate::extension::Extension;
 use crate::header::GroupHeader;
 use crate::keys;
+use crate::removal_search::compute_name_hash;
 use crate::rows::{ContentType, StreamRow, Tombstone, TombstoneKind};
 use crate::time::GroupTime;
 
@@ -217,7 +218,8 @@ impl Transition<'_> {
     pub fn discard_stream(&mut self, stream: &StreamRow) {
         self.header.written_bytes += STREAM_OVERHEAD_BYTES;
         let byte_count = stream.tail_offset - stream.lifecycle.start_offset + STREAM_OVERHEAD_BYTES;
-        let kind = TombstoneKind::Deleted { has_spilled_rows: stream.has_spilled_rows() };
+        let name_hash = stream.get_published_id().map(|_| compute_name_hash(self.name));
+        let kind = TombstoneKind::DeletedByName { has_spilled_rows: stream.has_spilled_rows(), name_hash };
         self.add_tombstone(stream, byte_count, kind);
         self.delete_expiry_row(stream);
         self.header.stream_count -= 1;

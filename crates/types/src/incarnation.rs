@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, StreamId};
+use crate::{LogIndex, SegmentId, StreamId};
 
 /// Restricts a write to the incarnation that it was meant for. Checked when its entry is applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +27,40 @@ pub struct NameState {
     /// [`Self::OCCUPIED_TOKEN`] if `stream_id` is present. Otherwise below the ID of all later streams, and at
     /// least that of all earlier ones.
     pub creation_token: StreamId,
+    /// The group's open segment. Each later removal has its tombstone in this segment or a later one.
+    pub open_segment: SegmentId,
 }
 
 impl NameState {
     /// The creation token of a name that is not free. It can only confirm a stream.
     pub const OCCUPIED_TOKEN: StreamId = StreamId(crate::limits::MAX_TOKEN_NUMBER);
+}
+
+/// A value of `Stream-Creation-Token`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CreationToken {
+    /// See [`NameState::creation_token`].
+    pub stream_id: StreamId,
+    /// See [`NameState::open_segment`]. A token without it cannot be renewed.
+    pub segment_id: Option<SegmentId>,
+}
+
+impl From<NameState> for CreationToken {
+    fn from(state: NameState) -> Self {
+        Self { stream_id: state.creation_token, segment_id: Some(state.open_segment) }
+    }
+}
+
+/// A position among a group's tombstones.
+pub type TombstonePosition = (SegmentId, StreamId);
+
+/// The result of [`crate::Query::FindRemoval`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RemovalSearch {
+    /// There is no such removal.
+    Absent,
+    /// There is one, or the tombstones cannot exclude it.
+    Possible,
+    /// There is none before this position, from which the search must continue.
+    Incomplete(TombstonePosition),
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_HEADER_VALUE_BYTES;
 use crate::{
-    GroupId, Incarnation, NameState, NodeId, NodeList, PinRelease, ProducerTuple, StreamId, StreamInfo,
-    StreamName, StreamOffset, UnixMillis,
+    GroupId, Incarnation, NameState, NodeId, NodeList, PinRelease, ProducerTuple, RemovalSearch, StreamId,
+    StreamInfo, StreamName, StreamOffset, TombstonePosition, UnixMillis,
 };
 
 /// Most entries in the answer to a [`Query`].
@@ -61,6 +61,15 @@ pub enum Query {
     DescribeName(StreamName),
     /// Answered by [`Answer::Releases`].
     ListReleases,
+    /// Answered by [`Answer::Removal`].
+    FindRemoval {
+        /// The name of the removed stream.
+        name: StreamName,
+        /// Only a stream with a higher ID counts.
+        creation_token: StreamId,
+        /// The first tombstone to visit.
+        start: TombstonePosition,
+    },
 }
 
 impl Query {
@@ -77,7 +86,10 @@ impl Query {
         match self {
             Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
             Self::Inspect { producer_limit, .. } => 4096 + usize::from(*producer_limit) * MAX_PRODUCER_BYTES,
-            Self::DescribeSource(_) | Self::ListPendingTasks { .. } | Self::ListReleases => 4096,
+            Self::DescribeSource(_)
+            | Self::ListPendingTasks { .. }
+            | Self::ListReleases
+            | Self::FindRemoval { .. } => 4096,
             Self::DescribeName(_) => size_of::<Answer>(),
         }
     }
@@ -105,6 +117,8 @@ pub enum Answer {
     Name(NameState),
     /// The first entries of the release queue, with their indexes.
     Releases(Vec<(u64, PinRelease)>),
+    /// See [`RemovalSearch`].
+    Removal(RemovalSearch),
 }
 
 /// Whether clients can access a stream.

@@ -85,8 +85,10 @@ fn refuse_every_write_for_an_earlier_incarnation() {
 fn evict_removals(cluster: &TestCluster, name: &str) {
     let token = look_up_header(&cluster.get_stream_url(0, name), CREATION_TOKEN).unwrap();
     remove_other_streams(cluster, name, 1025);
+    // Without its segment, a token is checked only against the history.
+    let (token, _) = token.split_once('-').unwrap();
     let response =
-        send_with_retries("PUT", &cluster.get_stream_url(0, name), &[(CREATION_TOKEN, &token)], b"");
+        send_with_retries("PUT", &cluster.get_stream_url(0, name), &[(CREATION_TOKEN, token)], b"");
     assert_problem(&response, 412, "stale_creation_token");
 }
 
@@ -119,6 +121,26 @@ fn accept_a_token_after_many_removals_in_a_cluster_of_few_groups() {
     let token = look_up_header(&url, CREATION_TOKEN).unwrap();
     remove_other_streams(&cluster, "s", 300);
     create_stream(&url, &[(CREATION_TOKEN, &token)], b"");
+}
+
+#[test]
+fn accept_tokens_of_unused_names_after_more_removals_than_the_group_remembers() {
+    let cluster = start_cluster(ClusterOptions { group_count: 1, ..ClusterOptions::default() });
+    create_stream(&cluster.get_stream_url(0, "source"), &[], b"");
+    let urls = ["stream", "fork", "deleted"].map(|name| cluster.get_stream_url(0, name));
+    let tokens = urls.each_ref().map(|url| look_up_header(url, CREATION_TOKEN).unwrap());
+    remove_other_streams(&cluster, "stream", 1100);
+    create_stream(&urls[0], &[(CREATION_TOKEN, &tokens[0])], b"");
+    create_stream(
+        &urls[1],
+        &[(CREATION_TOKEN, &tokens[1]), ("stream-forked-from", "/v1/stream/source")],
+        b"",
+    );
+    // This stream's tombstone is on the second page of the search.
+    create_stream(&urls[2], &[(CREATION_TOKEN, &tokens[2])], b"");
+    delete_stream(&urls[2]);
+    let response = send_with_retries("PUT", &urls[2], &[(CREATION_TOKEN, &tokens[2])], b"");
+    assert_problem(&response, 412, "stale_creation_token");
 }
 
 #[test]

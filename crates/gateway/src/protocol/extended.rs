@@ -3,7 +3,7 @@
 use tailwater_router::{ForkRequest, MAX_LISTING_COUNT};
 use tailwater_types::limits::MAX_NAME_BYTES;
 use tailwater_types::{
-    ByteString, Create, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId, StreamName,
+    ByteString, Create, CreationToken, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId, StreamName,
 };
 
 use super::problem::{ErrorCode, Problem};
@@ -19,7 +19,7 @@ const INSPECT_PATH_PREFIX: &str = "/v1/inspect/";
 /// A valid request, without its body.
 #[derive(Debug)]
 pub enum ExtendedRequest {
-    Fork { request: ForkRequest, location: Option<String> },
+    Fork { request: ForkRequest, location: Option<String>, token: Option<CreationToken> },
     Trim { name: StreamName, stream_id: Option<StreamId>, end: ReadStart },
     Purge { name: StreamName, stream_id: Option<StreamId> },
     Fence { name: StreamName, stream_id: Option<StreamId>, fence: ProducerFence },
@@ -132,7 +132,6 @@ pub fn parse_fork(
         close: create.close,
         writer_timeout_seconds: create.writer_timeout_seconds,
         source_id,
-        creation_token: headers.parse_creation_token()?,
         ..ForkRequest::new(name.clone(), parse_name(encoded_source)?)
     }))
 }

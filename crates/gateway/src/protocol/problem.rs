@@ -111,6 +111,10 @@ impl Problem {
         self.0.code.get_status_and_code().1
     }
 
+    pub fn is_stale_token(&self) -> bool {
+        matches!(self.0.code, ErrorCode::StaleCreationToken)
+    }
+
     pub fn is_overload(&self) -> bool {
         matches!(self.0.code, ErrorCode::Overloaded)
     }

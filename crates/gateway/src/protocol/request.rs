@@ -7,8 +7,8 @@ use percent_encoding::percent_decode_str;
 use tailwater_access::{Action, Denial};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{
-    Append, ByteString, ClusterId, Create, IncarnationCondition, MediaType, OffsetToken, Precondition,
-    ReadStart, StreamName,
+    Append, ByteString, ClusterId, Create, CreationToken, IncarnationCondition, MediaType, OffsetToken,
+    Precondition, ReadStart, StreamName,
 };
 use tokio::time::Instant;
 
@@ -55,7 +55,13 @@ pub struct WriteConditions {
 /// A valid request, without its body.
 #[derive(Debug)]
 pub enum StreamRequest {
-    Create { name: StreamName, create: Create, location: Option<String>, conditions: WriteConditions },
+    Create {
+        name: StreamName,
+        create: Create,
+        location: Option<String>,
+        precondition: Option<Box<Precondition>>,
+        token: Option<CreationToken>,
+    },
     Append(AppendHead),
     Delete(StreamName, WriteConditions),
     Head(StreamName, ConditionalHeaders),
@@ -272,19 +278,18 @@ fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
     let scheme = if is_https { "https://" } else { "http://" };
     let host = headers.host.and_then(|host| str::from_utf8(host).ok());
     let location = host.map(|host| [scheme, host, STREAM_PATH_PREFIX, head.encoded_name].concat());
+    let token = headers.parse_creation_token()?;
     Ok(match parse_fork(&name, &create, headers)? {
         Some(request) => {
             headers.conditions.require_absence()?;
-            StreamRequest::Extended(Box::new(ExtendedRequest::Fork { request, location }))
+            StreamRequest::Extended(Box::new(ExtendedRequest::Fork { request, location, token }))
         }
         None => StreamRequest::Create {
             name,
             create,
             location,
-            conditions: WriteConditions {
-                incarnation: headers.parse_creation_token()?.map(IncarnationCondition::CreationToken),
-                precondition: headers.conditions.parse_precondition(head.cluster_id),
-            },
+            precondition: headers.conditions.parse_precondition(head.cluster_id),
+            token,
         },
     })
 }

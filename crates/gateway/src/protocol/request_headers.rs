@@ -2,7 +2,9 @@
 
 use chrono::DateTime;
 use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER};
-use tailwater_types::{CloseReason, Expiry, ProducerFence, ProducerTuple, StreamId, UnixMillis};
+use tailwater_types::{
+    CloseReason, CreationToken, Expiry, ProducerFence, ProducerTuple, SegmentId, StreamId, UnixMillis,
+};
 
 use super::entity_tag::ConditionalHeaders;
 use super::problem::{ErrorCode, Problem};
@@ -152,8 +154,18 @@ impl<'a> RequestHeaders<'a> {
         parse_stream_id("Stream-Source-Incarnation", self.source_incarnation)
     }
 
-    pub fn parse_creation_token(&self) -> Result<Option<StreamId>, Problem> {
-        parse_stream_id("Stream-Creation-Token", self.creation_token)
+    pub fn parse_creation_token(&self) -> Result<Option<CreationToken>, Problem> {
+        let Some(value) = self.creation_token else { return Ok(None) };
+        let parse_part = |part| {
+            parse_number("Stream-Creation-Token", part, MAX_TOKEN_NUMBER)
+                .map_err(|_| reject_header("Stream-Creation-Token", "must be the value from a lookup"))
+        };
+        let mut parts = value.splitn(2, |&byte| byte == b'-');
+        let stream_id = StreamId(parse_part(parts.next().unwrap_or_default())?);
+        Ok(Some(CreationToken {
+            stream_id,
+            segment_id: parts.next().map(parse_part).transpose()?.map(SegmentId),
+        }))
     }
 
     pub fn is_fence(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
 use tailwater_types::{
-    ByteString, CloseReason, ClusterId, Expiry, OffsetToken, StreamId, StreamInfo, StreamOffset,
+    ByteString, CloseReason, ClusterId, Expiry, NameState, OffsetToken, StreamId, StreamInfo, StreamOffset,
 };
 
 use super::problem::ErrorCode;
@@ -128,7 +128,7 @@ pub struct ResponseHead {
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
     pub stream_id: Option<StreamId>,
-    pub creation_token: Option<StreamId>,
+    pub name_state: Option<Box<NameState>>,
     /// Lets a client tell whether other endpoints belong to its cluster.
     pub cluster_id: Option<ClusterId>,
     /// Marks a refusal that has not been delayed yet.
@@ -241,7 +241,12 @@ impl ResponseHead {
         write_token(sink, Header::NextOffset, self.next_offset);
         write_token(sink, Header::StartOffset, self.start_offset);
         write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
-        write_number(sink, Header::CreationToken, self.creation_token.map(|token| token.0));
+        if let Some(state) = &self.name_state {
+            sink.add_bytes(
+                Header::CreationToken,
+                format!("{}-{}", state.creation_token.0, state.open_segment.0).as_bytes(),
+            );
+        }
         write_number(sink, Header::Cluster, self.cluster_id.map(|cluster_id| cluster_id.0));
         write_number(sink, Header::Cursor, self.cursor);
         write_number(sink, Header::ProducerEpoch, self.producer_epoch);

@@ -70,7 +70,7 @@ fn authorize_creation(grant: &Grant, name: &str, is_closed: bool) -> Result<(), 
 fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
-        StreamRequest::Create { name, create, location: _, conditions: _ } => {
+        StreamRequest::Create { name, create, location: _, precondition: _, token: _ } => {
             authorize_creation(grant, name.as_str(), create.close.is_some())
         }
         StreamRequest::Delete(name, _) => grant.authorize_action(name.as_str(), Action::Delete),
@@ -89,7 +89,7 @@ fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Resul
 
 fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Result<(), Denial> {
     match request {
-        ExtendedRequest::Fork { request, location: _ } => {
+        ExtendedRequest::Fork { request, location: _, token: _ } => {
             grant.authorize_action(request.source.as_str(), Action::Read)?;
             authorize_creation(grant, request.name.as_str(), request.close.is_some())
         }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use futures::future::FusedFuture;
 use futures::{FutureExt, TryFutureExt};
-use tailwater_router::{AppendResult, ClientClass, FromOutcome, RouteError, UnavailableCause};
-use tailwater_types::{ByteString, IncarnationCondition, NameState, Operation};
+use tailwater_router::{AppendResult, ClientClass, ForkRequest, FromOutcome, RouteError, UnavailableCause};
+use tailwater_types::{ByteString, IncarnationCondition, Operation};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::deadline::Deadline;
@@ -31,8 +31,12 @@ impl StreamService {
         deadline: Deadline,
     ) -> Result<Response, Problem> {
         match request {
-            ExtendedRequest::Fork { request, location } => {
-                respond_to_creation(self.create_fork(&request, body, deadline).await?, location)
+            ExtendedRequest::Fork { request, location, token } => {
+                let creation = self.create_with_token(&request.name, token, deadline, |creation_token| {
+                    let (request, body) = (ForkRequest { creation_token, ..request.clone() }, body.clone());
+                    async move { self.create_fork(&request, body, deadline).await }
+                });
+                respond_to_creation(creation.await?, location)
             }
             ExtendedRequest::Trim { name, stream_id, end } => {
                 let trim = self.router.trim_stream(&name, stream_id, end).err_into();
@@ -62,12 +66,12 @@ impl StreamService {
                 Ok(ResponseHead::new(204).into())
             }
             ExtendedRequest::DescribeName(name) => {
-                let NameState { stream_id, creation_token } = self.router.describe_name(&name).await?;
-                let (creation_token, cache_policy) = (Some(creation_token), Some(CachePolicy::NoStore));
+                let state = self.router.describe_name(&name).await?;
+                let (name_state, cache_policy) = (Some(Box::new(state)), Some(CachePolicy::NoStore));
                 let cluster_id = Some(self.config.cluster_id);
                 Ok(ResponseHead {
-                    stream_id,
-                    creation_token,
+                    stream_id: state.stream_id,
+                    name_state,
                     cluster_id,
                     cache_policy,
                     ..ResponseHead::new(204)

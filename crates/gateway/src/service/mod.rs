@@ -29,6 +29,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tailwater_router::{ClientClass, RouterHandle};
+use tailwater_types::IncarnationCondition;
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
@@ -39,7 +40,7 @@ use self::page_stream::PageStream;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
 use crate::protocol::problem::Problem;
-use crate::protocol::request::{ReadMode, StreamRequest};
+use crate::protocol::request::{ReadMode, StreamRequest, WriteConditions};
 use crate::protocol::response::ResponseHead;
 use crate::scheduler::Scheduler;
 use crate::{AccessGuard, ClientBudgets, GatewayConfig, GatewayMetrics};
@@ -99,8 +100,19 @@ impl StreamService {
         // Reads are boxed: every waiting long-poll holds a future of this size.
         match request {
             StreamRequest::Append(head) => Box::pin(self.execute_bulk_append(head, body, deadline)).await,
-            StreamRequest::Create { name, create, location, conditions } => {
-                let creation = self.create_stream(name, create, conditions, body, class, deadline);
+            StreamRequest::Create { name, create, location, precondition, token } => {
+                let creation = self.create_with_token(&name, token, deadline, |token_id| {
+                    let incarnation = token_id.map(IncarnationCondition::CreationToken);
+                    let conditions = WriteConditions { incarnation, precondition: precondition.clone() };
+                    self.create_stream(
+                        name.clone(),
+                        create.clone(),
+                        conditions,
+                        body.clone(),
+                        class,
+                        deadline,
+                    )
+                });
                 write::respond_to_creation(Box::pin(creation).await?, location)
             }
             StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions).await,

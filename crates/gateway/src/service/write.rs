@@ -4,9 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tailwater_router::{AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError};
-use tailwater_types::{Create, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamName};
+use tailwater_types::{
+    Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamError,
+    StreamId, StreamName,
+};
 
 use super::bulk_write::convert_body;
 use super::deadline::Deadline;
@@ -87,6 +90,30 @@ impl StreamService {
             producer_sequence: acknowledgement.producer.map(|producer| producer.sequence),
             ..ResponseHead::new(status)
         })
+    }
+
+    /// Calls `create` with the stream ID of `token`, and again with that of a renewed token while the group refuses it
+    /// only because its history of removals is too short.
+    pub(super) async fn create_with_token<Creation: Future<Output = Result<Outcome, Problem>>>(
+        &self,
+        name: &StreamName,
+        mut token: Option<CreationToken>,
+        deadline: Deadline,
+        create: impl Fn(Option<StreamId>) -> Creation,
+    ) -> Result<Outcome, Problem> {
+        loop {
+            let result = create(token.map(|token| token.stream_id)).await;
+            let is_stale = match &result {
+                Ok(outcome) => matches!(outcome, Outcome::Rejected(StreamError::StaleCreationToken)),
+                Err(problem) => problem.is_stale_token(),
+            };
+            let Some(stale_token) = token.filter(|_| is_stale) else { return result };
+            let renewal = self.router.renew_creation_token(name, stale_token).err_into();
+            token = Box::pin(deadline.limit_read(renewal)).await?;
+            if token.is_none() {
+                return result;
+            }
+        }
     }
 
     pub(super) async fn create_stream(

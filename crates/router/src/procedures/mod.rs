@@ -9,8 +9,8 @@ mod removal;
 mod results;
 
 use tailwater_types::{
-    BeginFork, ForkStep, IncarnationCondition, NameState, Operation, Outcome, Query, SourceState,
-    StreamError, StreamId, StreamName, StreamReport,
+    BeginFork, CreationToken, ForkStep, IncarnationCondition, NameState, Operation, Outcome, Query,
+    RemovalSearch, SourceState, StreamError, StreamId, StreamName, StreamReport,
 };
 
 pub use self::fork::ForkRequest;
@@ -59,6 +59,30 @@ impl RouterHandle {
     /// Returns the current incarnation of `name`, and the token for its creation.
     pub async fn describe_name(&self, name: &StreamName) -> Result<NameState> {
         self.query_stream(name, Query::DescribeName(name.clone())).await
+    }
+
+    /// Returns a current token if `name` is free, and none of its streams was removed since `token` was issued. The two
+    /// then have one condition: every stream that makes `token` stale later has an ID above both.
+    pub async fn renew_creation_token(
+        &self,
+        name: &StreamName,
+        token: CreationToken,
+    ) -> Result<Option<CreationToken>> {
+        let Some(segment_id) = token.segment_id else { return Ok(None) };
+        // The search must cover every removal before this lookup, and so follows it.
+        let state = self.describe_name(name).await?;
+        if state.stream_id.is_some() || state.creation_token < token.stream_id {
+            return Ok(None);
+        }
+        let mut start = (segment_id, token.stream_id);
+        loop {
+            let query = Query::FindRemoval { name: name.clone(), creation_token: token.stream_id, start };
+            match self.query_stream(name, query).await? {
+                RemovalSearch::Absent => return Ok(Some(state.into())),
+                RemovalSearch::Possible => return Ok(None),
+                RemovalSearch::Incomplete(position) => start = position,
+            }
+        }
     }
 
     /// Fails if `expected_id` is present and the stream is another incarnation.

@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use tailwater_types::{
-    Acknowledgement, Answer, ForkOutcome, Incarnation, NameState, Outcome, PinRelease, SourceState,
-    StreamInfo, StreamName, StreamReport,
+    Acknowledgement, Answer, ForkOutcome, Incarnation, NameState, Outcome, PinRelease, RemovalSearch,
+    SourceState, StreamInfo, StreamName, StreamReport,
 };
 
 use super::Result;
@@ -114,6 +114,7 @@ implement_from_outcome! {
 implement_from_answer! {
     Option<SourceState> { Answer::Source(source) => source }
     NameState { Answer::Name(state) => state }
+    RemovalSearch { Answer::Removal(search) => search }
     Option<StreamReport> { Answer::Report(report) => report }
     Vec<Incarnation> { Answer::Pins(forks) => forks }
     GroupListing { Answer::Streams { streams, last_visited } => Self { streams, last_visited } }

@@ -1,6 +1,6 @@
 //! Finds the cached rows of fork steps and queries.
 
-use tailwater_types::{ForkStep, Query, StreamName};
+use tailwater_types::{Answer, ForkStep, Query, RemovalSearch, StreamName};
 
 use super::{CommandSlots, Group};
 use crate::cache::{Row, RowCache, RowMiss, Slot};
@@ -57,6 +57,14 @@ impl Group {
         };
         let mut plan = plan_query(query, stream, &self.header, time);
         if let QueryPlan::Stored(stored) = &mut plan {
+            if matches!(query, Query::FindRemoval { .. }) {
+                let is_found = self.iter_unsaved_writes().any(|writes| stored.finds_removal(writes));
+                return Ok(if is_found {
+                    QueryPlan::Ready(Answer::Removal(RemovalSearch::Possible))
+                } else {
+                    plan
+                });
+            }
             if matches!(query, Query::ListPendingTasks { .. } | Query::ListReleases) {
                 stored.scan.unsaved_rows = self.copy_unsaved_writes(|key| stored.scan.covers_key(key));
                 return Ok(plan);
@@ -78,9 +86,13 @@ impl Group {
     /// Returns the matching timers, pin releases and extent pages that are in no finished checkpoint.
     fn copy_unsaved_writes(&self, is_match: impl Fn(&[u8]) -> bool) -> RowWrites {
         let mut rows = RowWrites::default();
-        for writes in self.capture.iter().map(|capture| &capture.task_writes).chain([&self.writes]) {
+        for writes in self.iter_unsaved_writes() {
             rows.copy_matching_rows(writes, &is_match);
         }
         rows
+    }
+
+    fn iter_unsaved_writes(&self) -> impl Iterator<Item = &RowWrites> {
+        self.capture.iter().map(|capture| &capture.task_writes).chain([&self.writes])
     }
 }

@@ -4,6 +4,7 @@ mod commands;
 mod forks;
 mod model;
 mod properties;
+mod removal_search;
 mod replica;
 mod scenarios;
 mod segment_size;

@@ -183,7 +183,7 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
             assert_eq!(descriptor.lifecycle.close_reason, info.close_reason);
         } else {
             let tombstone = tombstones.iter().rfind(|tombstone| tombstone.stream_id == stream_id).unwrap();
-            assert!(matches!(tombstone.kind, TombstoneKind::Deleted { .. }));
+            assert!(matches!(tombstone.kind, TombstoneKind::DeletedByName { .. }));
             let expected_segments: Vec<_> = runs.map(|(&(_, segment_id), _)| segment_id).collect();
             assert_eq!(list_tombstone_segments(&saved.rows, tombstone).unwrap(), expected_segments);
         }

@@ -79,8 +79,11 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
     }
 
     async fn erase_markers(&mut self) -> Result<()> {
-        let ErasureProgress { segments, erased_bytes, .. } = self.erase_objects(None).await?;
+        let progress = self.erase_objects(None).await?;
+        // The saved phase tells a search for removals that the round's tombstones may be incomplete.
+        self.save_progress(progress.clone()).await?;
         self.purge_rows().await?;
+        let ErasureProgress { segments, erased_bytes, .. } = progress;
         let segments = segments.end..segments.end;
         self.save_progress(ErasureProgress { segments, erased_bytes, ..ErasureProgress::default() }).await?;
         self.task.context.metrics.erasure_rounds.add(1);

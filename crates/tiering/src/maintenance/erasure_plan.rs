@@ -124,10 +124,12 @@ impl ErasurePlan {
             (ErasurePhase::Content, TombstoneKind::Trimmed { range }) => {
                 (ErasureScope::Prefix(range.end), list_tombstone_segments(view, tombstone)?)
             }
-            (ErasurePhase::Content, TombstoneKind::Deleted { .. }) => {
+            (ErasurePhase::Content, TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. }) => {
                 (ErasureScope::AllButMarker(tombstone.segment_id), list_tombstone_segments(view, tombstone)?)
             }
-            (_, TombstoneKind::Deleted { .. }) => (ErasureScope::All, vec![tombstone.segment_id]),
+            (_, TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. }) => {
+                (ErasureScope::All, vec![tombstone.segment_id])
+            }
             (_, TombstoneKind::Trimmed { .. }) => return Ok(()),
         };
         segments.retain(|&segment| {
