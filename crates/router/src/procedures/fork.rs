@@ -245,10 +245,16 @@ impl Attempt<'_> {
                         .await;
                 self.copy_page(fork_id, remaining, &mut pages).await.map_err(clear_ambiguity)
             };
-            let Some(next_outcome) = detect_removal(result)? else { return Ok(None) };
-            outcome = next_outcome;
+            outcome = match detect_removal(result) {
+                Ok(Some(next_outcome)) => next_outcome,
+                Ok(None) | Err(ProcedureError::Rejected(StreamError::ConfigurationMismatch)) => {
+                    return Ok(None);
+                }
+                Err(error) => return Err(error),
+            };
         }
-        Ok(Some(outcome))
+        // If another request has published the fork, perhaps with a later offset, only `Begin` can confirm it.
+        Ok(Some(outcome).filter(|outcome| !matches!(outcome, Outcome::Exists(_))))
     }
 
     async fn copy_page(

@@ -46,19 +46,25 @@ fn answer_request(request: &Request) -> Reply {
 }
 
 /// Runs a fork to its end, and checks that it has all of the source.
-fn assert_fork_succeeds(mut harness: Harness, mut answer: impl FnMut(&Request) -> Reply) {
+fn assert_fork_succeeds(harness: Harness, answer: impl FnMut(&Request) -> Reply) {
+    assert_eq!(run_fork(harness, answer), Ok(Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES)))));
+}
+
+fn run_fork(
+    mut harness: Harness,
+    mut answer: impl FnMut(&Request) -> Reply,
+) -> Result<Outcome, ProcedureError> {
     let (router, request) = (harness.router.clone(), ForkRequest::new(build_name("fork"), build_name("s")));
     let mut fork =
         Task::new(Box::pin(router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new()))));
-    let result = loop {
+    loop {
         if let Some(result) = fork.poll_output() {
-            break result;
+            return result;
         }
         let requests = harness.take_requests();
         assert!(!requests.is_empty(), "the fork waits without a request");
         requests.iter().for_each(|sent| harness.send_reply(sent, answer(&sent.request)));
-    };
-    assert_eq!(result, Ok(Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES)))));
+    }
 }
 
 #[test]
@@ -108,4 +114,32 @@ fn announce_range_before_copying_when_another_request_has_begun() {
         matches!(&*steps[2], ForkStep::Publish { begin, .. } if begin.range.end.0 == SOURCE_BYTES),
         "{steps:?}"
     );
+}
+
+/// Only `Begin` has both the request's configuration and its creation token.
+#[test]
+fn answer_as_begin_does_once_another_request_has_published_the_fork() {
+    let exists = Outcome::Exists(build_info(2, StreamOffset(SOURCE_BYTES + 1)));
+    let mismatch = Outcome::Rejected(StreamError::ConfigurationMismatch);
+    for late_step in ["copy", "copy after a fenced pin", "publish"] {
+        let mut is_published = false;
+        let result = run_fork(Harness::with_config(1, 400_000, 1), |request| {
+            let Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) = request else {
+                return answer_request(request);
+            };
+            let outcome = match (&**step, late_step) {
+                (ForkStep::Begin(_), "publish") if is_published => exists.clone(),
+                (ForkStep::Begin(_), _) if is_published => mismatch.clone(),
+                (ForkStep::Pin { .. }, "copy after a fenced pin") => Outcome::Fork(ForkOutcome::Fenced),
+                (ForkStep::Copy { .. }, "copy" | "copy after a fenced pin") => exists.clone(),
+                (ForkStep::Publish { .. }, _) => mismatch.clone(),
+                (ForkStep::Abort(_), _) => Outcome::Fork(ForkOutcome::Done),
+                (step, _) => answer_step(step),
+            };
+            is_published |= outcome == exists || outcome == mismatch;
+            Reply::Applied { outcome, index: LogIndex(1), feedback: Default::default() }
+        });
+        let refusal = Err(StreamError::ConfigurationMismatch.into());
+        assert_eq!(result, if late_step == "publish" { Ok(exists.clone()) } else { refusal }, "{late_step}");
+    }
 }
