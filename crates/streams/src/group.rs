@@ -135,11 +135,12 @@ impl Group {
         self.find_addressed_stream(cache.get_row(slot), command).map(|stream| stream.stream_id)
     }
 
-    /// Returns the stream in `row` if it meets the condition of `command`, whether or not it has expired.
+    /// Returns the stream in `row` if it is visible and meets the condition of `command`, whether or not it has expired.
     fn find_addressed_stream<'r>(&self, row: &'r Row, command: &StreamCommand) -> Option<&'r StreamRow> {
         let Row::Stream(Some(stream)) = row else { return None };
         let is_met = |condition| self.header.check_condition(condition, &command.name, Some(stream)).is_ok();
-        command.condition.is_none_or(is_met).then_some(stream)
+        // A hidden stream meets every condition, because the operation itself would refuse it.
+        (stream.check_visibility().is_ok() && command.condition.is_none_or(is_met)).then_some(stream)
     }
 
     pub fn find_next_sequence(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<u64> {

@@ -98,7 +98,7 @@ impl StateMachines {
     }
 
     /// Returns the incarnation that `command` addresses in the applied state. Returns `None` if there is
-    /// none, its row is not loaded, or it does not meet the command's condition.
+    /// none that is visible, its row is not loaded, or it does not meet the command's condition.
     pub fn find_incarnation(&mut self, group: GroupId, command: &StreamCommand) -> Option<StreamId> {
         get_group(&mut self.groups, group).find_incarnation(&mut self.cache, command)
     }

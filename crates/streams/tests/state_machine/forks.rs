@@ -5,7 +5,7 @@ use std::ops::Range;
 use tailwater_types::*;
 
 use crate::commands::*;
-use crate::replica::{ApplyResult, Replica};
+use crate::replica::{ApplyResult, GROUP, Replica};
 
 fn build_begin(range: Range<u64>) -> BeginFork {
     BeginFork {
@@ -63,4 +63,30 @@ fn discard_joined_copy_that_ends_before_the_start_of_its_source() {
     let outcome = execute_step(&mut replica, publish);
     assert!(matches!(outcome, Outcome::Rejected(StreamError::OffsetTrimmed(_))), "{outcome:?}");
     assert_eq!(execute_step(&mut replica, build_copy(2)), Outcome::Rejected(StreamError::NotFound));
+}
+
+/// A leader parks an append that is ahead of the next sequence number, and binds it to the incarnation.
+#[test]
+fn bind_no_append_to_a_hidden_fork() {
+    let mut replica = Replica::new(1 << 20);
+    let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..0)));
+    let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+    let find_binding = |replica: &mut Replica, condition| {
+        let operation = Operation::Append(build_append(b"late", Some(("p", 0, 1))));
+        let command =
+            StreamCommand { name: parse_name("fork"), session: None, condition: Some(condition), operation };
+        let machines = &mut replica.machines;
+        (machines.find_incarnation(GROUP, &command), machines.find_next_sequence(GROUP, &command))
+    };
+    for condition in
+        [IncarnationCondition::Equals(StreamId(1)), IncarnationCondition::NotRemovedAfter(LogIndex::ZERO)]
+    {
+        assert_eq!(find_binding(&mut replica, condition), (None, None), "{condition:?}");
+    }
+    execute_step(
+        &mut replica,
+        ForkStep::Publish { fork_id, begin: build_begin(0..0), data: Bytes::new(), close: None },
+    );
+    assert_eq!(find_binding(&mut replica, IncarnationCondition::Equals(StreamId(1))), (None, None));
+    assert_eq!(find_binding(&mut replica, IncarnationCondition::Equals(fork_id)), (Some(fork_id), Some(0)));
 }
