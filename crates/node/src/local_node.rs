@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
 use tailwater_types::{ClusterId, UnixMillis};
+use tokio::time::Instant;
 
 use crate::control::Introduction;
 use crate::worker_request::Workers;
@@ -17,6 +18,7 @@ use crate::{AddressBook, Environment, Mailboxes, NodeConfig};
 pub(crate) struct LocalNode {
     pub config: NodeConfig,
     pub environment: Environment,
+    pub start_time: Instant,
     pub workers: Workers,
     pub addresses: AddressBook,
     /// See [`crate::Node::set_memory_low`].
@@ -29,6 +31,7 @@ pub(crate) struct LocalNode {
 impl LocalNode {
     pub fn new(config: NodeConfig, environment: Environment) -> Self {
         Self {
+            start_time: Instant::now(),
             workers: Workers { mailboxes: Mailboxes::new(config.worker_count) },
             addresses: AddressBook::default(),
             is_memory_low: AtomicBool::new(false),

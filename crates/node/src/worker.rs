@@ -169,9 +169,11 @@ impl Worker {
         let (node_id, worker_count, budgets) =
             (node.config.node_id, node.config.worker_count, node.config.get_budgets());
         let group_count = cluster.descriptor.group_count;
+        let start_time = Instant::now();
         let shard_config = ShardConfig {
             node_id,
             run_id: node.environment.run_id,
+            initial_uptime: start_time - node.start_time,
             worker: index,
             worker_count,
             group_count,
@@ -217,7 +219,7 @@ impl Worker {
             context,
             wal,
             pending_tasks: PendingTaskRunner::default(),
-            start_time: Instant::now(),
+            start_time,
             is_superseded: false,
         };
         worker.update_condition();

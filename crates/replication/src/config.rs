@@ -29,6 +29,8 @@ pub struct ShardConfig {
     pub node_id: NodeId,
     /// The node's process run.
     pub run_id: RunId,
+    /// The age of that run when the shard's time is zero.
+    pub initial_uptime: Duration,
     /// The worker that owns the shard.
     pub worker: WorkerIndex,
     /// The node's number of workers.

@@ -8,14 +8,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tailwater_raft::has_quorum;
+use tailwater_raft::{get_quorum_value, has_quorum};
 use tailwater_streams::{Command, GroupTime, LogRecord, MAX_CLOCK_SPREAD_MS, ServiceMillis};
 use tailwater_types::{GroupId, LogIndex, Membership, Payload, QuorumTime, StreamName, UnixMillis};
 
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
 use crate::group::{Context, Group};
-use crate::quorum_clock::{MAX_ANCHOR_LAG_MS, QuorumClock};
+use crate::quorum_clock::QuorumClock;
 
 /// A longer interval between two checks means that the leader was paused, and is not counted.
 const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
@@ -36,9 +36,8 @@ const POSTPONEMENT_MS: u32 = 5_000;
 /// A shard may postpone the timers of this many streams in a burst, and regains some in each tick.
 const MAX_POSTPONEMENT_BURST_COUNT: usize = 1024;
 const POSTPONEMENTS_PER_TICK: usize = 10;
-/// The clock skips an interval while more of its time is unconfirmed. This exceeds the age and jitter of heartbeats.
+/// The clock skips an interval while it is further ahead of a quorum. This exceeds the age and jitter of heartbeats.
 const MAX_UNCONFIRMED_MS: u64 = 400;
-const _: () = assert!(MAX_UNCONFIRMED_MS + (MAX_CHECK_INTERVAL.as_millis() as u64) < MAX_ANCHOR_LAG_MS);
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -130,7 +129,8 @@ impl ServiceClock {
     fn limit_rate(&mut self, membership: &Membership, context: &Context) {
         let time = UnixMillis::from_duration(self.used_time);
         self.quorum.anchor_followers(time, membership, context);
-        if time - self.quorum.confirm_time(time, membership, context) > MAX_UNCONFIRMED_MS {
+        self.quorum.confirm_time(time, membership, context);
+        if self.quorum.measure_lead_ms(time, membership, context) > MAX_UNCONFIRMED_MS {
             self.stop_until(context.now);
         }
     }
@@ -156,6 +156,22 @@ pub(crate) struct LeaderClock {
 }
 
 impl LeaderClock {
+    /// The estimate advances on this node's clock, which may run fast. So its lower bound stays at what a quorum has reported.
+    #[inline]
+    fn read_wall_time(&self, membership: &Membership, context: &Context) -> QuorumTime {
+        let age_ms = context.now.saturating_sub(self.estimated_at).as_millis() as u64;
+        let estimate = self.wall_time.earliest.saturating_add(age_ms);
+        let reported_time = get_quorum_value(membership, |node| {
+            if node == context.config.node_id {
+                context.wall_clocks.read_clock(node, context.now)
+            } else {
+                context.wall_clocks.find_reported_time(node)
+            }
+        });
+        let earliest = reported_time.map_or(estimate, |time| time.min(estimate));
+        QuorumTime { earliest, spread_ms: self.wall_time.spread_ms.saturating_add(estimate - earliest) }
+    }
+
     /// Stops the service clock, because a request that would have restarted a timer was refused.
     pub(crate) fn record_refusal(&mut self, now: Duration) {
         if let Some(clock) = &mut self.service {
@@ -185,13 +201,11 @@ impl PostponementBudget {
 impl Group {
     #[inline]
     pub(crate) fn read_time(&mut self, context: &Context) -> GroupTime {
-        let clock = &mut self.leader.clock;
-        let age_ms = context.now.saturating_sub(clock.estimated_at).as_millis() as u64;
-        let wall =
-            QuorumTime { earliest: clock.wall_time.earliest.saturating_add(age_ms), ..clock.wall_time };
+        let (clock, membership) = (&mut self.leader.clock, self.replica.get_log().get_membership());
+        let wall = clock.read_wall_time(membership, context);
         let Some(clock) = &mut clock.service else { return wall.into() };
         let own_time = clock.read_time(context.now);
-        let time = clock.quorum.confirm_time(own_time, self.replica.get_log().get_membership(), context);
+        let time = clock.quorum.confirm_time(own_time, membership, context);
         GroupTime { wall, service: Some(time), service_spread_ms: own_time - time }
     }
 

@@ -1,7 +1,8 @@
 //! The part of a leader's service time that the clocks of a quorum confirm.
 //!
-//! Each follower's wall clock is anchored where the service clock has been furthest behind it. The time that the
-//! follower has reported since then bounds the service time from below, however fast the leader's own clock runs.
+//! An upper bound of each follower's wall clock is anchored where the service clock has been furthest behind it. The time
+//! that the follower has reported since then bounds the service time from below, however fast the leader's own clock
+//! runs, and however long heartbeats are delayed.
 
 use smallvec::SmallVec;
 use tailwater_raft::{get_members, get_quorum_value};
@@ -10,9 +11,6 @@ use tailwater_types::{Membership, NodeId, UnixMillis};
 
 use crate::group::Context;
 use crate::wall_clocks::CLOCK_SLACK_MS;
-
-/// Limits the effect of a backward step of a follower's wall clock.
-pub(crate) const MAX_ANCHOR_LAG_MS: u64 = 1_500;
 
 #[derive(Debug)]
 pub(crate) struct QuorumClock {
@@ -32,6 +30,24 @@ impl QuorumClock {
         Some(UnixMillis(wall_time.0.saturating_add_signed(*offset_ms)))
     }
 
+    /// Returns the part of `own_time` that a quorum has reached if `read_clock` returns the followers' wall times.
+    #[inline]
+    fn compute_quorum_time(
+        &self,
+        own_time: ServiceMillis,
+        membership: &Membership,
+        context: &Context,
+        read_clock: impl Fn(NodeId) -> Option<UnixMillis>,
+    ) -> ServiceMillis {
+        let quorum_time = get_quorum_value(membership, |node| {
+            if node == context.config.node_id {
+                return Some(own_time);
+            }
+            Some(self.convert_time(node, read_clock(node)?)?.saturating_sub(CLOCK_SLACK_MS))
+        });
+        quorum_time.unwrap_or_default().min(own_time).max(self.confirmed_time)
+    }
+
     /// Returns the confirmed part of `own_time`.
     #[inline]
     pub(crate) fn confirm_time(
@@ -40,18 +56,26 @@ impl QuorumClock {
         membership: &Membership,
         context: &Context,
     ) -> ServiceMillis {
-        let quorum_time = get_quorum_value(membership, |node| {
-            if node == context.config.node_id {
-                return Some(own_time);
-            }
-            let time = self.convert_time(node, context.wall_clocks.find_reported_time(node)?)?;
-            Some(time.saturating_sub(CLOCK_SLACK_MS))
-        });
-        self.confirmed_time = quorum_time.unwrap_or_default().min(own_time).max(self.confirmed_time);
+        let read_clock = |node| context.wall_clocks.find_reported_time(node);
+        self.confirmed_time = self.compute_quorum_time(own_time, membership, context, read_clock);
         self.confirmed_time
     }
 
-    /// Gives up the time by which a follower's clock is ahead of `own_time`. A new follower starts at the confirmed time.
+    /// Returns the unconfirmed part of `own_time` that the delay of heartbeats does not explain.
+    pub(crate) fn measure_lead_ms(
+        &self,
+        own_time: ServiceMillis,
+        membership: &Membership,
+        context: &Context,
+    ) -> u64 {
+        let clocks = &context.wall_clocks;
+        let read_clock =
+            |node| Some(clocks.find_reported_time(node)?.saturating_add(clocks.find_max_delay_ms(node)?));
+        own_time - self.compute_quorum_time(own_time, membership, context, read_clock)
+    }
+
+    /// Gives up the time by which a follower's clock may be ahead of `own_time`. A follower that is new, or whose clock
+    /// has fallen behind, continues from the confirmed time.
     pub(crate) fn anchor_followers(
         &mut self,
         own_time: ServiceMillis,
@@ -59,9 +83,10 @@ impl QuorumClock {
         context: &Context,
     ) {
         let compute_offset = |node| {
-            let wall_time = context.wall_clocks.read_clock(node, context.now)?;
+            let max_delay_ms = context.wall_clocks.find_max_delay_ms(node)?;
+            let wall_time = context.wall_clocks.read_clock(node, context.now)?.saturating_add(max_delay_ms);
             let time = self.convert_time(node, wall_time).unwrap_or(self.confirmed_time);
-            let time = time.clamp(own_time.saturating_sub(MAX_ANCHOR_LAG_MS), own_time);
+            let time = time.max(self.confirmed_time).min(own_time);
             Some((node, time.0.wrapping_sub(wall_time.0).cast_signed()))
         };
         let followers = get_members(membership).into_iter().filter(|&node| node != context.config.node_id);

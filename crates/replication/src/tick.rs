@@ -14,6 +14,7 @@ impl Shard {
         context.wall_clocks.add_report(
             context.config.node_id,
             wall_time,
+            Some(0),
             context.condition.retention_ms,
             now,
         );

@@ -15,12 +15,36 @@ pub(crate) const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
 const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
 /// A peer is asked for its clock once its last report is this old.
 const REPORT_REFRESH_AGE: Duration = Duration::from_secs(10);
+/// The shortest round trip is used for this long, so that a queue on a link does not delay timers.
+const ROUND_TRIP_RETENTION: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy)]
+struct DelayBound {
+    /// When the report arrived, its sender's clock was at most this far past it.
+    max_delay_ms: u64,
+    /// When the round trip that proves this has ended.
+    measured_at: Duration,
+}
 
 #[derive(Debug)]
 struct ClockReport {
     wall_time: UnixMillis,
+    delay_bound: Option<DelayBound>,
     retention_ms: u64,
     received_at: Duration,
+}
+
+impl ClockReport {
+    fn read_clock(&self, now: Duration) -> UnixMillis {
+        self.wall_time.saturating_add(now.saturating_sub(self.received_at).as_millis() as u64)
+    }
+
+    /// Returns the bound that this report implies for the next one, unless its `wall_time` contradicts it.
+    fn derive_delay_bound(&self, wall_time: UnixMillis, now: Duration) -> Option<DelayBound> {
+        let bound = self.delay_bound.filter(|bound| now < bound.measured_at + ROUND_TRIP_RETENTION)?;
+        let latest_time = self.read_clock(now).saturating_add(bound.max_delay_ms);
+        Some(DelayBound { max_delay_ms: latest_time.0.checked_sub(wall_time.0)?, ..bound })
+    }
 }
 
 /// The last report of each node, this one included.
@@ -30,14 +54,21 @@ pub(crate) struct WallClocks {
 }
 
 impl WallClocks {
+    /// `round_trip_ms` is the transit time of the report and of a heartbeat that its sender had received.
     pub(crate) fn add_report(
         &mut self,
         node: NodeId,
         wall_time: UnixMillis,
+        round_trip_ms: Option<u64>,
         retention_ms: u64,
         now: Duration,
     ) {
-        self.reports.insert(node, ClockReport { wall_time, retention_ms, received_at: now });
+        let measured_bound = round_trip_ms.map(|max_delay_ms| DelayBound { max_delay_ms, measured_at: now });
+        let derived_bound =
+            self.reports.get(&node).and_then(|report| report.derive_delay_bound(wall_time, now));
+        let delay_bound =
+            measured_bound.into_iter().chain(derived_bound).min_by_key(|bound| bound.max_delay_ms);
+        self.reports.insert(node, ClockReport { wall_time, delay_bound, retention_ms, received_at: now });
     }
 
     pub(crate) fn retain_reports(&mut self, is_retained: impl Fn(NodeId) -> bool) {
@@ -59,8 +90,12 @@ impl WallClocks {
 
     /// Returns what the clock of `node` shows at `now`.
     pub(crate) fn read_clock(&self, node: NodeId, now: Duration) -> Option<UnixMillis> {
-        let report = self.reports.get(&node)?;
-        Some(report.wall_time.saturating_add(now.saturating_sub(report.received_at).as_millis() as u64))
+        Some(self.reports.get(&node)?.read_clock(now))
+    }
+
+    /// Returns how far the clock of `node` can be past its estimates here, unless this node's clock runs slow.
+    pub(crate) fn find_max_delay_ms(&self, node: NodeId) -> Option<u64> {
+        Some(self.reports.get(&node)?.delay_bound?.max_delay_ms)
     }
 
     /// Returns bounds that a majority of the voters supports, and that therefore enclose a correct clock.
@@ -112,7 +147,7 @@ mod tests {
     /// `times` are the clocks of nodes 1, 2 and so on, of which the first `voter_count` are voters.
     fn estimate_bounds(voter_count: u32, times: &[UnixMillis]) -> Option<(UnixMillis, UnixMillis)> {
         let mut clocks = WallClocks::default();
-        (1..).zip(times).for_each(|(id, &time)| clocks.add_report(NodeId(id), time, 0, Duration::ZERO));
+        (1..).zip(times).for_each(|(id, &time)| clocks.add_report(NodeId(id), time, None, 0, Duration::ZERO));
         let membership =
             Membership { voters: (1..=voter_count).map(NodeId).collect(), ..Membership::default() };
         let time = clocks.estimate_quorum_time(&membership, Duration::ZERO)?;

@@ -8,6 +8,8 @@
 //! Whenever some may have been lost, the transport reports a link reset for the sending node to every worker of the
 //! receiving node.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +145,15 @@ impl LossRate {
     }
 }
 
+/// A lower bound of the receiver's [`Heartbeat::uptime_ms`] when a heartbeat was sent, which limits that heartbeat's delay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UptimeEcho {
+    /// The receiver's process run.
+    pub run_id: RunId,
+    /// The uptime in the receiver's last heartbeat, plus the time since its arrival.
+    pub uptime_ms: NonZeroU64,
+}
+
 /// A shard's periodic report to each node that it shares a group with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -154,6 +165,10 @@ pub struct Heartbeat {
     pub worker_count: u8,
     /// The sender's wall clock.
     pub wall_time: UnixMillis,
+    /// The sender's monotonic clock, which all its workers share.
+    pub uptime_ms: u64,
+    /// Absent unless the sender gets the receiver's heartbeats.
+    pub echo: Option<UptimeEcho>,
     /// Whether a WAL sync is overdue.
     pub is_disk_stalled: bool,
     /// Whether the hot-storage budget is exhausted.

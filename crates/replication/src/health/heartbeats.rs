@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_raft::{get_members, has_quorum, is_voter};
-use tailwater_types::{Fitness, GroupId, Heartbeat, LossRate, Message, NodeId, UnixMillis};
+use tailwater_types::{Fitness, GroupId, Heartbeat, LossRate, Message, NodeId, UnixMillis, UptimeEcho};
 
 use super::FailureDetector;
 use crate::Shard;
@@ -37,12 +37,27 @@ impl FailureDetector {
 }
 
 impl Context {
+    fn get_uptime_ms(&self) -> u64 {
+        (self.config.initial_uptime + self.now).as_millis() as u64
+    }
+
+    fn build_echo(&self, node: NodeId) -> Option<UptimeEcho> {
+        let (heartbeat, received_at) = self.health.get_live_peer(node)?.heartbeat.as_ref()?;
+        let age_ms = self.now.saturating_sub(*received_at).as_millis() as u64;
+        Some(UptimeEcho {
+            run_id: heartbeat.run_id,
+            uptime_ms: heartbeat.uptime_ms.saturating_add(age_ms).try_into().ok()?,
+        })
+    }
+
     fn build_heartbeat(&self, wall_time: UnixMillis) -> Heartbeat {
         Heartbeat {
             run_id: self.config.run_id,
             worker: self.config.worker,
             worker_count: self.config.worker_count as u8,
             wall_time,
+            uptime_ms: self.get_uptime_ms(),
+            echo: None,
             is_disk_stalled: self.health.is_disk_stalled(),
             is_full: self.condition.is_full,
             unverified_group_mask: 0,
@@ -117,9 +132,12 @@ impl Shard {
     }
 
     pub(crate) fn receive_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {
+        let round_trip_ms = (heartbeat.echo.filter(|echo| echo.run_id == self.context.config.run_id))
+            .map(|echo| self.context.get_uptime_ms().saturating_sub(echo.uptime_ms.get()));
         self.context.wall_clocks.add_report(
             from,
             heartbeat.wall_time,
+            round_trip_ms,
             heartbeat.retention_ms,
             self.context.now,
         );
@@ -194,8 +212,9 @@ impl Shard {
             let is_receiving = context.health.is_up(node);
             let needs_clock = context.wall_clocks.needs_report(node, context.now);
             let loss_rate = context.health.get_outbound_loss(node);
+            let echo = context.build_echo(node);
             let heartbeat =
-                Heartbeat { is_receiving, needs_clock, receiver_slowness, loss_rate, ..heartbeat };
+                Heartbeat { echo, is_receiving, needs_clock, receiver_slowness, loss_rate, ..heartbeat };
             context.output.send_message(node, Message::Heartbeat(heartbeat));
         }
     }

@@ -104,6 +104,7 @@ pub struct Packet {
     pub source: u32,
     pub destination: u32,
     pub message: Message,
+    sent_at: Duration,
 }
 
 type PacketFilter = Box<dyn Fn(&Packet) -> bool>;
@@ -121,6 +122,8 @@ pub struct TestCluster {
     packets_in_flight: Vec<Packet>,
     is_dropped: PacketFilter,
     is_delayed: PacketFilter,
+    /// The transit time of heartbeats from a source to a destination, if it is not zero.
+    pub heartbeat_delays: BTreeMap<(u32, u32), Duration>,
 }
 
 impl Index<u32> for TestCluster {
@@ -176,6 +179,7 @@ impl TestCluster {
             let mut config = ShardConfig {
                 node_id: NodeId(id),
                 run_id: RunId(id.into()),
+                initial_uptime: Duration::from_secs(id.into()),
                 worker: 0,
                 worker_count: 1,
                 group_count: 1,
@@ -215,6 +219,7 @@ impl TestCluster {
             packets_in_flight: Vec::new(),
             is_dropped: Box::new(|_| false),
             is_delayed: Box::new(|_| false),
+            heartbeat_delays: BTreeMap::new(),
         };
         assert_eq!(cluster.wait_for_leader(&NODES), 1);
         cluster.create_stream(Expiry::Retention, None);
@@ -285,7 +290,8 @@ impl TestCluster {
         let now = self.now;
         loop {
             for (source, node) in (1..).zip(&mut self.nodes).filter(|(_, node)| !node.is_paused) {
-                let build_packet = |(NodeId(destination), message)| Packet { source, destination, message };
+                let build_packet =
+                    |(NodeId(destination), message)| Packet { source, destination, message, sent_at: now };
                 self.packets_in_flight.extend(node.run_turns(now).into_iter().map(build_packet));
             }
             let mut has_delivered = false;
@@ -294,7 +300,13 @@ impl TestCluster {
                 if is_remote && (self.is_dropped)(&packet) {
                     continue;
                 }
-                if self[packet.destination].is_paused || (is_remote && (self.is_delayed)(&packet)) {
+                let is_in_transit = matches!(packet.message, Message::Heartbeat(_))
+                    && (self.heartbeat_delays.get(&(packet.source, packet.destination)))
+                        .is_some_and(|&delay| now < packet.sent_at + delay);
+                if is_in_transit
+                    || self[packet.destination].is_paused
+                    || (is_remote && (self.is_delayed)(&packet))
+                {
                     self.packets_in_flight.push(packet);
                     continue;
                 }
@@ -357,7 +369,7 @@ impl TestCluster {
     }
 
     pub fn send_message(&mut self, source: u32, destination: u32, message: Message) {
-        self.packets_in_flight.push(Packet { source, destination, message });
+        self.packets_in_flight.push(Packet { source, destination, message, sent_at: self.now });
         self.deliver_packets();
     }
 

@@ -343,6 +343,87 @@ fn fire_no_timer_early_at_any_rate_and_start_of_a_fast_clock() {
     }
 }
 
+/// Advances the true time, which nodes 2 and 3 show, by `duration`. The clock of node 1 runs a quarter faster.
+fn advance_with_fast_leader(cluster: &mut TestCluster, duration: Duration) {
+    for _ in 0..duration.as_millis() / 16 {
+        [2, 3].into_iter().for_each(|id| cluster[id].clock_offset_ms -= 4);
+        cluster.advance_time(Duration::from_millis(20));
+    }
+}
+
+fn delay_heartbeats(cluster: &mut TestCluster, links: [(u32, u32); 2], delay_ms: u64) {
+    cluster.heartbeat_delays = links.map(|link| (link, Duration::from_millis(delay_ms))).into();
+}
+
+const LINKS_TO_LEADER: [(u32, u32); 2] = [(2, 1), (3, 1)];
+const LINKS_FROM_LEADER: [(u32, u32); 2] = [(1, 2), (1, 3)];
+
+#[test]
+fn fire_no_timer_early_when_delay_of_heartbeats_to_fast_leader_ends() {
+    for links in [LINKS_TO_LEADER, LINKS_FROM_LEADER] {
+        for (delay_ms, phase_ms) in [200, 600, 3_000].into_iter().flat_map(|delay| [(delay, 0), (delay, 900)])
+        {
+            let mut cluster = start_timer(Timer::WriterTimeout);
+            [2, 3].into_iter().for_each(|id| cluster[id].clock_offset_ms = 100_000);
+            delay_heartbeats(&mut cluster, links, delay_ms);
+            cluster.advance_time(Duration::from_secs(12));
+            // The clock stands still, so that the followers are anchored during the delay.
+            cluster.send_message(2, 1, build_unnamed_report());
+            cluster.advance_time(Duration::from_millis(5_000 + phase_ms));
+            cluster.append_bytes(1, 0, 1);
+            advance_with_fast_leader(&mut cluster, TIMEOUT - Duration::from_secs(4));
+            delay_heartbeats(&mut cluster, links, 0);
+            advance_with_fast_leader(&mut cluster, Duration::from_millis(3_999));
+            let case = format!("a delay of {delay_ms} ms on {links:?}, at {phase_ms} ms");
+            assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer fired early after {case}");
+            advance_with_fast_leader(&mut cluster, Duration::from_millis(1_000 + delay_ms));
+            assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer did not fire after {case}");
+        }
+    }
+}
+
+#[test]
+fn fire_timer_while_heartbeats_stay_delayed() {
+    for links in [LINKS_TO_LEADER, LINKS_FROM_LEADER] {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        delay_heartbeats(&mut cluster, links, 1_000);
+        cluster.advance_time(TIMEOUT * 3 / 4);
+        cluster.append_bytes(1, 0, 1);
+        cluster.advance_time(TIMEOUT + Duration::from_millis(1_200));
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "{links:?}");
+    }
+}
+
+#[test]
+fn fire_timer_after_backward_step_of_all_wall_clocks() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    for offset_ms in [1 << 36, 0] {
+        NODES.into_iter().for_each(|id| cluster[id].clock_offset_ms = offset_ms);
+        cluster.advance_time(TIMEOUT * 9 / 20);
+    }
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(TIMEOUT / 5);
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn expire_at_absolute_time_despite_fast_leader_and_dead_follower() {
+    let mut cluster = TestCluster::create();
+    NODES.into_iter().for_each(|id| cluster[id].clock_offset_ms = 100_000);
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.isolate_node(3);
+    cluster.create_stream(Expiry::At(cluster.get_wall_time() + 100_000 + TIMEOUT.as_millis() as u64), None);
+    advance_with_fast_leader(&mut cluster, TIMEOUT - Duration::from_millis(1));
+    assert!(!has_fired(&mut cluster, Timer::ExpiresAt), "the stream expired early");
+    advance_with_fast_leader(&mut cluster, Duration::from_millis(200));
+    assert!(has_fired(&mut cluster, Timer::ExpiresAt));
+}
+
+fn build_unnamed_report() -> tailwater_types::Message {
+    tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names: Vec::new() }
+}
+
 /// The rows of a replica without a checkpoint.
 struct EmptyRows;
 
@@ -428,9 +509,7 @@ fn fire_timer_while_the_link_of_one_follower_stays_congested() {
 fn fire_timer_while_batches_of_unknown_streams_wait() {
     let mut cluster = start_timer(Timer::WriterTimeout);
     for _ in 0..TIMEOUT_SECONDS {
-        let report =
-            tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names: Vec::new() };
-        cluster.send_message(2, 1, report);
+        cluster.send_message(2, 1, build_unnamed_report());
         cluster.advance_time(Duration::from_secs(2));
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
