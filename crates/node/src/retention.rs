@@ -47,6 +47,12 @@ impl RetentionAgreement {
         self.effective_ms.lock().unwrap_or(u64::MAX)
     }
 
+    /// Returns whether no stream expires by retention, or only by a longer one than this node's setting.
+    pub(crate) fn is_pending(&self) -> bool {
+        let report = self.build_report();
+        report.effective_ms != Some(report.configured_ms)
+    }
+
     pub(crate) fn build_report(&self) -> RetentionReport {
         let configured_ms = self.node.config.lifecycle.get_retention_ms();
         RetentionReport { configured_ms, effective_ms: *self.effective_ms.lock() }
@@ -74,32 +80,25 @@ impl RetentionAgreement {
     }
 
     /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
-    /// longest that the others have, once a majority of the live members has answered. Unless one of those has a
-    /// value, as after an upgrade, it must include every active member.
+    /// longest that the others have, once a majority of the live members has answered. One of those must have a
+    /// value, because after an upgrade only the silent member may have the intended setting.
     async fn find_longest_retention(&self) -> Option<u64> {
         let request = ControlRequest::GetRetention(self.cluster.descriptor.cluster_id);
         let (map, own_id) = (self.cluster.get_map(), self.node.config.node_id);
-        let (addresses, states): (Vec<_>, Vec<_>) = (map.iter_members().filter(|&(node, _)| node != own_id))
+        let addresses: Vec<_> = (map.iter_members().filter(|&(node, _)| node != own_id))
             .map(|(node, member)| {
-                (
-                    self.node.addresses.find_address(node).unwrap_or_else(|| member.address.clone()),
-                    member.state,
-                )
+                self.node.addresses.find_address(node).unwrap_or_else(|| member.address.clone())
             })
-            .unzip();
+            .collect();
         let results = self.node.call_nodes::<Option<RetentionReport>>(&addresses, &request).await;
-        let has_all_active = (results.iter().zip(&states))
-            .all(|(result, &state)| matches!(result, Ok(Some(_))) || state != MemberState::Active);
         let reports: Vec<RetentionReport> = results.into_iter().filter_map(|result| result.ok()?).collect();
-        if reports.len() == states.len() {
+        if reports.len() == addresses.len() {
             return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
         }
         let live_count = map.iter_members().filter(|(_, member)| member.state != MemberState::Dead).count();
         let values = reports.iter().map(|report| report.effective_ms.unwrap_or(report.configured_ms));
         let has_value = reports.iter().any(|report| report.effective_ms.is_some());
-        (self.effective_ms.lock().is_none()
-            && 2 * (reports.len() + 1) > live_count
-            && (has_all_active || has_value))
+        (self.effective_ms.lock().is_none() && 2 * (reports.len() + 1) > live_count && has_value)
             .then(|| values.fold(0, u64::max))
     }
 

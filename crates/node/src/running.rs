@@ -33,7 +33,7 @@ pub struct RunningNode {
     pub(crate) disk_trust: DiskTrust,
     pub(crate) directory_check: Arc<DirectoryCheck>,
     pub(crate) position_publisher: PositionPublisher,
-    pub(crate) retention: RetentionAgreement,
+    pub(crate) retention: Arc<RetentionAgreement>,
 }
 
 impl RunningNode {
@@ -47,7 +47,9 @@ impl RunningNode {
         let health = Arc::new(HealthMonitor::new(joined, &shared, &routes));
         let run_history = Arc::new(run_history);
         let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history));
-        let reporter = Arc::new(Reporter::new(joined, &shared, &health, &directory_check, rejoin_progress));
+        let retention = Arc::new(RetentionAgreement::new(joined));
+        let reporter =
+            Arc::new(Reporter::new(joined, &shared, &health, &directory_check, &retention, rejoin_progress));
         let ownership_service =
             Arc::new(OwnershipService::new(joined, &health, &directory_check, &shared.tiering));
         Arc::new(Self {
@@ -58,7 +60,7 @@ impl RunningNode {
             disk_monitor: DiskMonitor::new(joined, &shared),
             disk_trust: DiskTrust::new(joined, &run_history),
             position_publisher: PositionPublisher::new(joined, &shared),
-            retention: RetentionAgreement::new(joined),
+            retention,
             directory_check,
             health,
             reporter,

@@ -7,11 +7,13 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
-use tailwater_tiering::{GroupEpochs, LedGroup, Ownership, ProposalResult, TieringHost, WriteAccess};
+use tailwater_tiering::{
+    GroupEpochs, LedGroup, Ownership, ProposalResult, RequestError, TieringHost, WriteAccess,
+};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
-use crate::cluster::BucketOwnership;
+use crate::cluster::{BucketOwnership, OwnershipService};
 use crate::forced_recovery::find_group_epochs;
 use crate::local_node::LocalNode;
 use crate::retention::RetentionAgreement;
@@ -64,6 +66,7 @@ pub(crate) struct WorkerTieringHost<'a> {
     node: &'a LocalNode,
     binding: &'a StoreBinding,
     ownership: &'a BucketOwnership,
+    ownership_service: &'a OwnershipService,
     shared: &'a Shared,
     store_monitor: &'a StoreMonitor,
     retention: &'a RetentionAgreement,
@@ -85,6 +88,7 @@ impl<'a> WorkerTieringHost<'a> {
             node,
             binding,
             ownership,
+            ownership_service: &running.ownership_service,
             shared: &running.shared,
             store_monitor: &running.store_monitor,
             retention: &running.retention,
@@ -125,6 +129,10 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn get_write_access(&self) -> WriteAccess {
         self.ownership.get_write_access(self.leadership_start.get().elapsed())
+    }
+
+    async fn verify_access(&self, access: WriteAccess) -> Result<bool, RequestError> {
+        self.ownership_service.verify_access(access).await
     }
 
     fn is_bucket_suspected(&self) -> bool {

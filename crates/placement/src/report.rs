@@ -43,6 +43,10 @@ pub struct NodeUsage {
     pub is_ready: bool,
     /// Whether the node answers no request because the cluster may be an outdated copy.
     pub awaits_permit: bool,
+    /// Whether its `streams.retention` is not in effect, because another member may have a longer one.
+    pub awaits_retention: bool,
+    /// Whether its bucket lacks the last heartbeat that it knows.
+    pub is_bucket_rolled_back: bool,
     /// The number of workers, or zero before recovery.
     pub worker_count: usize,
     /// Replicas of groups that own streams.

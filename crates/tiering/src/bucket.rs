@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
@@ -73,6 +73,9 @@ pub enum RequestError {
     /// No request was sent.
     #[error("the segments are already in a committed object, or the node may not upload")]
     Cancelled,
+    /// The request has succeeded in a bucket that is rolled back.
+    #[error("the bucket lacks the cluster's last heartbeat")]
+    RolledBack,
     /// The store or its client returned an error.
     #[error(transparent)]
     Store(#[from] object_store::Error),
@@ -131,6 +134,8 @@ pub(crate) struct Bucket {
     failed_put_bytes: AtomicU64,
     /// The start of the largest failed range, until one of at least that size has been answered.
     failed_get: Mutex<Option<(Path, Range<u64>)>>,
+    /// Whether the store has accepted the first create-only PUT of this run.
+    supports_create: OnceLock<bool>,
 }
 
 impl Bucket {
@@ -146,6 +151,7 @@ impl Bucket {
             attempts,
             failed_put_bytes: AtomicU64::new(0),
             failed_get: Mutex::default(),
+            supports_create: OnceLock::new(),
         }
     }
 
@@ -157,11 +163,12 @@ impl Bucket {
         &self,
         path: &Path,
         payload: PutPayload,
+        mode: PutMode,
         timeout: Duration,
     ) -> Result<(), RequestError> {
         let byte_count = payload.content_length() as u64;
-        let result =
-            measure_request(&self.durations.put, send_request(timeout, self.store.put(path, payload))).await;
+        let request = send_request(timeout, self.store.put_opts(path, payload, mode.into()));
+        let result = measure_request(&self.durations.put, request).await;
         if result.is_err() {
             self.failed_put_bytes.fetch_max(byte_count, Ordering::Relaxed);
         } else if byte_count >= self.get_failed_put_bytes() {
@@ -173,14 +180,15 @@ impl Bucket {
     /// Writes and deletes the object `<cluster ID>/probe`, with `byte_count` zero bytes.
     pub async fn put_probe(&self, byte_count: u64, timeout: Duration) -> Result<(), RequestError> {
         let path = Path::from(format!("{}/probe", self.cluster_id));
-        let result = self.put_bytes(&path, vec![0; byte_count as usize].into(), timeout).await;
+        let result =
+            self.put_bytes(&path, vec![0; byte_count as usize].into(), PutMode::Overwrite, timeout).await;
         send_request(timeout, self.store.delete(&path)).await.ok();
         result
     }
 
     pub async fn put_metadata(&self, path: &Path, content: Vec<u8>) -> Result<(), RequestError> {
         let timeout = get_transfer_timeout(content.len() as u64);
-        self.put_bytes(path, content.into(), timeout).await
+        self.put_bytes(path, content.into(), PutMode::Overwrite, timeout).await
     }
 
     pub async fn get_object(&self, path: &Path) -> Result<(ObjectMeta, Bytes), RequestError> {
@@ -226,9 +234,34 @@ impl Bucket {
             LiveKey { key: ObjectKey { epoch, term, attempt: attempts.last_attempt }, group, bucket: self }
         };
         let path = format_object_path(self.cluster_id, group, live_key.key);
-        let timeout = get_transfer_timeout(bytes.len() as u64);
-        self.put_bytes(&path, bytes.into(), timeout).await?;
+        self.create_object(&path, bytes).await?;
         Ok(live_key)
+    }
+
+    /// Fails if `path` exists, because a snapshot of this process's memory allocates the same keys.
+    /// A HEAD replaces the condition for a store that may refuse create-only PUTs.
+    async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<(), RequestError> {
+        let mode = if self.supports_create.get() != Some(&false) {
+            PutMode::Create
+        } else if self.has_path(path).await? {
+            let (path, source) = (path.to_string(), "another process has used the key".into());
+            return Err(object_store::Error::AlreadyExists { path, source }.into());
+        } else {
+            PutMode::Overwrite
+        };
+        let timeout = get_transfer_timeout(bytes.len() as u64);
+        let result = self.put_bytes(path, bytes.into(), mode, timeout).await;
+        if !matches!(result, Err(RequestError::Timeout(_))) {
+            self.supports_create.get_or_init(|| result.is_ok());
+        }
+        result
+    }
+
+    pub async fn has_path(&self, path: &Path) -> Result<bool, RequestError> {
+        match self.get_size(path).await {
+            Err(error) if error.is_not_found() => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     /// Returns an attempt number that is above all earlier ones, and that no upload will have.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailwater_streams::{Command, GroupTime, TieringStatus};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term};
 
-use crate::GroupEpochs;
+use crate::{GroupEpochs, RequestError};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -52,6 +52,11 @@ pub trait TieringHost {
 
     /// Returns what the node may change in its bucket now.
     fn get_write_access(&self) -> WriteAccess;
+
+    /// Returns whether the bucket's heartbeats still allow `access`, according to a request that starts now.
+    fn verify_access(&self, _access: WriteAccess) -> impl Future<Output = Result<bool, RequestError>> {
+        async { Ok(true) }
+    }
 
     /// Returns whether the bucket may be rolled back, so that its objects can vanish with the return of its latest state.
     fn is_bucket_suspected(&self) -> bool {

@@ -6,8 +6,8 @@ use tailwater_segment::{EncodedSegment, Footer, SegmentError, SegmentIdentity};
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{Instant, sleep};
 
-use crate::bucket::{LiveKey, RequestError, get_transfer_timeout};
-use crate::{LedGroup, TieringContext};
+use crate::bucket::{LiveKey, RequestError, get_transfer_timeout, retry_with_limit};
+use crate::{LedGroup, TieringContext, TieringHost, WriteAccess};
 
 /// After this many failures an upload releases its permits, so that it cannot starve other groups.
 pub(crate) const MAX_PUT_ATTEMPTS: u32 = 16;
@@ -21,8 +21,11 @@ pub(crate) struct UploadedObject<'a> {
 
 impl TieringContext {
     /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_cancelled` holds.
+    ///
+    /// Fails if the bucket is rolled back, because the object would vanish with the return of its latest state.
     pub(crate) async fn upload_object(
         &self,
+        host: &impl TieringHost,
         led_group: LedGroup,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
@@ -32,7 +35,7 @@ impl TieringContext {
         let mut attempt = 1;
         let live_key = loop {
             let slot = self.upload_window.acquire_slot().await;
-            if is_cancelled() {
+            if is_cancelled() || host.get_write_access() < WriteAccess::Upload {
                 return Err(RequestError::Cancelled);
             }
             let start_time = Instant::now();
@@ -57,6 +60,15 @@ impl TieringContext {
             sleep(self.backoff.draw_delay(attempt)).await;
             attempt += 1;
         };
+        retry_with_limit(|| host.verify_access(WriteAccess::Upload))
+            .await
+            .and_then(|is_current| is_current.then_some(()).ok_or(RequestError::RolledBack))
+            .inspect_err(|error| {
+                self.metrics.upload_failures.add(1);
+                if self.take_warning_permit() {
+                    tracing::warn!(%group, %error, "cannot verify the bucket after an upload; discarding the object");
+                }
+            })?;
         self.metrics.uploads.add(1);
         self.metrics.uploaded_bytes.add(segment.byte_count);
         let descriptor = describe_object(live_key.key, identity, segment);

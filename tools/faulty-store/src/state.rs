@@ -60,6 +60,8 @@ pub struct StoreState {
     pub stalled_list_count: usize,
     /// Every PUT overwrites, as if the store ignored `If-None-Match`.
     pub ignores_put_mode: bool,
+    /// Every conditional PUT fails, as if the store did not implement `If-None-Match`.
+    pub refuses_put_mode: bool,
     /// A PUT whose path contains this text has no effect. It succeeds, or reports a conflict if it is conditional.
     pub dropped_put_path: Option<&'static str>,
     /// Each listing has its first key at its end, like a store that lists in any order.

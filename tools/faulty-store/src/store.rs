@@ -94,6 +94,9 @@ impl ObjectStore for FaultyStore {
         if self.state.lock().ignores_put_mode {
             options.mode = object_store::PutMode::Overwrite;
         }
+        if self.state.lock().refuses_put_mode && options.mode != object_store::PutMode::Overwrite {
+            return Err(self.convert_fault(Fault::Failed));
+        }
         if self.state.lock().dropped_put_path.is_some_and(|text| path.as_ref().contains(text)) {
             let scratch_store = InMemory::new();
             scratch_store.put(path, payload.clone()).await?;

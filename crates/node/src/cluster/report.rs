@@ -16,6 +16,7 @@ use crate::JoinedNode;
 use crate::directory_check::DirectoryCheck;
 use crate::health::{HealthMonitor, Impairment};
 use crate::local_node::LocalNode;
+use crate::retention::RetentionAgreement;
 use crate::run_history::set_flag_file;
 use crate::service::Shared;
 use crate::worker::ShardContext;
@@ -144,6 +145,7 @@ pub(crate) struct Reporter {
     shared: Arc<Shared>,
     health: Arc<HealthMonitor>,
     directory_check: Arc<DirectoryCheck>,
+    retention: Arc<RetentionAgreement>,
     rejoin_progress: Mutex<RejoinProgress>,
     /// Whether every voter has caught up once. Until then, stopping another node can stop a group.
     has_caught_up: AtomicBool,
@@ -156,6 +158,7 @@ impl Reporter {
         shared: &Arc<Shared>,
         health: &Arc<HealthMonitor>,
         directory_check: &Arc<DirectoryCheck>,
+        retention: &Arc<RetentionAgreement>,
         rejoin_progress: RejoinProgress,
     ) -> Self {
         Self {
@@ -165,6 +168,7 @@ impl Reporter {
             shared: shared.clone(),
             health: health.clone(),
             directory_check: directory_check.clone(),
+            retention: retention.clone(),
             rejoin_progress: Mutex::new(rejoin_progress),
             has_caught_up: AtomicBool::new(false),
             load_meter: Mutex::default(),
@@ -278,6 +282,8 @@ impl Reporter {
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, &summaries).is_none(),
             awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
+            awaits_retention: self.retention.is_pending(),
+            is_bucket_rolled_back: self.ownership.is_bucket_rolled_back(),
             worker_count: summaries.len(),
             replica_count,
             unverified_replica_count,

@@ -259,13 +259,27 @@ impl StatusCollector {
             remedies.extend(describe_lost_majority(&nodes, groups.map(|group| map.get_group(group))));
         }
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
-        if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {
-            remedies.push(
-                "The bucket lacks the cluster's last heartbeat, as seen from the coordinator. Correct \
+        let rollback_observer = if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {
+            Some("the coordinator".into())
+        } else {
+            let observers = reports.iter().filter(|(_, report)| report.usage.is_bucket_rolled_back);
+            let ids: Vec<_> = observers.map(|(node, _)| node.0).collect();
+            (!ids.is_empty()).then(|| format!("the nodes {ids:?}"))
+        };
+        remedies.extend(rollback_observer.map(|observer| {
+            format!(
+                "The bucket lacks the cluster's last heartbeat, as seen from {observer}. Correct \
                  object_store.url, or copy the cluster's prefix from the bucket's latest state. If that is lost, run \
                  `tailwater cluster claim-bucket --accept-loss`."
-                    .into(),
-            );
+            )
+        }));
+        let dead_members = map.iter_members().filter(|(_, member)| member.state == MemberState::Dead);
+        let dead_ids: Vec<_> = dead_members.map(|(node, _)| node.0).collect();
+        if !dead_ids.is_empty() && reports.values().any(|report| report.usage.awaits_retention) {
+            remedies.push(format!(
+                "The configured streams.retention is not in effect, because the dead nodes {dead_ids:?} may have a \
+                 longer one. Start, replace or remove them."
+            ));
         }
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
         if missing_objects > 0 {

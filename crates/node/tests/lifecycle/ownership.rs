@@ -1,6 +1,7 @@
 //! Copies of a whole cluster that use the original's bucket.
 
 mod copies;
+mod memory_snapshots;
 mod positions;
 mod reachable;
 mod rollback;

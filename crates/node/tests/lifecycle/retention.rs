@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use tailwater_node::MemberChange;
+use tailwater_placement::MemberState;
 use tailwater_storage::Disk;
+use tailwater_types::NodeId;
 use tokio::time::sleep;
 
 use crate::cluster::{Machine, run_test};
+use crate::membership::grow_cluster;
 use crate::restore::check_streams_absent;
 use crate::{check_streams, create_streams};
 
@@ -62,18 +66,26 @@ fn ignore_short_retention_of_majority_after_upgrade() {
     });
 }
 
+/// The dead member may have a longer setting, and the others a mistyped one.
 #[test]
-fn expire_streams_after_upgrade_beside_dead_member() {
+fn expire_streams_after_upgrade_only_once_dead_member_is_removed() {
     run_test(async |mut launcher| {
         launcher.tuning.planner.repair_timeout = SHORT_RETENTION;
-        launcher.lifecycle.retention = SHORT_RETENTION;
-        let (machines, processes) = launcher.create_cluster().await;
-        sleep(Duration::from_secs(2)).await;
+        let (machines, processes) = grow_cluster(&mut launcher, 4).await;
         drop(processes);
         machines.iter().for_each(|machine| machine.disk.remove_file("retention").unwrap());
-        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        launcher.lifecycle.retention = SHORT_RETENTION;
+        let processes = [1, 2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(6 * SHORT_RETENTION).await;
+        let node = &processes[0].node;
+        assert_eq!(node.get_cluster_map().unwrap().get_member_state(NodeId(4)), MemberState::Dead);
+        check_streams(&processes[0], 40).await;
+        let remedies = node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("streams.retention") && remedies.contains("[4]"), "{remedies}");
+
+        node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
         sleep(4 * SHORT_RETENTION).await;
-        check_streams_absent(&processes[0], STREAM_COUNT).await;
+        check_streams_absent(&processes[0], 40).await;
+        assert_eq!(node.get_cluster_status().await.remedies, [""; 0]);
     });
 }

@@ -17,7 +17,7 @@ use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed}
 use crate::budget::ConcurrencyLimit;
 use crate::host::propose_command;
 use crate::transfer::MAX_PUT_ATTEMPTS;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
 
 const MAX_COMMIT_ATTEMPTS: u32 = 3;
 /// A group's uploads overlap, so that a hot group is not limited to one object for each round trip.
@@ -80,11 +80,8 @@ impl Uploader {
                 let upload = upload?;
                 let EncodedObject { identity, segment } = &upload.object;
                 // A second copy with a key above a reference list's fence could hold erased bytes.
-                let is_cancelled = || {
-                    is_committed(context, led_group.group, identity.first_segment)
-                        || host.get_write_access() < WriteAccess::Upload
-                };
-                context.upload_object(led_group, *identity, segment, is_cancelled).await.ok()
+                let is_cancelled = || is_committed(context, led_group.group, identity.first_segment);
+                context.upload_object(host, led_group, *identity, segment, is_cancelled).await.ok()
             });
             let mut uploads = pin!(uploads.buffered(MAX_UPLOADS_PER_GROUP));
             while let Some(result) = uploads.next().await {

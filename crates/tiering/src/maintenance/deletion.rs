@@ -14,7 +14,7 @@ use super::references::GapCursor;
 use super::restore_plan::get_segments;
 use super::{GroupTask, MaintenanceError, Result};
 use crate::bucket::MAX_KEYS_PER_REQUEST;
-use crate::{TieringHost, format_object_path};
+use crate::{TieringHost, WriteAccess, format_object_path};
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// `next_index` follows the completed entries, which the last checkpoint may still have.
@@ -108,7 +108,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {
         self.retry_request(async || {
-            self.require_delete_access()?;
+            self.verify_access(WriteAccess::Delete).await?;
             Ok(self.context.bucket.delete_objects(self.led_group.group, keys).await?)
         })
         .await

@@ -255,7 +255,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
     }
 
-    /// Must precede each request that deletes an object or declares one an orphan.
+    /// Must precede each request that deletes an object or declares one an orphan. The last announcement is not
+    /// enough, because a snapshot of the node's memory has it too.
+    async fn verify_access(&self, access: WriteAccess) -> Result<()> {
+        self.require_access(access)?;
+        if !self.host.verify_access(access).await? {
+            return Err(MaintenanceError::Outdated);
+        }
+        self.require_access(access)
+    }
+
     fn require_delete_access(&self) -> Result<()> {
         self.require_access(WriteAccess::Delete)
     }

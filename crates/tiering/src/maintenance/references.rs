@@ -162,7 +162,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 }))
             });
             let bytes = bytes.await?;
-            self.require_access(required_access)?;
+            self.verify_access(required_access).await?;
             Ok(bucket.put_metadata(&build_prefix(bucket, self.led_group.group).join(name), bytes).await?)
         };
         self.retry_request(put_list).await
@@ -178,8 +178,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         } else {
             paths.pop();
         }
+        if paths.is_empty() {
+            return Ok(());
+        }
         self.retry_request(async || {
-            self.require_delete_access()?;
+            self.verify_access(WriteAccess::Delete).await?;
             Ok(bucket.delete_paths(paths.clone()).await?)
         })
         .await

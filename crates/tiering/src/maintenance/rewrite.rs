@@ -7,9 +7,9 @@ use tailwater_streams::{Command, ErasureProgress, GroupHeader, Replacement};
 use tailwater_types::{ObjectDescriptor, Priority};
 
 use super::{GroupTask, MaintenanceError, Result};
+use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
 use crate::transfer::{UploadedObject, decode_footer};
-use crate::{TieringHost, WriteAccess};
 
 /// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
 pub(super) const MAX_REWRITES_PER_GROUP: usize = 8;
@@ -168,8 +168,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         identity: SegmentIdentity,
         segment: &EncodedSegment,
     ) -> Result<UploadedObject<'_>> {
-        let is_cancelled = || self.host.get_write_access() < WriteAccess::Upload;
-        Ok(self.context.upload_object(self.led_group, identity, segment, is_cancelled).await?)
+        Ok(self.context.upload_object(self.host, self.led_group, identity, segment, || false).await?)
     }
 
     /// Returns the whole object, verified against `object`.

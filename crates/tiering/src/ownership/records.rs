@@ -119,6 +119,19 @@ impl<'a> OwnerRecords<'a> {
         }
     }
 
+    /// Returns `expected` if the bucket has it, and otherwise its last heartbeat.
+    pub async fn find_heartbeat(&self, expected: Heartbeat) -> Result<Option<Heartbeat>, RequestError> {
+        if self.0.has_path(&self.build_heartbeat_path(expected)).await? {
+            return Ok(Some(expected));
+        }
+        let list_last = async || Ok(self.list_records().await?.heartbeats.into_iter().max());
+        // The listing of a directory can miss both a heartbeat and its replacement.
+        match list_last().await {
+            Ok(last) if last < Some(expected) => list_last().await,
+            result => result,
+        }
+    }
+
     /// Returns the lineage that ends with `heartbeat`.
     pub async fn load_heartbeat(&self, heartbeat: Heartbeat) -> Result<(Lineage, ObjectMeta), CatalogError> {
         let path = self.build_heartbeat_path(heartbeat);

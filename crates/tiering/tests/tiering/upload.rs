@@ -60,6 +60,18 @@ async fn use_new_key_after_ambiguous_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upload_to_store_that_refuses_create_only_puts() {
+    let mut node = TestNode::start(1, build_config());
+    node.store.state.lock().refuses_put_mode = true;
+    for _ in 0..3 {
+        node.append_bytes(100);
+        node.drain_to_store().await;
+    }
+    assert_eq!(node.get_metrics().upload_failures.get_value(), 1);
+    node.verify_streams().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keep_object_whose_commit_reply_was_lost() {
     for lost_reply_count in [1, 3] {
         let mut node = TestNode::start(1, build_config());

@@ -66,7 +66,7 @@ struct Arbitration<'a> {
     first_heartbeat_time: Option<Instant>,
     /// See [`CheckResult::allows_deletion`].
     allows_deletion: bool,
-    announcement: Option<(CheckResult, Instant)>,
+    announcement: Option<(CheckResult, Heartbeat, Instant)>,
 }
 
 impl OwnershipService {
@@ -325,14 +325,14 @@ impl Arbitration<'_> {
         result: CheckResult,
         lineage: &Lineage,
     ) -> Result<(), CheckError> {
-        if self.announcement.is_none_or(|(announced, _)| announced.ownership != result.ownership) {
+        if self.announcement.is_none_or(|(announced, ..)| announced.ownership != result.ownership) {
             self.commit_lineage(lineage).await?;
         }
         self.announce_ownership(result, lineage);
         Ok(())
     }
 
-    /// An unchanged state is repeated at most once in each report interval.
+    /// An unchanged state and heartbeat are repeated at most once in each report interval.
     fn announce_ownership(&mut self, mut result: CheckResult, lineage: &Lineage) {
         let report_time = self.service.ownership.knowledge.lock().missing_heartbeat_time;
         let has_other_bucket = result.ownership.get_write_access() != WriteAccess::None
@@ -341,12 +341,14 @@ impl Arbitration<'_> {
             result.ownership = Ownership::Contested;
         }
         let interval = get_interval(&self.service.cluster.get_map());
-        if self.announcement.is_none_or(|(announced, time)| announced != result || time.elapsed() >= interval)
-        {
-            self.announcement = Some((result, Instant::now()));
+        let heartbeat = lineage.get_last_heartbeat();
+        if self.announcement.is_none_or(|(last_result, last_heartbeat, time)| {
+            (last_result, last_heartbeat) != (result, heartbeat) || time.elapsed() >= interval
+        }) {
+            self.announcement = Some((result, heartbeat, Instant::now()));
             self.service.ownership.broadcast_ownership_message(OwnershipMessage::Announcement(
                 result,
-                lineage.get_last_heartbeat(),
+                heartbeat,
                 lineage.history.get_branch_id(),
             ));
         }

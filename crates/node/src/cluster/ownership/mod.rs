@@ -5,6 +5,7 @@ mod heartbeat_check;
 mod history;
 mod outdated_copy;
 mod permit;
+mod rollback_check;
 mod session_file;
 
 use std::collections::VecDeque;
@@ -69,6 +70,8 @@ pub(super) enum OwnershipMessage {
     PermitRequest,
     /// With the sender's [`RecoveryFences`].
     Permit(GroupEpochMap),
+    /// From a node that hears no coordinator: the last heartbeat that one has announced to it.
+    LastHeartbeat(Heartbeat),
 }
 
 #[derive(Default)]
@@ -81,6 +84,10 @@ struct OwnershipKnowledge {
     announced_heartbeat: Option<(NodeId, Heartbeat, BranchId)>,
     /// Whether the last check has found the announced heartbeat in this node's bucket.
     has_current_bucket: Option<bool>,
+    /// The latest [`OwnershipMessage::LastHeartbeat`] since the last announcement.
+    peer_heartbeat: Option<Heartbeat>,
+    /// The last result of [`OwnershipService::verify_access`].
+    is_bucket_rolled_back: bool,
     /// When another node last reported [`OwnershipMessage::HeartbeatMissing`].
     missing_heartbeat_time: Option<Instant>,
     /// The sessions that this run, or that of a peer, has been part of.
@@ -183,6 +190,11 @@ impl BucketOwnership {
         self.knowledge.lock().has_shared_bucket()
     }
 
+    /// Returns whether this node's last check has missed the last heartbeat that it knows.
+    pub(crate) fn is_bucket_rolled_back(&self) -> bool {
+        self.knowledge.lock().is_bucket_rolled_back
+    }
+
     /// Suspends deletions until the next announcement. The last one may be from the original of this copy, and
     /// precede the election in which the copy split off.
     pub(crate) fn record_first_leadership(&self) {
@@ -206,6 +218,7 @@ impl BucketOwnership {
             _ if !self.binding.is_catalog_verified() || knowledge.permit != ServingPermit::Granted => {
                 WriteAccess::None
             }
+            _ if knowledge.is_bucket_rolled_back => WriteAccess::None,
             Some(false) => WriteAccess::None,
             Some(true) if knowledge.has_shared_bucket() && !has_recent_conflict => WriteAccess::Delete,
             Some(true) => WriteAccess::Upload,
@@ -288,6 +301,7 @@ impl OwnershipService {
         futures::join!(
             self.ownership.save_local_sessions(),
             self.check_announced_heartbeats(),
+            self.watch_for_rollback(),
             self.run_arbitration(),
             self.request_permits(),
             self.check_own_positions(),
@@ -318,6 +332,7 @@ impl OwnershipService {
                 self.ownership.fences.fence_replicas(&group_epochs);
                 self.ownership.grant_permit();
             }
+            OwnershipMessage::LastHeartbeat(heartbeat) => self.record_peer_heartbeat(heartbeat),
         }
     }
 
@@ -347,7 +362,9 @@ impl OwnershipService {
         self.ownership.set_permit_denied(ownership == Ownership::Superseded);
         if ownership.get_write_access() != WriteAccess::None {
             self.ownership.join_session(heartbeat.session_id);
-            state.knowledge.lock().announced_heartbeat = Some((source, heartbeat, branch_id));
+            let mut knowledge = state.knowledge.lock();
+            knowledge.announced_heartbeat = Some((source, heartbeat, branch_id));
+            knowledge.peer_heartbeat = None;
             state.heartbeat_announced.notify_one();
         }
     }

@@ -8,16 +8,18 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::ClaimError;
 use tailwater_tiering::Ownership;
+use tailwater_types::{ReadRequest, ReadStart};
 use tokio::time::sleep;
 
 use super::{STREAM_COUNT, assert_no_answer, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::membership::grow_cluster;
 use crate::restore::{copy_objects, enable_frequent_erasure};
 use crate::restore_branches::append_and_upload;
 use crate::store_binding::{connect_faulty_store, copy_bucket, wait_until_trimmed};
-use crate::{check_streams, create_streams};
+use crate::{build_name, check_streams, create_streams};
 
-async fn list_paths(store: &InMemory) -> Vec<Path> {
+pub async fn list_paths(store: &InMemory) -> Vec<Path> {
     store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
 }
 
@@ -34,7 +36,7 @@ async fn roll_back_bucket(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process
     (machines, processes, latest_state)
 }
 
-async fn replace_bucket(launcher: &Launcher, state: &InMemory) {
+pub async fn replace_bucket(launcher: &Launcher, state: &InMemory) {
     for path in list_paths(&launcher.object_store).await {
         launcher.object_store.delete(&path).await.unwrap();
     }
@@ -85,6 +87,77 @@ fn keep_hot_copies_of_uploads_to_rolled_back_bucket() {
         replace_bucket(&launcher, &latest_state).await;
         wait_until_trimmed(&processes).await;
         check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+/// With a `hot_retention` of zero, a node drops its copy of an object as soon as it has found it in the bucket.
+#[test]
+fn commit_no_upload_to_rolled_back_bucket_before_verdict() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes, latest_state) = roll_back_bucket(&mut launcher).await;
+        store.state.lock().list_latency = Duration::from_secs(8);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        assert!(!copy_objects(&launcher, 0).await.is_empty());
+        store.state.lock().list_latency = Duration::ZERO;
+        replace_bucket(&launcher, &latest_state).await;
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        wait_until_trimmed(&processes).await;
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+/// One of the running nodes was down when the lost heartbeats were announced.
+#[test]
+fn detect_rollback_without_coordinator() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        let map = processes[&1].node.get_cluster_map().unwrap();
+        let voter_ids: Vec<_> =
+            map.get_group(map.get_metadata_group()).voters.iter().map(|id| id.0).collect();
+        let (client_id, stopped_ids) = (voter_ids[0], &voter_ids[1..]);
+        let outdated_id = (1..=5).find(|id| !voter_ids.contains(id)).unwrap();
+        let has_majority = |&index: &usize| {
+            let voters = &map.get_group(build_name(index).get_group(8)).voters;
+            voters.iter().filter(|id| stopped_ids.contains(&id.0)).count() < 2
+        };
+        let indexes: Vec<_> = (100..140).filter(has_majority).collect();
+        assert!(!indexes.is_empty());
+
+        processes.remove(&outdated_id);
+        let earlier_state = launcher.object_store.fork();
+        create_streams(&processes[&client_id], 40..60).await;
+        sleep(Duration::from_secs(15)).await;
+        processes.retain(|id, _| !stopped_ids.contains(id));
+        let latest_state = launcher.object_store.fork();
+        replace_bucket(&launcher, &earlier_state).await;
+        let process = launcher.start_node(outdated_id, &machines[outdated_id as usize - 1]).unwrap();
+        processes.insert(outdated_id, process);
+        let client = &processes[&client_id];
+        for &index in &indexes {
+            create_streams(client, index..index + 1).await;
+        }
+        sleep(Duration::from_secs(45)).await;
+        let remedies = client.node.get_cluster_status().await.remedies.concat();
+
+        replace_bucket(&launcher, &latest_state).await;
+        wait_until_trimmed(std::slice::from_ref(client)).await;
+        for name in indexes.into_iter().map(build_name) {
+            let start = ReadStart::Beginning;
+            let request = ReadRequest {
+                name: name.clone(),
+                start,
+                max_bytes: 100,
+                renews_ttl: false,
+                subscribes: false,
+            };
+            let result = client.wait_for_router().await.submit_read(request).await;
+            assert_eq!(result.unwrap().unwrap().data, name.as_str());
+        }
+        let expected =
+            format!("last heartbeat, as seen from the nodes {:?}", Vec::from_iter(processes.keys()));
+        assert!(remedies.contains(&expected), "{remedies}");
     });
 }
 

@@ -6,14 +6,16 @@ use tailwater_tiering::Ownership;
 use tailwater_types::{OffsetToken, Operation, Outcome, ReadRequest, ReadStart};
 use tokio::time::{sleep, timeout};
 
+use super::memory_snapshots::{SHORT_GC_INTERVAL, resume_memory_snapshot};
 use super::reachable::start_copies_that_hear_originals;
 use super::{
     STREAM_COUNT, copy_machines, create_cluster_without_heartbeats, create_tiered_cluster, wait_for_ownership,
 };
-use crate::cluster::{Process, run_test};
+use crate::cluster::{Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
 use crate::identity::copy_to_new_machine;
+use crate::restore::copy_objects;
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
@@ -62,6 +64,36 @@ fn refuse_appends_on_copy_that_has_heard_its_original() {
         launcher.clear_faults();
         assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
     });
+}
+
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_memory_snapshot_before_it_reads_bucket() {
+    resume_memory_snapshot(
+        SHORT_GC_INTERVAL,
+        async |_, originals| append_text(&originals[0], "new").await.unwrap(),
+        async |_, copies, _, end| {
+            assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the original's object is deleted")]
+fn keep_upload_that_no_heartbeat_follows_beside_memory_snapshot() {
+    resume_memory_snapshot(
+        SHORT_GC_INTERVAL,
+        async |launcher, originals| {
+            let object_count = copy_objects(launcher, 0).await.len();
+            append_text(&originals[0], "new").await.unwrap();
+            wait_until(async || copy_objects(launcher, 0).await.len() > object_count).await;
+            copy_objects(launcher, 0).await
+        },
+        async |launcher, _, _, objects| {
+            sleep(Duration::from_secs(10)).await;
+            assert!(copy_objects(launcher, 0).await == objects, "the original's object is deleted");
+        },
+    );
 }
 
 /// An idle cluster of release 0.1 sends no request to the bucket, so this test needs no process for it.

@@ -1,0 +1,87 @@
+//! Snapshots that include the memory of all nodes.
+//!
+//! A test is deterministic, so a second run up to the same instant has the memory and the disks of the first.
+
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use tailwater_testkit::FaultyStore;
+use tailwater_tiering::Ownership;
+use tokio::time::sleep;
+
+use super::rollback::{list_paths, replace_bucket};
+use super::{STREAM_COUNT, wait_for_ownership};
+use crate::cluster::{Launcher, Process, run_test};
+use crate::create_streams;
+use crate::restore::copy_objects;
+use crate::restore_branches::append_and_upload;
+use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
+
+/// With this `gc_interval`, a sweep precedes the coordinator's next listing.
+pub const SHORT_GC_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Takes a snapshot, and calls `run_original`. Then calls `run_copy` on the snapshot, with the bucket and the result
+/// that the original has left.
+pub fn resume_memory_snapshot<T>(
+    gc_interval: Duration,
+    run_original: impl AsyncFnOnce(&Launcher, &[Process]) -> T,
+    run_copy: impl AsyncFnOnce(&Launcher, &[Process], &FaultyStore, T),
+) {
+    let start_cluster = async |launcher: &mut Launcher| {
+        launcher.lifecycle.gc_interval = gc_interval;
+        let store = connect_faulty_store(launcher);
+        let (_, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(6)).await;
+        (processes, store, list_paths(&launcher.object_store).await)
+    };
+    let mut original_state: Option<(_, T, InMemory)> = None;
+    run_test(async |mut launcher| {
+        let (processes, _, paths) = start_cluster(&mut launcher).await;
+        let result = run_original(&launcher, &processes).await;
+        original_state = Some((paths, result, launcher.object_store.fork()));
+    });
+    let (original_paths, result, bucket) = original_state.unwrap();
+    run_test(async |mut launcher| {
+        let (processes, store, paths) = start_cluster(&mut launcher).await;
+        assert_eq!(paths, original_paths, "the two runs differ before the snapshot");
+        replace_bucket(&launcher, &bucket).await;
+        run_copy(&launcher, &processes, &store, result).await;
+    });
+}
+
+async fn upload_in_original(launcher: &Launcher, processes: &[Process]) {
+    let object_count = copy_objects(launcher, 0).await.len();
+    append_and_upload(&processes[0], 0..STREAM_COUNT, "original").await;
+    sleep(Duration::from_secs(6)).await;
+    assert!(copy_objects(launcher, 0).await.len() > object_count);
+}
+
+#[test]
+fn delete_nothing_in_memory_snapshot_from_before_last_heartbeat() {
+    resume_memory_snapshot(SHORT_GC_INTERVAL, upload_in_original, async |launcher, processes, _, ()| {
+        let objects = copy_objects(launcher, 0).await;
+        wait_for_ownership(processes, Ownership::Superseded).await;
+        assert_eq!(Vec::from_iter(copy_objects(launcher, 0).await.keys()), Vec::from_iter(objects.keys()));
+    });
+}
+
+#[test]
+fn overwrite_nothing_in_memory_snapshot() {
+    resume_memory_snapshot(
+        Duration::from_secs(600),
+        upload_in_original,
+        async |launcher, processes, store, ()| {
+            let objects = copy_objects(launcher, 0).await;
+            store.state.lock().list_latency = Duration::from_secs(20);
+            store.state.lock().puts.clear();
+            append_and_upload(&processes[0], 0..STREAM_COUNT, "copy").await;
+            assert!(store.state.lock().puts.iter().any(|(path, _)| objects.contains_key(path)));
+            let later_objects = copy_objects(launcher, 0).await;
+            for (path, bytes) in &objects {
+                assert!(later_objects.get(path) == Some(bytes), "{path} has changed");
+            }
+        },
+    );
+}
