@@ -524,3 +524,24 @@ Not yet checked by somebody else. Since 251626d the wire version is 4, so the tw
 
 Not yet checked by somebody else. 4e91c7a gives the tests of corrupt files and `read_cold_and_hot_bytes_in_one_response` a longer flush interval, so that
 [no upload removes the bytes that they corrupt or read](bugs/disk-fault-tests-depend-on-time-of-day.md). Their faults, limits and assertions are unchanged.
+
+## The renewal of creation tokens
+
+Not yet checked by somebody else. All are in d4cb417.
+
+| Test | Change |
+|---|---|
+| `create_at_most_one_stream_for_each_token` | Its proof that the history has evicted a removal sends a token without its segment, because a whole one is now renewed. The late attempts are unchanged |
+| `accept_token_of_unused_name_after_many_removals` | This expected failure is replaced by a test on processes |
+| `explain_invalid_handshakes_and_keep_serving`, `close_peer_connection_that_sends_garbage` | Their corrupt frames have wire version 5. The second still had version 2, and so no longer reached the frame parser |
+| `refuse_unknown_format_version` of the replica store | The unknown version is 5 |
+
+## Deleted scripts, run again
+
+Three fixed bugs have only component tests. Their last scripts were taken from the history, and run unchanged on a release build of 8e4b1c5, on four cores of a machine with a load average of about 60.
+
+| Script | Result |
+|---|---|
+| `bad_sector_in_compaction_stops_node.py` | In 3 of 3 runs, the node quarantined its rows and kept running. The script had shown its bug only in some runs |
+| `long_names_exceed_memory_budget.py` | A peak of 440 of 512 MiB, in one run. The load generator exited with status 1, which the script does not judge |
+| `stalled_store_delays_cold_read_refusal.py` | 503 after 8.0 s through each node, and 503 for the old retry, in one run |

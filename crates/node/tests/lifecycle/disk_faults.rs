@@ -305,6 +305,40 @@ fn erase_mostly_deleted_object_on_nearly_full_disk_that_holds_the_bucket() {
     });
 }
 
+/// Expected to fail: see journal/bugs/erasure-waits-for-disk-space.md.
+#[test]
+#[should_panic(expected = "a deleted object waits behind a rewrite that does not fit")]
+fn erase_deleted_object_behind_mostly_live_one_on_nearly_full_disk() {
+    run_test(async |mut launcher| {
+        crate::restore::enable_frequent_erasure(&mut launcher);
+        (launcher.store_url, launcher.seed_count) = ("file:///bucket", 1);
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        process.node.initialize_cluster(1, Some(1)).await.unwrap();
+        let (router, mut generator) = (process.wait_for_router().await, StdRng::seed_from_u64(1));
+        let get_bucket_bytes =
+            async || copy_objects(&launcher, 0).await.values().map(Bytes::len).sum::<usize>();
+        // The first object holds streams 0 and 1, and the second, which is too large for a merge, stream 2.
+        for (indexes, byte_count) in [(0..2, 100_000), (2..3, 400_000)] {
+            let (name, mut data) = (build_name(indexes.end - 1), vec![0; byte_count]);
+            generator.fill_bytes(&mut data);
+            create_streams(&process, indexes).await;
+            router.submit_write(name, build_append(data)).await.unwrap();
+            wait_until(async || get_bucket_bytes().await > byte_count).await;
+        }
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + (8 << 20));
+        sleep(Duration::from_secs(1)).await;
+        for index in [0, 2] {
+            router.submit_write(build_name(index), Operation::Delete).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        let was_erased = get_bucket_bytes().await < 200_000;
+        machine.disk.set_capacity(u64::MAX);
+        wait_until(async || get_bucket_bytes().await < 200_000).await;
+        assert!(was_erased, "a deleted object waits behind a rewrite that does not fit");
+    });
+}
+
 /// The bucket keeps the first run's WAL position, so the third run must still know the first.
 #[test]
 fn lead_as_sole_voter_after_a_run_on_a_full_disk() {
