@@ -11,8 +11,8 @@ export interface ChatResponse extends ResponseHistory {
   /** The incarnation in the offsets of `stream`, once a read has had one. */
   incarnation: number | undefined;
   isClosed: boolean;
-  /** Set by `cancelResponse`. The response may still complete before the closure reaches a node. */
-  isCancelled: boolean;
+  /** The signals of the unfinished reads, and of the resumptions that have interrupted one. */
+  readonly readSignals: Set<AbortSignal>;
   /** Whether an absent `continuedMessage` means that the response starts a message. */
   isOriginKnown: boolean;
   /** The chat of the last read. */
@@ -52,6 +52,16 @@ export function recordStoppedCalls(response: ChatResponse): void {
     response.stoppedCallIds.add(id);
 }
 
+/**
+ * Records that a chat expects the rest of `response` until `signal` aborts. The SDK aborts a resumption directly
+ * before it calls `reconnectToStream` for the next, which must still find the signal.
+ */
+export function addReadSignal({ readSignals }: ChatResponse, signal: AbortSignal): void {
+  if (signal.aborted) return;
+  readSignals.add(signal);
+  signal.addEventListener("abort", () => queueMicrotask(() => readSignals.delete(signal)));
+}
+
 export class ResponseRead implements ChatView {
   readonly #cancellation = new AbortController();
   /** Aborted when the SDK no longer processes this read's chunks. */
@@ -69,6 +79,7 @@ export class ResponseRead implements ChatView {
     const { chatId, isResumption, abortSignal, getMessages } = options;
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
+    addReadSignal(response, this.#signal);
     if (isResumption && !getMessages) this.#search = new ChatSearch(chatId, "submitted");
   }
 
@@ -107,7 +118,10 @@ export class ResponseRead implements ChatView {
     const signal = AbortSignal.any([this.#signal, this.#replacement.signal]);
     try {
       for await (const chunk of this.#readChunks(signal)) {
-        if (chunk.type === "error") await this.#endReplacedReadBeforeError();
+        if (chunk.type === "error") {
+          this.response.readSignals.clear();
+          await this.#endReplacedReadBeforeError();
+        }
         yield chunk;
         signal.throwIfAborted();
       }
@@ -118,6 +132,8 @@ export class ResponseRead implements ChatView {
       throw error;
     } finally {
       this.#search?.endSearch();
+      if (signal.aborted) this.response.readSignals.delete(this.#signal);
+      else this.response.readSignals.clear();
       if (this.#replacedRead) this.#replacedRead.#replacementEnd.resolve();
       if (this.response.initialRead?.read === this) this.response.initialRead = undefined;
     }
@@ -149,10 +165,11 @@ export class ResponseRead implements ChatView {
       if (closeReason === "cancelled") data.push({ type: "abort" });
       if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });
       response.isClosed ||= closeReason !== undefined;
+      response.isCancelled ||= closeReason === "cancelled";
       response.incarnation = Number.parseInt(offset, 10);
       yield* replay.convertMessages(data, `${stream.name}@${response.incarnation}`);
       if (closeReason) yield* replay.convertEnd();
-      if (closeReason === "cancelled" || (closeReason && response.isCancelled)) {
+      if (closeReason && response.isCancelled) {
         // An output that has arrived during the read has started no request.
         response.stoppedCallIds.clear();
         recordStoppedCalls(response);

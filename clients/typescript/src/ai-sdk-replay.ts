@@ -47,6 +47,8 @@ export interface ChatView {
 export interface ResponseHistory {
   /** The assistant message that the response extends, as it was before the response. */
   continuedMessage: UIMessage | undefined;
+  /** Set by `cancelResponse`, after which the response may still complete, and by a closure as `cancelled`. */
+  isCancelled: boolean;
   /** The calls that a read has passed to the SDK. */
   readonly toolCalls: Map<string, ToolCall>;
 }
@@ -75,6 +77,14 @@ function buildRestoringChunks(parts: Part[], messageId: string): UIMessageChunk[
 function buildToolPart({ type: _, toolName, dynamic, providerMetadata, ...fields }: ToolCallChunk): Part {
   const kind = dynamic ? { type: "dynamic-tool", toolName } : { type: `tool-${toolName}` };
   return { ...kind, ...fields, state: "input-available", callProviderMetadata: providerMetadata } as Part;
+}
+
+/** Returns chunks that give the call's part its input, but for which the SDK does not call `onToolCall`. */
+function buildInputChunks({ input, ...fields }: ToolCallChunk): UIMessageChunk[] {
+  return [
+    { ...fields, type: "tool-input-start" },
+    { type: "tool-input-delta", toolCallId: fields.toolCallId, inputTextDelta: JSON.stringify(input) ?? "" },
+  ];
 }
 
 function findToolParts(message: UIMessage | undefined, toolCallId: string): Part[] {
@@ -220,8 +230,11 @@ export class ResponseReplay {
     if (isLastChunk) this.#callCounts.set(toolCallId, callCount + 1);
     const callKey = `${callCount} ${toolCallId}`;
     const call = this.history.toolCalls.get(callKey);
-    if (!call?.isDelivered())
-      return [chunk.type === "tool-input-available" ? this.#trackDelivery(callKey, chunk, index) : chunk];
+    if (!call?.isDelivered()) {
+      if (chunk.type !== "tool-input-available") return [chunk];
+      if (this.history.isCancelled && !chunk.providerExecuted) return buildInputChunks(chunk);
+      return [this.#trackDelivery(callKey, chunk, index)];
+    }
     // The part has the position of the call's first chunk.
     if (this.#restoredCallKeys.has(callKey)) return [];
     this.#restoredCallKeys.add(callKey);

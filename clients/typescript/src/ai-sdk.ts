@@ -8,6 +8,7 @@ import {
   type UIMessageChunk,
 } from "ai";
 import {
+  addReadSignal,
   buildAbortError,
   type ChatResponse,
   listRunningCallIds,
@@ -140,6 +141,19 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
   return metadata !== undefined && Number.parseInt(metadata.nextOffset, 10) !== incarnation;
 }
 
+/**
+ * Returns the response that the chat was still reading, if its stream exists. A resumption must continue it even
+ * if the route names none, because the SDK would drop its rest, or take the chat for idle during a tool call.
+ */
+async function findUnreadResponse(chat: ChatState, signal?: AbortSignal): Promise<ChatResponse | undefined> {
+  const { response } = chat;
+  if (!response?.readSignals.size || isSuperseded(chat, response)) return undefined;
+  const metadata = await response.stream.getMetadata(signal && { signal });
+  const incarnation = metadata && Number.parseInt(metadata.nextOffset, 10);
+  const isStored = metadata && incarnation === (response.incarnation ?? incarnation);
+  return isStored && response.readSignals.size > 0 ? response : undefined;
+}
+
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
   response.isCancelled = true;
   recordStoppedCalls(response);
@@ -183,13 +197,15 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     options: ReconnectOptions<M>,
   ): Promise<ReadableStream<UIMessageChunk> | null> {
     const chat = this.#getChat(options.chatId);
+    const { abortSignal } = options;
+    if (abortSignal && chat.response?.readSignals.size) addReadSignal(chat.response, abortSignal);
     for (;;) {
       const { sendRequest } = chat;
-      const response = await this.#findResponse(chat, options);
+      let response = await this.#findResponse(chat, options);
+      if (!response || isSuperseded(chat, response)) response = await findUnreadResponse(chat, abortSignal);
       // After a send during the lookup, `response` can be one that the chat has already received.
       if (chat.sendRequest !== sendRequest) continue;
-      if (!response || isSuperseded(chat, response)) return null;
-      return this.#createRead(response, options, true).createStream();
+      return response ? this.#createRead(response, options, true).createStream() : null;
     }
   }
 
@@ -240,6 +256,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       incarnation: undefined,
       isClosed: false,
       isCancelled: false,
+      readSignals: new Set(),
       isOriginKnown: false,
       continuedMessage: undefined,
       chat: undefined,

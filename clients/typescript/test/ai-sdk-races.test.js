@@ -31,7 +31,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   /** Sends a message, and appends `chunks` to its response. Without `laterRouteGate`, later responses fail. */
   async function startChat(
     chunks,
-    { nodeFetch, chatSdk = sdk, laterRouteGate, resumptionGate, ...options } = {},
+    { nodeFetch, chatSdk = sdk, laterRouteGate, resumptionGate, omitsClosedResponse, ...options } = {},
   ) {
     const streams = [];
     const answerRoute = async (_, { method }) => {
@@ -40,6 +40,8 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
         await stream.create({ contentType: "application/json" });
         if (streams.push(stream) > 1) await (laterRouteGate ?? stream.close("failed"));
       }
+      if (method !== "POST" && omitsClosedResponse && (await streams.at(-1).getMetadata()).closeReason)
+        return new Response(null, { status: 204 });
       const answer = Response.json({ stream: streams.at(-1).name });
       if (method !== "POST" && resumptionGate) await Object.assign(resumptionGate, { isAwaited: true });
       return answer;
@@ -101,6 +103,87 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       await chat.sendMessage();
       assert.equal(streams.length, 2);
     });
+  }
+
+  for (const isLocal of [false, true]) {
+    await context.test(`no client tool starts after a cancellation, isLocal = ${isLocal}`, async () => {
+      const [callIds, toolGate] = [[], createGate()];
+      const onToolCall = ({ toolCall }) => callIds.push(toolCall.toolCallId) && toolGate;
+      const { chat, completion, producer, streams, createChat } = await startChat([], { onToolCall });
+      const serverOutput = { type: "tool-output-available", toolCallId: "c", output: "c" };
+      const calls = ["a", "b", "c"].map((id) => ({ ...buildCall(id), input: { id } }));
+      await Promise.all([...START_CHUNKS, ...calls, serverOutput].map((chunk) => producer.append(chunk)));
+      await waitUntil("the first call runs", () => callIds.length === 1);
+      await (isLocal ? chat.transport.cancelResponse(chat.id) : streams[0].close("cancelled"));
+      const cancelledChat = isLocal ? chat : createChat();
+      if (isLocal) toolGate.resolve();
+      const end = isLocal ? completion : cancelledChat.resumeStream();
+      await waitUntil(
+        "the read has an outcome",
+        () => callIds.length > 1 || cancelledChat.lastMessage?.parts.at(-1)?.output,
+      );
+      assert.deepEqual(callIds, ["a"]);
+      await end;
+      const inputs = cancelledChat.lastMessage.parts.flatMap(({ input }) => input?.id ?? []);
+      assert.deepEqual(inputs, ["a", "b", "c"]);
+      toolGate.resolve();
+    });
+  }
+
+  await context.test(
+    "a resumption during a finished response's tool call sends its output once",
+    async () => {
+      const toolGate = createGate();
+      let [callCount, readCount] = [0, 0];
+      const onToolCall = async () => {
+        callCount++;
+        await toolGate;
+        addOutput(chat, "a");
+      };
+      const { chat, completion, producer, streams } = await startChat([...START_CHUNKS, buildCall("a")], {
+        nodeFetch: (url, request) =>
+          fetch(url, request).finally(() => request.method === "GET" && readCount++),
+        omitsClosedResponse: true,
+        onToolCall,
+        sendAutomaticallyWhen,
+      });
+      await producer.pipeFrom([{ type: "finish-step" }, { type: "finish" }]);
+      await waitUntil("the call runs", () => callCount === 1);
+      const resumption = chat.resumeStream();
+      await waitUntil("the resumption has an outcome", () => readCount > 1 || chat.status === "ready");
+      assert.notEqual(chat.status, "ready");
+      toolGate.resolve();
+      await Promise.all([completion, resumption]);
+      assert.deepEqual([callCount, streams.length, getOutputs(chat)], [1, 2, ["a"]]);
+    },
+  );
+
+  for (const isStopped of [false, true]) {
+    await context.test(
+      `resumptions after the end of an unread response, isStopped = ${isStopped}`,
+      async () => {
+        let linkGate;
+        /** Delays the bytes of reads while `linkGate` is set. */
+        const nodeFetch = async (url, request) => {
+          const response = await fetch(url, request);
+          const transform = async (bytes, controller) => controller.enqueue((await linkGate) ?? bytes);
+          return new Response(response.body?.pipeThrough(new TransformStream({ transform })), response);
+        };
+        const options = { nodeFetch, omitsClosedResponse: true };
+        const { producer, createChat } = await startChat(buildText("One."), options);
+        const chat = createChat();
+        chat.resumeStream();
+        await waitForText(chat, "One.");
+        linkGate = createGate();
+        await producer.pipeFrom(buildText("Two."));
+        if (isStopped) await chat.stop();
+        const resumptions = [chat.resumeStream(), chat.resumeStream()];
+        linkGate.resolve();
+        await Promise.all(resumptions);
+        assert.deepEqual([chat.status, chat.getResponseText()], ["ready", isStopped ? "One." : "One.Two."]);
+        assert.equal(await chat.transport.reconnectToStream({ chatId: chat.id }), null);
+      },
+    );
   }
 
   await context.test("a resumption that overlaps a send repeats no tool call", async () => {
