@@ -1,7 +1,9 @@
 import asyncio
 import time
+from contextlib import suppress
 
 import pytest
+from aiohttp import web
 from support import HttpProxy
 
 from tailwater import AsyncClient, Client, StreamClosedError, TailwaterError
@@ -49,6 +51,26 @@ def test_keep_stream_open_inside_blocking_with_block(endpoints):
         assert stream.get_info().close_reason == "completed"
         with pytest.raises(StreamClosedError):
             stream.renew_writer_timeout()
+
+
+@pytest.mark.parametrize("status", [401, 404])
+async def test_renew_after_refused_renewal(endpoints, status):
+    refusals, has_renewed = [web.Response(status=status)], asyncio.Event()
+
+    async def refuse_first_renewal(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers:
+            if refusals:
+                return refusals.pop()
+            has_renewed.set()
+        return await forward_request()
+
+    async with HttpProxy(endpoints[0], refuse_first_renewal) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream(f"refused-renewal/{status}")
+        await stream.create(writer_timeout_seconds=4)
+        # On a busy machine, the timeout can still close the stream.
+        with suppress(StreamClosedError):
+            async with stream.create_producer():
+                await asyncio.wait_for(has_renewed.wait(), 20)
 
 
 async def test_stop_renewals_when_producer_fails(endpoints):

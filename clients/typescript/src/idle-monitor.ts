@@ -60,7 +60,8 @@ export class IdleMonitor {
   #knownActivityTime = 0;
   #probeCount = 0;
   #renewerCount = 0;
-  #supportsRenewals = true;
+  /** The number of next probes that are `HEAD` requests, because a renewal was refused as invalid. */
+  #skippedRenewalCount = 0;
   #isClosureWatched = false;
   #isScheduled = false;
   readonly #stop = new Abortable();
@@ -137,9 +138,10 @@ export class IdleMonitor {
       this.#scheduleProbe();
     };
     try {
-      if (this.#renewerCount > 0 && this.#supportsRenewals) {
+      if (this.#renewerCount > 0 && this.#skippedRenewalCount === 0) {
         await this.batcher.sendAppend(source, undefined, "");
       } else {
+        if (this.#skippedRenewalCount > 0) this.#skippedRenewalCount--;
         const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
         await source.connection.sendRequest(request, (headers) => {
           rejectReplacement(source, headers);
@@ -149,7 +151,9 @@ export class IdleMonitor {
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
       if (!(error instanceof ResponseError) || this.#stop.isAborted()) return;
-      if (error.status === 400) this.#supportsRenewals = false;
+      // Only a node's refusal shows that the cluster does not support renewals.
+      if (error.status === 400)
+        this.#skippedRenewalCount = error.code === "http_error" ? 1 : Number.POSITIVE_INFINITY;
       if ([404, 409, 410].includes(error.status)) source.abort(error);
     }
   }

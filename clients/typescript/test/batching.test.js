@@ -116,7 +116,8 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
       const items = isBatch(url) ? parseBatch(request.body) : [request.headers];
       if (!/stream-keep-alive/i.test(JSON.stringify(items))) return fetch(url, request);
       refusalCount += items.length;
-      return new Response("", { status: 400 });
+      const headers = { "Content-Type": "application/problem+json" };
+      return new Response(JSON.stringify({ code: "invalid_header" }), { status: 400, headers });
     };
     const { streams, producers } = await createProducers("renewals", 10, { fetch: refuseRenewal });
     const results = producers.map((producer) =>

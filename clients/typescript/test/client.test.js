@@ -243,6 +243,17 @@ test("client", TEST_OPTIONS, async (context) => {
     await completion;
   });
 
+  await context.test("renews the writer timeout after a refused renewal", async () => {
+    let renewalCount = 0;
+    const refuseFirstRenewal = async (url, request) =>
+      request.headers["Stream-Keep-Alive"] && ++renewalCount === 1
+        ? new Response(null, { status: 400 })
+        : fetch(url, request);
+    const stream = new Client({ endpoints, fetch: refuseFirstRenewal }).getStream("renewal/refused");
+    await stream.create();
+    await stream.createProducer().keepAlive(waitUntil("a renewal follows", () => renewalCount > 1));
+  });
+
   await context.test("renews the writer timeout during a slow append", async () => {
     const renewalGate = createGate();
     const delayAppend = async (url, request) => {

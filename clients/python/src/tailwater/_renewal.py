@@ -3,13 +3,12 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from ._cluster import logger
 from ._connection import Connection
-from ._errors import RetryTimeoutError, TailwaterError
+from ._errors import ABSENT_CODES, TailwaterError
 from ._incarnation import add_condition
 from ._protocol import StreamInfo, build_stream_path, parse_offset, parse_stream_info
 from ._transport import Request
@@ -17,6 +16,7 @@ from ._transport import Request
 # An idle producer is noticed within two checks, which leaves half of the timeout for retries.
 CHECKS_PER_TIMEOUT = 4
 MIN_WRITER_TIMEOUT_SECONDS = 1
+FINAL_CODES = (*ABSENT_CODES, "stream_closed", "client_closed")
 
 
 class Creation(NamedTuple):
@@ -33,7 +33,7 @@ def build_renewal_request(name: str) -> Request:
 
 @dataclass(slots=True)
 class Renewer:
-    """Ends if the stream has no writer timeout, or refuses a request. It has a task only during a request."""
+    """Ends if the stream has ended or has no writer timeout. It has a task only during a request."""
 
     connection: Connection
     get_incarnation: Callable[[], Awaitable[str | None]]
@@ -67,17 +67,17 @@ class Renewer:
     async def _send_requests(self, is_idle: bool) -> None:
         connection, name = self.connection, self.connection.name
         try:
-            with suppress(RetryTimeoutError):
-                self.info = self.info or await connection.send_request(
-                    Request("HEAD", build_stream_path(name), {}),
-                    lambda headers, _: parse_stream_info(name, headers),
-                )
-                if is_idle and self.info.writer_timeout_seconds:
-                    incarnation = await self.get_incarnation()
-                    request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
-                    await connection.send_request(request, lambda headers, _: parse_offset(headers))
+            self.info = self.info or await connection.send_request(
+                Request("HEAD", build_stream_path(name), {}),
+                lambda headers, _: parse_stream_info(name, headers),
+            )
+            if is_idle and self.info.writer_timeout_seconds:
+                incarnation = await self.get_incarnation()
+                request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
+                await connection.send_request(request, lambda headers, _: parse_offset(headers))
         except TailwaterError as error:
+            logger.info("the writer timeout of stream %r was not renewed: %r", name, error)
             # If the stream is closed or deleted, the producer's next append reports that.
-            logger.info("the writer timeout is no longer renewed: %r", error)
-        else:
-            self.schedule_check()
+            if error.code in FINAL_CODES:
+                return
+        self.schedule_check()
