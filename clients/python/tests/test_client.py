@@ -168,7 +168,8 @@ def test_send_no_retry_before_retry_after(endpoints, stream, code):
     ports = []
 
     async def refuse_request(request, _):
-        ports.append(request.url.port)
+        if "producer-fence" not in request.headers:
+            ports.append(request.url.port)
         headers = {"Retry-After": "3600", "Content-Type": "application/problem+json"}
         return httpx.Response(503, headers=headers, json={"code": code, "detail": "", "status": 503})
 

@@ -1,7 +1,7 @@
 """Attempts that a node executes after the client has abandoned them, and names that are used again."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 from urllib.parse import quote
 
 import httpx
@@ -9,6 +9,7 @@ import pytest
 from support import HttpProxy, collect_text, get_urls, run_cluster
 
 from tailwater import AsyncClient, ProducerIdentity, RetryPolicy, RetryTimeoutError, TailwaterError
+from tailwater._fences import get_fences
 
 pytestmark = pytest.mark.anyio
 
@@ -18,6 +19,8 @@ class DelayingTransport(httpx.AsyncHTTPTransport):
 
     delay_count = 0
     on_delay = None
+    refusal = None
+    """The status and the error code for a copy of each delayed request."""
     exempt_methods = ("GET", "HEAD")
 
     def __init__(self):
@@ -34,6 +37,8 @@ class DelayingTransport(httpx.AsyncHTTPTransport):
         self.delayed_requests.append(request)
         if self.on_delay:
             await self.on_delay()
+        if self.refusal:
+            return httpx.Response(self.refusal[0], headers={"stream-error-code": self.refusal[1]})
         raise httpx.ReadTimeout("the request is delayed")
 
     async def deliver_first_request(self):
@@ -208,6 +213,70 @@ async def test_fence_failed_producer_through_other_endpoints(endpoints, transpor
         assert await read_state(stream) == ("old text one", None)
         await transport.deliver_first_request()
         assert await read_state(stream) == ("old text one", None)
+
+
+@asynccontextmanager
+async def fail_write(
+    endpoints, transport, name, send_write=lambda producer: producer.append(" two"), **options
+):
+    """Yields a producer whose write has failed. `transport` still delays its fence."""
+    policy = RetryPolicy()
+    async with transport.create_client(endpoints, policy=policy) as client:
+        producer = client.get_stream(name).create_producer(**options)
+        await producer.append(" one")
+        object.__setattr__(policy, "retry_timeout", 0)
+        transport.delay_count = float("inf")
+        with pytest.raises(TailwaterError):
+            await send_write(producer)
+        object.__setattr__(policy, "retry_timeout", 60)
+        yield producer
+
+
+@pytest.mark.parametrize("refusal", [(503, "no_leader"), (401, "token_expired")], ids=["503", "401"])
+async def test_fence_append_whose_copy_was_refused(endpoints, transport, handles, refusal):
+    transport.refusal = refusal
+    async with fail_write(endpoints, transport, handles[0].name):
+        assert await read_state(handles[1]) == ("old text one", None)
+        await transport.deliver_first_request()
+        assert await read_state(handles[1]) == ("old text one", None)
+
+
+async def test_read_after_refused_append_without_write_token(endpoints, transport, handles):
+    transport.refusal = (401, "token_expired")
+    async with fail_write(endpoints, transport, handles[0].name):
+        assert await read_state(handles[0]) == ("old text one", None)
+
+
+async def test_fence_failed_producer_before_listing(endpoints, transport, handles):
+    name = handles[0].name
+    async with fail_write(endpoints, transport, name), AsyncClient(endpoints) as client:
+        streams = [info async for info in client.list_streams(name[:-1])]
+        await transport.deliver_first_request()
+        assert [info async for info in client.list_streams(name[:-1])] == streams
+
+
+async def test_fence_failed_closure_in_background(endpoints, transport, handles):
+    async with fail_write(endpoints, transport, handles[0].name, lambda producer: producer.close()):
+        transport.delay_count = 0
+        for fence in get_fences(handles[0].name):
+            await asyncio.gather(*fence.background_tasks)
+        await transport.deliver_first_request()
+        assert await read_state(handles[1]) == ("old text one", None)
+
+
+@pytest.mark.parametrize("case", ["stored", "fenced", "identity"])
+async def test_repeat_failed_closure(endpoints, transport, handles, case):
+    identity = ProducerIdentity("writer", 0) if case == "identity" else None
+    async with fail_write(
+        endpoints, transport, handles[0].name, lambda producer: producer.close(), identity=identity
+    ) as producer:
+        if case == "stored":
+            await transport.deliver_first_request()
+        if case != "identity":
+            await read_state(handles[1])
+        transport.delay_count = 0
+        await producer.close()
+        assert await read_state(handles[1]) == ("old text one", "completed")
 
 
 async def test_fence_unanswered_append_when_client_closes(endpoints, transport, handles):

@@ -192,7 +192,12 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
 
   /** `append` is the first unacknowledged one. If it can never be stored, neither can its successors. */
   #applyFailure(append: Append): void {
-    if (!append.retryState?.isOutcomeUnknown) this.#setNeedsFence(false);
+    const { retryState } = append;
+    if (!retryState?.isOutcomeUnknown) {
+      if (this.#needsFence && retryState?.mayHaveAcceptedCopy)
+        startFence(this.connection, this.buildFenceRequest(), { isOptional: true });
+      this.#setNeedsFence(false);
+    }
     this.abort(append.failure?.error);
   }
 

@@ -7,7 +7,7 @@
 import type { Connection } from "./connection.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
 import { fetchNameState, parseIncarnation } from "./incarnation.js";
-import { buildStreamPath, getStoredName } from "./protocol.js";
+import { buildStreamPath, getAddressableName, getStoredName } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { startBackgroundTimer } from "./signals.js";
@@ -19,15 +19,17 @@ interface Fence {
   /** The failed producer's connection. */
   readonly connection: Connection;
   readonly request: HttpRequest;
+  /** Whether every attempt was refused, so that a read proceeds if no token allows the fence. */
+  readonly isOptional: boolean;
 }
 
 const fencesByName = new SetMap<string, Fence>();
 /** The fences that each client sends in the background, one at a time. */
 const backgroundQueues = new SetMap<Transport, Fence>();
 
-export function startFence(connection: Connection, request: HttpRequest): void {
+export function startFence(connection: Connection, request: HttpRequest, { isOptional = false } = {}): void {
   const { name, transport } = connection;
-  const fence = { connection, request };
+  const fence = { connection, request, isOptional };
   fencesByName.addValue(getStoredName(name), fence);
   backgroundQueues.addValue(transport, fence);
   if (backgroundQueues.getValues(transport).size === 1) void sendBackgroundFences(transport);
@@ -50,7 +52,16 @@ export async function completeFences(
   }
 }
 
+/** Like `completeFences`, for every stream whose stored name starts with `prefix`. */
+export async function completePrefixFences(connection: Connection, prefix: string, signal?: AbortSignal) {
+  await undefined;
+  for (const name of fencesByName.getKeys()) {
+    if (name.startsWith(prefix)) await completeFences(connection, signal, getAddressableName(name));
+  }
+}
+
 async function completeFence(fence: Fence, connection: Connection, signal?: AbortSignal): Promise<void> {
+  if (fence.isOptional) return tryOptionalFence(fence, connection, signal);
   for (const sender of new Set([connection, fence.connection])) {
     try {
       return await sendFence(fence, sender, new RetryState(sender, signal), signal);
@@ -62,6 +73,17 @@ async function completeFence(fence: Fence, connection: Connection, signal?: Abor
   if (await hasIncarnationEnded(fence, connection, signal)) return;
   const detail = "a failed producer of this stream must be fenced first, with a token that allows writing";
   throw new ResponseError("fence_unauthorized", detail, 401, new Headers());
+}
+
+async function tryOptionalFence(fence: Fence, connection: Connection, signal?: AbortSignal): Promise<void> {
+  try {
+    await sendFence(fence, connection, new RetryState(connection, signal), signal);
+  } catch (error) {
+    if (!(error instanceof ResponseError)) throw error;
+    // A single attempt, because the producer's endpoints or its token provider may have failed permanently.
+    const retryState = new RetryState(fence.connection, signal, undefined, -1);
+    await sendFence(fence, fence.connection, retryState, signal).catch(() => signal?.throwIfAborted());
+  }
 }
 
 /** Whether the failed producer's incarnation is closed, deleted or replaced. */
@@ -96,7 +118,7 @@ async function isSameCluster(fence: Fence, connection: Connection, signal?: Abor
   const { endpoints, clusterId } = fence.connection.transport;
   const { transport } = connection;
   if (transport.endpoints.sharesUrl(endpoints)) return true;
-  if (!transport.clusterId) await fetchNameState(connection, connection.name, signal);
+  if (!transport.clusterId) await fetchNameState(connection, fence.connection.name, signal);
   return clusterId !== undefined && transport.clusterId === clusterId;
 }
 

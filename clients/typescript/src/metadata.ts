@@ -2,7 +2,7 @@
 
 import type { Connection } from "./connection.js";
 import { isAbsentStream } from "./errors.js";
-import { completeFences } from "./fences.js";
+import { completeFences, completePrefixFences } from "./fences.js";
 import { parseIncarnation } from "./incarnation.js";
 import {
   buildStreamPath,
@@ -87,6 +87,7 @@ export async function* listStreams(
 ): AsyncGenerator<StreamMetadata> {
   let cursor = after?.endsWith("//") ? getStoredName(after) : (after ?? null);
   do {
+    await completePrefixFences(connection, prefix, signal);
     const query = { prefix, limit: `${pageSize}`, ...(cursor && { after: cursor }) };
     const page: { streams: ListEntry[]; next_after: string | null } = await connection.sendRequest(
       { method: "GET", path: "/v1/streams", query, signal, isLongRunning: true },

@@ -3,7 +3,7 @@
 import { IdleTimeoutError } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
-import { ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
+import { hasErrorCode, ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
 import { sleep } from "./signals.js";
 
@@ -21,6 +21,13 @@ export function isRetryable(error: unknown): boolean {
 /** Whether the retryable `error` proves that its attempt has no effect. A proxy's status does not. */
 function isDefiniteRefusal(error: unknown): boolean {
   return error instanceof ResponseError && [429, 503].includes(error.status) && error.code !== "http_error";
+}
+
+/** Whether a node has refused an attempt that another node, or the same one earlier, may have accepted. */
+function isTransientRefusal(error: unknown): boolean {
+  return (
+    isDefiniteRefusal(error) || ["token_expired", "token_invalid"].some((code) => hasErrorCode(error, code))
+  );
 }
 
 /** Whether Node.js has failed to connect. */
@@ -43,6 +50,8 @@ export class RetryState {
   timeoutCount = 0;
   /** Whether a node may have executed a failed attempt, or may yet execute it. */
   isOutcomeUnknown = false;
+  /** Whether a node may execute a copy of a refused attempt, which a browser or a proxy has sent by itself. */
+  mayHaveAcceptedCopy = false;
   #failureCount = 0;
   #retryAfterMs = 0;
   #hasRefreshedToken = false;
@@ -73,17 +82,18 @@ export class RetryState {
     const { transport } = this.connection;
     try {
       this.signal?.throwIfAborted();
+      this.mayHaveAcceptedCopy ||= isTransientRefusal(error);
       const isTokenRefused = error instanceof ResponseError && error.status === 401;
       if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {
         this.#hasRefreshedToken = true;
         return;
       }
+      // A refreshed token can expire during an outage, or before the resend after a sequence gap.
+      this.#hasRefreshedToken = false;
       if (!isRetryable(error)) throw error;
       // A custom `fetch` can have repeated the request by itself.
       const isUnsent = !transport.options.fetch && isRefusedConnection(error);
       this.isOutcomeUnknown ||= !isUnsent && !isDefiniteRefusal(error);
-      // A refreshed token can expire during an outage.
-      this.#hasRefreshedToken = false;
       if (error instanceof IdleTimeoutError) this.timeoutCount++;
       transport.endpoints.advanceFrom(endpoint);
       const delayMs = this.#takeDelayMs(error);

@@ -4,6 +4,10 @@ const EMPTY_SET: ReadonlySet<never> = new Set();
 export class SetMap<K, V> {
   readonly #sets = new Map<K, Set<V>>();
 
+  getKeys(): K[] {
+    return [...this.#sets.keys()];
+  }
+
   getValues(key: K): ReadonlySet<V> {
     return this.#sets.get(key) ?? EMPTY_SET;
   }

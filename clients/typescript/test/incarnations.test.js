@@ -7,15 +7,22 @@ import { test } from "node:test";
 import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
 import { collectChunks, collectText, createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
+function buildRefusal(status, code) {
+  return new Response(null, { status, headers: { "Stream-Error-Code": code } });
+}
+
 /** Fails the next `delayCount` writes, and keeps them for `deliverFirstRequest`. */
 class DelayingNetwork {
   delayCount = 0;
   delayedRequests = [];
+  /** The arguments of `buildRefusal`, for the answer to a copy of each delayed request. */
+  refusal = undefined;
 
   fetch = async (url, request) => {
     if (this.delayCount === 0 || ["GET", "HEAD"].includes(request.method)) return fetch(url, request);
     this.delayCount--;
     this.delayedRequests.push([url, { ...request, signal: null }]);
+    if (this.refusal) return buildRefusal(...this.refusal);
     throw new TypeError("the request is delayed");
   };
 
@@ -177,6 +184,73 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     await network.deliverFirstRequest();
     assert.equal(await readState(nextStream), "old text one: open");
     network.delayCount = 0;
+  });
+
+  /** Fails a producer. `network` then delays its background fence too. */
+  async function failAppend(network, name, refusal) {
+    const options = { endpoints, fetch: network.fetch };
+    const producer = new Client(options).getStream(name).createProducer();
+    await producer.append(" one");
+    Object.assign(network, { delayCount: Number.POSITIVE_INFINITY, refusal });
+    options.retryTimeoutMs = 0;
+    await assert.rejects(producer.append(" two"));
+  }
+
+  for (const refusal of [
+    [503, "no_leader"],
+    [401, "token_expired"],
+  ]) {
+    await testStream(
+      `a read fences an append whose copy got ${refusal[1]}`,
+      async ({ network, otherStream }) => {
+        await failAppend(network, otherStream.name, refusal);
+        assert.equal(await readState(otherStream), "old text one: open");
+        await network.deliverFirstRequest();
+        assert.equal(await readState(otherStream), "old text one: open");
+      },
+    );
+  }
+
+  await testStream("a refused append keeps no reader from its stream", async ({ network, stream }) => {
+    await failAppend(network, stream.name, [401, "token_expired"]);
+    assert.equal(await readState(stream), "old text one: open");
+  });
+
+  const todo = "no token allows the fence, and the client cannot know of the copy";
+  await context.test("no copy of a refused append follows a read that may not fence", { todo }, async () => {
+    const network = new DelayingNetwork();
+    const stream = new Client({ endpoints, fetch: network.fetch }).getStream("unfenced copy");
+    await stream.create();
+    await failAppend(network, stream.name, [401, "token_expired"]);
+    const state = await readState(stream);
+    await network.deliverFirstRequest();
+    assert.equal(await readState(stream), state);
+  });
+
+  await testStream("a listing fences a producer", async ({ network, stream }) => {
+    await failAppend(network, stream.name);
+    const listStreams = () =>
+      collectChunks(new Client({ endpoints }).listStreams({ prefix: "a listing fences" }));
+    const streams = await listStreams();
+    await network.deliverFirstRequest();
+    assert.deepEqual(await listStreams(), streams);
+  });
+
+  await testStream("a token is refreshed again after a sequence gap", async ({ stream }) => {
+    const gapGate = createGate();
+    const refusals = ["token_expired", "producer_seq_gap", "token_expired"];
+    const refuseOvertakingAppend = async (url, request) => {
+      const sequence = request.headers["Producer-Seq"];
+      if (sequence === "1") await gapGate;
+      const code = sequence === "2" && refusals.shift();
+      if (code === "producer_seq_gap") gapGate.resolve();
+      return code ? buildRefusal(code === "token_expired" ? 401 : 409, code) : fetch(url, request);
+    };
+    const client = new Client({ endpoints, fetch: refuseOvertakingAppend, token: async () => "token" });
+    const producer = client.getStream(stream.name).createProducer();
+    await producer.append(" one");
+    await Promise.all([producer.append(" two"), producer.append(" three")]);
+    assert.deepEqual([await readState(stream), refusals], ["old text one two three: open", []]);
   });
 
   await testStream("a reader that cannot send a fence waits for it", async ({ network, stream }) => {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::StreamName;
 
 use crate::message::Request;
+use crate::settlement::list_unsettled_names;
 use crate::{Client, ClientError};
 
 /// One stream of a [`Listing`].
@@ -56,6 +57,10 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
+        for mut name in list_unsettled_names(prefix) {
+            convert_to_addressable_name(&mut name);
+            self.get_stream(&name).settle_producers().await?;
+        }
         self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
     }
 

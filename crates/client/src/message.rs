@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +34,8 @@ pub(crate) struct Request {
     pub is_conditional: bool,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
+    /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
+    pub may_have_accepted_copy: Arc<AtomicBool>,
 }
 
 impl Request {
@@ -47,6 +49,7 @@ impl Request {
             is_append: false,
             is_conditional: false,
             effective_attempt_count: Arc::default(),
+            may_have_accepted_copy: Arc::default(),
         }
     }
 
@@ -145,6 +148,21 @@ impl Response {
     /// Returns whether this error lacks the code that a node's has. It then says nothing about a forwarded request.
     pub fn is_proxy_error(&self) -> bool {
         self.build_rejection().has_code("")
+    }
+
+    /// Returns whether this refuses a token that may have been valid for an earlier copy of the request.
+    pub fn has_outdated_token(&self) -> bool {
+        self.status == StatusCode::UNAUTHORIZED
+            && ["token_expired", "token_invalid"].iter().any(|code| self.build_rejection().has_code(code))
+    }
+
+    /// For a success without a header that identifies a node. Another 2xx is a proxy's page.
+    pub fn require_no_content(self) -> Result<(), ClientError> {
+        if self.status == StatusCode::NO_CONTENT {
+            return Ok(());
+        }
+        let detail = "the response is not a node's, which has status 204".to_owned();
+        Err(ClientError::Rejected { status: self.status.as_u16(), code: String::new(), detail })
     }
 
     pub fn require_success(self) -> Result<Self, ClientError> {

@@ -158,8 +158,10 @@ impl Drop for Producer {
     fn drop(&mut self) {
         self.cancel_binding();
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
-        let fence =
-            self.build_settlement().map(|settlement| Settlement { appends: Vec::new(), ..settlement });
+        let fence = match self.build_settlement() {
+            Some(settlement) => Some(Settlement { appends: Vec::new(), ..settlement }),
+            None => self.build_optional_fence(),
+        };
         self.replace_settlement(fence);
         if let (Some(fence), Ok(runtime)) = (self.settlement.take(), tokio::runtime::Handle::try_current()) {
             runtime.spawn(fence.complete_in_background());
@@ -247,7 +249,8 @@ impl Producer {
     pub async fn flush_appends(&mut self) -> Result<Option<OffsetToken>, ClientError> {
         if let Some(earlier_epoch) = self.epoch.checked_sub(1).filter(|_| self.next_sequence == 0) {
             let incarnation = self.sender.bind_incarnation().await?;
-            self.sender.stream.send_to_incarnation(&self.build_fence(earlier_epoch)?, &incarnation).await?;
+            let fence = self.build_fence(earlier_epoch)?;
+            self.sender.stream.send_to_incarnation(&fence, &incarnation).await?.require_no_content()?;
         }
         self.acknowledge_while(|_| true).await?;
         Ok(self.last_end)
@@ -320,10 +323,25 @@ impl Producer {
         if appends.is_empty() {
             return None;
         }
+        Some(Settlement { appends, ..self.build_fence_settlement()? })
+    }
+
+    /// Returns `None` unless a proxy's copy of a refused append may yet be stored.
+    fn build_optional_fence(&self) -> Option<Settlement> {
+        let stored_count = self.sender.progress.borrow().stored_count;
+        let append = self.pending.iter().find(|append| append.sequence >= stored_count)?;
+        if !append.request.may_have_accepted_copy.load(Ordering::SeqCst) {
+            return None;
+        }
+        Some(Settlement { is_optional: true, ..self.build_fence_settlement()? })
+    }
+
+    fn build_fence_settlement(&self) -> Option<Settlement> {
+        let Incarnation(condition) = self.sender.progress.borrow().incarnation.clone()?;
         let stream = self.sender.stream.clone();
         let fence = self.build_fence(self.epoch).ok()?.add_condition(INCARNATION_HEADER, &condition);
         let cluster_id = stream.client.0.cluster_id.read().clone();
-        Some(Settlement { stream, fence, appends, cluster_id })
+        Some(Settlement { stream, fence, appends: Vec::new(), cluster_id, is_optional: false })
     }
 
     fn replace_settlement(&mut self, settlement: Option<Settlement>) {

@@ -53,6 +53,10 @@ impl AttemptFailure {
         Self { cause, kind: FailureKind::Failover, may_have_executed: true, retry_delay: None }
     }
 
+    fn is_response(&self) -> bool {
+        matches!(self.kind, FailureKind::Status | FailureKind::Overload)
+    }
+
     fn draw_delay(&self, backoff: Duration, limit: Duration) -> Duration {
         let retry_delay = self.retry_delay.unwrap_or_default().min(limit);
         let retry_delay = retry_delay.saturating_add((retry_delay / 2).mul_f64(rand::random()));
@@ -83,7 +87,11 @@ impl Client {
                 Err(failure) => failure.may_have_executed,
             });
             request.effective_attempt_count.fetch_sub(usize::from(!may_have_executed), Ordering::SeqCst);
-            let failure = match result? {
+            let result = result?;
+            if result.as_ref().map_or_else(AttemptFailure::is_response, Response::has_outdated_token) {
+                request.may_have_accepted_copy.store(true, Ordering::SeqCst);
+            }
+            let failure = match result {
                 Ok(response) => {
                     routes.record_response(&response);
                     return Ok(response);

@@ -20,6 +20,8 @@ use crate::message::Request;
 use crate::stream::Stream;
 
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits a read's wait for the producer's client, whose endpoints may have failed permanently.
+const OPTIONAL_FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 static PENDING_SETTLEMENTS: Mutex<BTreeMap<StreamName, Vec<Arc<Settlement>>>> = Mutex::new(BTreeMap::new());
 
@@ -31,6 +33,13 @@ pub(crate) struct Settlement {
     /// The appends with an unknown outcome, in order. Empty if the producer has been dropped.
     pub appends: Vec<Request>,
     pub cluster_id: Option<HeaderValue>,
+    /// Whether every attempt was refused, so that a read proceeds if no token allows the fence.
+    pub is_optional: bool,
+}
+
+/// Returns the stored names that start with `prefix` and have pending settlements.
+pub(crate) fn list_unsettled_names(prefix: &str) -> Vec<StreamName> {
+    PENDING_SETTLEMENTS.lock().keys().filter(|name| name.as_str().starts_with(prefix)).cloned().collect()
 }
 
 fn list_settlements(name: &StreamName) -> Vec<Arc<Settlement>> {
@@ -107,8 +116,15 @@ impl Settlement {
     }
 
     async fn complete_for_reader(self: &Arc<Self>, reader: &Stream) -> Result<(), ClientError> {
-        if !self.is_in_cluster_of(reader).await?
-            || self.send_requests(&reader.client).await?
+        if !self.is_in_cluster_of(reader).await? {
+            return Ok(());
+        }
+        let result = self.send_requests(&reader.client).await;
+        if self.is_optional && matches!(result, Ok(false) | Err(ClientError::Rejected { .. })) {
+            _ = tokio::time::timeout(OPTIONAL_FENCE_TIMEOUT, self.send_requests(&self.stream.client)).await;
+            return Ok(());
+        }
+        if result?
             || self.send_requests(&self.stream.client).await?
             || self.has_incarnation_ended(reader).await?
         {
@@ -141,8 +157,11 @@ impl Stream {
         self.complete_settlements(|_| true).await
     }
 
-    /// Like [`Self::settle_producers`], but stores nothing.
-    pub(crate) async fn fence_dropped_producers(&self) -> Result<(), ClientError> {
+    /// Returns when no unanswered append of a producer that this process has dropped can still be stored.
+    ///
+    /// Call it before the process exits, which ends the fences in the background. It sends no request if there
+    /// is no such append.
+    pub async fn fence_dropped_producers(&self) -> Result<(), ClientError> {
         self.complete_settlements(|settlement| settlement.appends.is_empty()).await
     }
 

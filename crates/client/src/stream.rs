@@ -175,7 +175,7 @@ impl Stream {
             // The stream that the lookup found is gone.
             Err(error) if error.has_code("stream_recreated") => Ok(()),
             Err(error) if error.is_stream_absent() && request.may_have_executed() => Ok(()),
-            result => result.map(drop),
+            result => result?.require_no_content(),
         }
     }
 

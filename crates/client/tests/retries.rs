@@ -447,3 +447,14 @@ async fn take_no_proxy_page_for_a_settlement() {
     producer.append_bytes("abc").await.unwrap_err();
     assert_eq!(stream.get_metadata().await.err(), Some(ClientError::InvalidResponse("Stream-Next-Offset")));
 }
+
+#[tokio::test]
+async fn take_no_proxy_page_for_a_deletion_or_a_fence() {
+    let page = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n".to_owned();
+    let (url, _server) = start_server(vec![page; 3]).await;
+    let stream = get_named_stream(&url, "blocked");
+    let mut successor = Producer::new(stream.clone(), "text/plain".into(), "writer".into(), 1);
+    for result in [stream.delete().await, stream.purge().await, successor.flush_appends().await.map(drop)] {
+        assert!(matches!(result, Err(ClientError::Rejected { status: 200, .. })), "{result:?}");
+    }
+}

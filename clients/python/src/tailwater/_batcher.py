@@ -85,6 +85,10 @@ class Append:
         """For a failed append."""
         return self.retry_state is not None and self.retry_state.is_outcome_unknown
 
+    def needs_fence(self) -> bool:
+        """Whether a node may store this failed append, or a proxy's copy of a refused attempt."""
+        return self.may_be_stored() or bool(self.retry_state and self.retry_state.may_have_accepted_copy)
+
 
 class Batcher:
     def __init__(self, cluster: Cluster) -> None:

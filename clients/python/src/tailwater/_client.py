@@ -15,7 +15,7 @@ from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
-from ._fences import complete_fences, send_final_fences
+from ._fences import complete_fences, complete_prefix_fences, send_final_fences
 from ._incarnation import add_condition, send_creation, send_to_incarnation
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
@@ -258,6 +258,7 @@ class AsyncClient:
         if after and after.endswith("//"):
             after = get_stored_name(after)
         while True:
+            await complete_prefix_fences(connection, prefix)
             query = {"prefix": prefix, "limit": page_size} | ({"after": after} if after else {})
             request = Request("GET", f"/v1/streams?{urlencode(query, quote_via=quote)}", {})
             streams, after = await connection.send_request(request, lambda _, body: parse_listing(body))

@@ -12,6 +12,7 @@ from ._retry import (
     TokenProviderError,
     is_definite_refusal,
     is_retryable,
+    is_transient_refusal,
 )
 from ._routing import Route, hash_stream_name
 from ._transport import NetworkError, Request
@@ -87,17 +88,18 @@ class Connection:
     def plan_retry(self, error: Exception, state: RetryState) -> float:
         """Returns the next attempt's delay. Raises if `error` is permanent or the timeout expires."""
         state.is_outcome_unknown |= not is_definite_refusal(error)
+        state.may_have_accepted_copy |= is_transient_refusal(error)
         if isinstance(error, ResponseError) and error.status == 401 and self.token_provider:
             self.needs_token = True
             if not state.has_refreshed_token:
                 state.has_refreshed_token = True
                 return 0
+        # A refreshed token can expire during an outage, or before a creation is repeated.
+        state.has_refreshed_token = False
         if not is_retryable(error):
             if isinstance(error, ResponseError):
                 self.record_success(state)
             raise error
-        # A refreshed token can expire during an outage.
-        state.has_refreshed_token = False
         delay = state.take_delay(error, len(self.cluster.routes.urls))
         self._retry_states.add(state)
         self._set_state("reconnecting")

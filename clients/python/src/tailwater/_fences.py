@@ -7,21 +7,23 @@ may replace its client after a failure.
 
 import asyncio
 import threading
+import time
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ._cluster import Cluster, logger
 from ._connection import Connection
 from ._errors import ABSENT_CODES, ResponseError, RetryTimeoutError, TailwaterError
 from ._incarnation import fetch_name_state
-from ._protocol import build_stream_path, get_stored_name
+from ._protocol import build_stream_path, get_addressable_name, get_stored_name
 from ._routing import RouteTable
 from ._transport import Request
 
 BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
 POLL_INTERVAL_SECONDS = 0.05
 FINAL_FENCES_TIMEOUT_SECONDS = 2.0
+OPTIONAL_FENCE_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,6 +35,10 @@ class Fence:
     cluster_id: str | None
     routes: RouteTable
     """Identifies the failed producer's client."""
+    is_optional: bool
+    """Whether every attempt was refused, so that a read proceeds if no token allows the fence."""
+    background_tasks: list[asyncio.Task[None]] = field(default_factory=list)
+    """The task that sends the fence with the producer's token provider, if one was started."""
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
@@ -50,7 +56,9 @@ def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Reque
     return Request("POST", build_stream_path(name), headers, expected_status=204)
 
 
-def register_fence(connection: Connection, producer_headers: Mapping[str, str]) -> Fence:
+def register_fence(
+    connection: Connection, producer_headers: Mapping[str, str], *, is_optional: bool
+) -> Fence:
     """The next `complete_fences` for the stream sends the fence."""
     request = build_fence_request(connection.name, producer_headers)
     fence = Fence(
@@ -59,19 +67,20 @@ def register_fence(connection: Connection, producer_headers: Mapping[str, str]) 
         connection.token,
         connection.cluster.cluster_id,
         connection.cluster.routes,
+        is_optional,
     )
     with fences_lock:
         fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}
     return fence
 
 
-def start_fence(connection: Connection, producer_headers: Mapping[str, str]) -> None:
+def start_fence(connection: Connection, producer_headers: Mapping[str, str], *, is_optional: bool) -> None:
     """Like `register_fence`, but also sends the fence in the background."""
-    fence, cluster = register_fence(connection, producer_headers), connection.cluster
+    fence, cluster = register_fence(connection, producer_headers, is_optional=is_optional), connection.cluster
     if not cluster.is_closed:
         # Another connection keeps these retries out of the handle's `connection_state`.
         sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
-        cluster.start_task(send_background_fence(fence, sender))
+        fence.background_tasks.append(cluster.start_task(send_background_fence(fence, sender)))
 
 
 async def send_final_fences(cluster: Cluster) -> None:
@@ -99,14 +108,34 @@ async def complete_fences(connection: Connection, name: str) -> None:
         # The producer's token must not go to endpoints that its client does not have.
         if reader_urls <= producer_urls:
             await send_fence_if_allowed(fence, Connection(name, connection.cluster, fence.token))
-        await wait_for_background_fence(fence, connection)
+        if fence.is_optional:
+            await wait_for_optional_fence(fence)
+        else:
+            await wait_for_background_fence(fence, connection)
+
+
+async def complete_prefix_fences(connection: Connection, prefix: str) -> None:
+    """Like `complete_fences`, for every stream whose stored name starts with `prefix`."""
+    with fences_lock:
+        stored_names = [name for name in fences_by_name if name.startswith(prefix)]
+    for stored_name in stored_names:
+        await complete_fences(connection, get_addressable_name(stored_name))
 
 
 async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
     """In another cluster, `fence` could stop a healthy producer with the same identity."""
     if not connection.cluster.cluster_id:
-        await fetch_name_state(connection, connection.name)
+        await fetch_name_state(connection, get_addressable_name(fence.stored_name))
     return fence.cluster_id is not None and connection.cluster.cluster_id == fence.cluster_id
+
+
+async def wait_for_optional_fence(fence: Fence) -> None:
+    """The wait is bounded, because the producer's endpoints or token provider may never recover."""
+    deadline = time.monotonic() + OPTIONAL_FENCE_TIMEOUT_SECONDS
+    while fence in get_fences(fence.stored_name) and time.monotonic() < deadline:
+        if all(task.done() for task in fence.background_tasks):
+            return
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 async def wait_for_background_fence(fence: Fence, connection: Connection) -> None:
@@ -139,7 +168,7 @@ async def send_fence_if_allowed(fence: Fence, sender: Connection) -> None:
     try:
         await send_fence(fence, sender)
     except ResponseError as error:
-        if error.status != 401:
+        if error.status != 401 and not fence.is_optional:
             raise
 
 

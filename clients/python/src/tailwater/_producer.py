@@ -18,7 +18,7 @@ from typing import Generic, Self, TypeVar
 from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
-from ._errors import ResponseError, TailwaterError
+from ._errors import FencedError, ResponseError, TailwaterError
 from ._fences import build_fence_request, complete_fences, get_fences, register_fence, start_fence
 from ._incarnation import fetch_incarnation
 from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
@@ -67,6 +67,10 @@ class AsyncProducer(Generic[T]):
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
         self._needs_epoch_check = identity is not None
+        self._has_random_id = identity is None
+        # With a random ID, a repeated closure moves to the next epoch after the fence of a failed one.
+        self._closure_epoch = self._identity.epoch
+        self._last_fenced_epoch = -1
         # A node trims a header, so a batch item must have the trimmed ID too.
         headers = {
             "producer-id": self._identity.id.strip(" \t\r\n"),
@@ -155,17 +159,27 @@ class AsyncProducer(Generic[T]):
 
     async def _send_closure(self, reason: CloseReason) -> Closure:
         await self._complete_binding()
-        head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
+        connection, epoch = self._head.connection, self._closure_epoch
+        headers = self._head.headers | {"producer-epoch": str(epoch)}
+        head = AppendHead(connection, headers | build_close_headers(reason))
         completion = asyncio.Event()
-        append = Append(head, self._acknowledged_count, b"", completion.set)
+        sequence = self._acknowledged_count if epoch == self._identity.epoch else 0
+        append = Append(head, sequence, b"", completion.set)
         self._batcher.send_append(append)
         await completion.wait()
-        if append.error:
-            # The caller may repeat `close`, so this fence waits for a read or for another producer.
-            if append.may_be_stored():
-                register_fence(self._head.connection, self._head.headers)
-            raise append.error
-        return self._parse_own_closure(append.response_headers)
+        if not append.error:
+            return self._parse_own_closure(append.response_headers)
+        if isinstance(append.error, FencedError) and epoch <= self._last_fenced_epoch:
+            self._closure_epoch = self._last_fenced_epoch + 1
+            return await self._send_closure(reason)
+        if append.needs_fence() and self._has_random_id:
+            self._last_fenced_epoch = max(self._last_fenced_epoch, epoch)
+            start_fence(connection, headers, is_optional=not append.may_be_stored())
+        elif append.needs_fence():
+            # The next epoch of an `identity` belongs to its successor. To let the caller repeat `close`,
+            # this fence waits for a read or for another producer.
+            register_fence(connection, headers, is_optional=not append.may_be_stored())
+        raise append.error
 
     async def __aenter__(self) -> Self:
         if not (self._renewer or self._error or self._is_closing):
@@ -312,13 +326,14 @@ class AsyncProducer(Generic[T]):
         if append.may_overtake and isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES:
             state = self._head.connection.create_retry_state()
             state.is_outcome_unknown = append.may_be_stored()
+            state.may_have_accepted_copy = append.needs_fence()
             append.may_overtake, append.error, append.retry_state = False, None, state
             self._batcher.send_append(append)
         else:
-            # If the first unacknowledged append can never be stored, neither can its successors.
-            if append.may_be_stored():
-                start_fence(self._head.connection, self._head.headers)
             self._record_failure(error)
+            # If the first unacknowledged append can never be stored, neither can its successors.
+            if append.may_be_stored() or (append.needs_fence() and not self._has_refused_value()):
+                start_fence(self._head.connection, self._head.headers, is_optional=not append.may_be_stored())
 
     def _record_failure(self, error: Exception) -> None:
         self._error = error

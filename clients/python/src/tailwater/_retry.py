@@ -50,6 +50,8 @@ class RetryState:
     has_refreshed_token: bool = False
     is_outcome_unknown: bool = False
     """Whether a node may have executed a failed attempt, or may yet execute it."""
+    may_have_accepted_copy: bool = False
+    """Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself."""
 
     def exceeds_timeout(self, delay: float = 0) -> bool:
         return time.monotonic() + delay - self.start_time > self.timeout
@@ -83,6 +85,13 @@ def is_definite_refusal(error: Exception) -> bool:
             isinstance(error, NetworkError) and error.is_request_unsent()
         )
     return not is_retryable(error) or (error.status in (429, 503) and error.code != "http_error")
+
+
+def is_transient_refusal(error: Exception) -> bool:
+    """Whether another node, or the same one earlier, may have accepted the refused attempt."""
+    return isinstance(error, ResponseError) and (
+        is_retryable(error) or error.code in ("token_expired", "token_invalid")
+    )
 
 
 def is_proxy_failure(error: ResponseError) -> bool:
