@@ -545,3 +545,11 @@ Three fixed bugs have only component tests. Their last scripts were taken from t
 | `bad_sector_in_compaction_stops_node.py` | In 3 of 3 runs, the node quarantined its rows and kept running. The script had shown its bug only in some runs |
 | `long_names_exceed_memory_budget.py` | A peak of 440 of 512 MiB, in one run. The load generator exited with status 1, which the script does not judge |
 | `stalled_store_delays_cold_read_refusal.py` | 503 after 8.0 s through each node, and 503 for the old retry, in one run |
+
+## Two client tests with scripted refusals
+
+Not yet checked by somebody else.
+
+- `test_send_no_retry_before_retry_after` no longer counts fences, which [now follow a refused append](bugs/refused-copy-skips-fence.md). It counts the append's attempts as before.
+- In "watches for a closure with HEAD if the server refuses renewals", the scripted 400 has a node's error code. One without a code is a proxy's, after which
+  [renewals resume](bugs/refused-renewal-ends-renewals.md). The assertions are unchanged.

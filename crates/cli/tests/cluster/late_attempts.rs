@@ -2,16 +2,20 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tailwater_client::*;
 use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster};
 
 use crate::support::{send_with_retries, start_cluster};
 
 type Action = Box<dyn FnOnce() + Send>;
+type ConnectionHandler = Box<dyn FnOnce(TcpStream, RecordedRequest) + Send>;
 
 #[derive(Clone)]
 struct RecordedRequest {
@@ -54,6 +58,8 @@ struct RecordingProxy {
     is_dropping: Arc<AtomicBool>,
     /// Runs after the next write has been forwarded. The proxy then sends that write again.
     before_resend: Arc<Mutex<Option<Action>>>,
+    /// Receives the connection of the next request with a body, which is not forwarded.
+    on_append: Arc<Mutex<Option<ConnectionHandler>>>,
 }
 
 impl RecordingProxy {
@@ -68,13 +74,18 @@ impl RecordingProxy {
             requests: Arc::default(),
             is_dropping: Arc::default(),
             before_resend: Arc::default(),
+            on_append: Arc::default(),
         };
-        let before_resend = proxy.before_resend.clone();
+        let (before_resend, on_append) = (proxy.before_resend.clone(), proxy.on_append.clone());
         let (requests, is_dropping) = (proxy.requests.clone(), proxy.is_dropping.clone());
         let forward_request = move |mut connection: TcpStream| {
             let request = RecordedRequest::receive(&connection, &node_url)?;
             requests.lock().unwrap().push(request.clone());
             if is_dropping.load(Ordering::SeqCst) {
+                return Ok(());
+            }
+            if let Some(handle_connection) = on_append.lock().unwrap().take_if(|_| !request.body.is_empty()) {
+                handle_connection(connection, request);
                 return Ok(());
             }
             if let Some(action) = before_resend.lock().unwrap().take_if(|_| request.method != "HEAD") {
@@ -92,6 +103,16 @@ impl RecordingProxy {
             listener.incoming().for_each(|socket| _ = socket.and_then(&forward_request))
         });
         proxy
+    }
+
+    /// Delays the next append, and sends `response` in its place. Its connection stays open with the result.
+    fn intercept_append(&self, response: &'static str) -> mpsc::Receiver<(TcpStream, RecordedRequest)> {
+        let (sender, receiver) = mpsc::channel();
+        *self.on_append.lock().unwrap() = Some(Box::new(move |mut connection, request| {
+            connection.write_all(response.as_bytes()).unwrap();
+            sender.send((connection, request)).unwrap();
+        }));
+        receiver
     }
 
     fn take_requests(&self) -> Vec<RecordedRequest> {
@@ -253,4 +274,108 @@ fn keep_later_stream_when_a_proxy_resends_a_deletion() {
         stream.delete().await.unwrap();
         assert_eq!(proxy.read_stream("resent").1, "new");
     });
+}
+
+const GATEWAY_TIMEOUT: &str = "HTTP/1.1 504 Status\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+const NO_LEADER: &str =
+    "HTTP/1.1 503 Status\r\nconnection: close\r\nstream-error-code: no_leader\r\ncontent-length: 0\r\n\r\n";
+const TOKEN_EXPIRED: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-error-code: token_expired\r\ncontent-length: 0\r\n\r\n";
+/// Only detects a hang.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The proxy delays an append, and answers with the `refusal` of a copy of it.
+async fn read_after_refused_copy(
+    proxy: &RecordingProxy,
+    name: &str,
+    refusal: &'static str,
+    drops_producer: bool,
+) {
+    let stream = open_stream(&proxy.url, name);
+    create_stream(&stream, "one ").await;
+    let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(refusal));
+    producer.append_bytes("two ").await.unwrap_err();
+    let _kept_producer = (!drops_producer).then_some(producer);
+    let tail = stream.get_metadata().await.unwrap().tail;
+    late_append.recv().unwrap().1.send_to_node();
+    assert_eq!(stream.get_metadata().await.unwrap().tail, tail, "an append followed the read of {name}");
+}
+
+#[test]
+fn fence_a_dropped_producer_whose_copy_was_refused() {
+    let proxy = RecordingProxy::start();
+    for (name, refusal) in [("refused-copy", NO_LEADER), ("expired-copy", TOKEN_EXPIRED)] {
+        run_async(read_after_refused_copy(&proxy, name, refusal, true));
+    }
+}
+
+/// See journal/bugs/refused-copy-skips-fence.md.
+#[test]
+#[should_panic(expected = "an append followed the read")]
+fn settle_a_kept_producer_whose_copy_was_refused() {
+    run_async(read_after_refused_copy(&RecordingProxy::start(), "kept-copy", NO_LEADER, false));
+}
+
+#[test]
+fn settle_a_failed_producer_before_a_listing() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "listed/1");
+        create_stream(&stream, "one ").await;
+        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(GATEWAY_TIMEOUT));
+        producer.append_bytes("two ").await.unwrap_err();
+        let client = Client::new([&proxy.url], ClientConfig::default()).unwrap();
+        let listing = client.list_streams("listed/", None).await.unwrap();
+        late_append.recv().unwrap().1.send_to_node();
+        assert_eq!(client.list_streams("listed/", None).await.unwrap(), listing);
+    });
+}
+
+/// Runs `tailwater append --close` after `shell_prefix`, and writes to its input, which stays open.
+fn start_append_command(proxy: &RecordingProxy, name: &str, shell_prefix: &str) -> Child {
+    send_with_retries("PUT", &proxy.cluster.get_stream_url(0, name), &[], b"");
+    // The test process may have inherited ignored signals.
+    let mut child = Command::new("env")
+        .args(["--default-signal", "sh", "-c", &format!("{shell_prefix} exec \"$@\""), "sh"])
+        .args([env!("CARGO_BIN_EXE_tailwater"), "append", name, "--close", "--retry-timeout=0s"])
+        .args(["--endpoint", &proxy.url])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    child.stdin.as_mut().unwrap().write_all(b"late").unwrap();
+    child
+}
+
+#[test]
+fn fence_the_unanswered_append_of_a_command_before_it_exits() {
+    let proxy = RecordingProxy::start();
+    for signal in [None, Some(Signal::HUP), Some(Signal::INT), Some(Signal::TERM)] {
+        let raw_signal = signal.map(Signal::as_raw);
+        let name = format!("command-{}", raw_signal.unwrap_or(0));
+        let late_append = proxy.intercept_append(if signal.is_some() { "" } else { GATEWAY_TIMEOUT });
+        let mut child = start_append_command(&proxy, &name, "");
+        let (_connection, request) = late_append.recv_timeout(APPEND_TIMEOUT).unwrap();
+        if let Some(signal) = signal {
+            kill_process(Pid::from_child(&child), signal).unwrap();
+        }
+        let status = child.wait().unwrap();
+        assert_eq!((status.success(), status.signal()), (false, raw_signal));
+        request.send_to_node();
+        assert_eq!(proxy.read_stream(&name), (200, String::new(), None), "after {signal:?}");
+    }
+}
+
+#[test]
+fn continue_an_append_command_after_an_ignored_signal() {
+    let proxy = RecordingProxy::start();
+    let append = proxy.intercept_append("");
+    let mut child = start_append_command(&proxy, "nohup", "trap '' HUP;");
+    let (mut connection, request) = append.recv_timeout(APPEND_TIMEOUT).unwrap();
+    kill_process(Pid::from_child(&child), Signal::HUP).unwrap();
+    let response = request.send_to_node();
+    let offset = response.get_header("stream-next-offset").unwrap();
+    write!(connection, "HTTP/1.1 204 Status\r\nconnection: close\r\nstream-next-offset: {offset}\r\n\r\n")
+        .unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(proxy.read_stream("nohup"), (200, "late".to_owned(), Some("true".to_owned())));
 }

@@ -4,8 +4,9 @@
 //! arrived. Slow input is thus sent at once, and fast input in large batches.
 
 use std::cell::Cell;
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Read, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::executor::block_on;
@@ -13,7 +14,9 @@ use serde_json::value::RawValue;
 use tailwater_client::{ClientError, CloseReason, MediaType, OffsetToken, Producer, Stream};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 
+use super::termination::DeferredSignals;
 use super::{StreamArgs, print_offset};
 
 const READ_BYTES: usize = 64 << 10;
@@ -22,6 +25,8 @@ const QUEUE_BYTES: usize = 1 << 20;
 /// The queue capacity that a chunk takes beyond its length.
 const CHUNK_OVERHEAD_BYTES: usize = 64;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+/// How long the command tries to fence an unanswered append before it exits.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Arguments of `tailwater append`.
 #[derive(clap::Args)]
@@ -38,23 +43,41 @@ type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
 pub fn append_input(args: &Args) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
-        let mut producer = stream.open_producer().await?;
-        let is_json = MediaType::parse(producer.get_content_type()) == MediaType::Json;
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let input_thread = std::thread::spawn(move || read_input(is_json, &sender));
-        let end = append_chunks(&mut producer, is_json, receiver).await?;
-        input_thread.join().expect("the input thread does not panic").with_context(|| match end {
-            Some(end) => format!("cannot read standard input after appending up to offset {end}"),
-            None => "cannot read standard input".to_owned(),
-        })?;
-        print_offset(match end {
-            _ if args.close => close_stream(&stream, &mut producer).await.with_context(|| match end {
-                Some(end) => format!("cannot close after offset {end}"),
-                None => "cannot close".to_owned(),
-            })?,
-            Some(end) => end,
-            None => stream.get_metadata().await?.tail,
-        })
+        let producer = stream.open_producer().await?;
+        let signals = DeferredSignals::install_handlers()?;
+        let result = signals.run_until_signal(write_input(&stream, producer, args.close)).await;
+        // No other process knows the producer's ID, so none could fence it before it continues the stream.
+        if !matches!(timeout(FENCE_TIMEOUT, stream.fence_dropped_producers()).await, Ok(Ok(()))) {
+            let warning = "the last append could not be cancelled, and may yet be stored";
+            // After SIGHUP, standard error may be closed.
+            _ = writeln!(io::stderr(), "warning: {warning}; close the stream before you read it");
+        }
+        signals.raise_deferred_signal()?;
+        print_offset(result.context("interrupted by a signal")??)
+    })
+}
+
+/// Returns the position after the input.
+async fn write_input(
+    stream: &Stream,
+    mut producer: Producer,
+    closes_stream: bool,
+) -> anyhow::Result<OffsetToken> {
+    let is_json = MediaType::parse(producer.get_content_type()) == MediaType::Json;
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let input_thread = std::thread::spawn(move || read_input(is_json, &sender));
+    let end = append_chunks(&mut producer, is_json, receiver).await?;
+    input_thread.join().expect("the input thread does not panic").with_context(|| match end {
+        Some(end) => format!("cannot read standard input after appending up to offset {end}"),
+        None => "cannot read standard input".to_owned(),
+    })?;
+    Ok(match end {
+        _ if closes_stream => close_stream(stream, &mut producer).await.with_context(|| match end {
+            Some(end) => format!("cannot close after offset {end}"),
+            None => "cannot close".to_owned(),
+        })?,
+        Some(end) => end,
+        None => stream.get_metadata().await?.tail,
     })
 }
 

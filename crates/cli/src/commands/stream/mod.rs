@@ -4,6 +4,7 @@ mod append;
 mod metadata;
 mod purge;
 mod read;
+mod termination;
 
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
