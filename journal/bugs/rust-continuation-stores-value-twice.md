@@ -1,6 +1,6 @@
 # Continuing after a failed Rust producer could store a value twice
 
-**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It is [open](dead-producer-cannot-be-fenced.md) after a failed `tailwater append`.
+**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It is [open](dead-producer-cannot-be-fenced.md) after a `tailwater append` that is killed or stays cut off.
 
 **How it showed.** An append timed out. The program read the stream, and continued with a new producer. The abandoned attempt arrived afterwards: `one two three two `.
 
@@ -16,7 +16,7 @@ its unanswered appends again instead. An append that is known to be refused is n
 
 **Not covered.**
 
-- Another process can settle only a producer whose ID it knows: since 612bcf1, a flush before the first append fences the earlier epochs. After a failed `tailwater append`, close the stream.
+- Another process can settle only a producer whose ID it knows: since 612bcf1, a flush before the first append fences the earlier epochs. If `tailwater append` could not fence its append, close the stream.
 - At first, a client without a common endpoint [did not always settle the producer](rust-write-resent-to-later-stream.md).
 
 **Tests.** `store_no_append_of_a_failed_producer_after_a_read` in `crates/cli/tests/cluster/late_attempts.rs` fails without the fix, and
