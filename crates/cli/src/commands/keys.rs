@@ -1,7 +1,7 @@
 //! `tailwater keys`: generates token keys and certificates.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -78,7 +78,9 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
                 hosts = read_hosts(&path)
                     .with_context(|| format!("cannot read the names in {path:?}; pass --host"))?;
             }
-            issue_certificates(&directory, KeyPair::from_pem(&text)?, hosts)
+            let authority_key = KeyPair::from_pem(&text)?;
+            check_authority(&directory.join(AUTHORITY_FILE), &authority_key)?;
+            issue_certificates(&directory, authority_key, hosts)
         }
         Operation::Rotate { keep } => {
             let path = directory.join(TOKEN_KEYS_FILE);
@@ -86,6 +88,27 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
             write_private_file(&path, &rotate_keys(Some(&text), keep)?)
         }
     }
+}
+
+/// Fails if the file at `path` exists, and would not verify the certificates that `authority_key` issues.
+fn check_authority(path: &Path, authority_key: &KeyPair) -> anyhow::Result<()> {
+    let text = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result.with_context(|| format!("cannot read {path:?}"))?,
+    };
+    let get_identity = |der: &[u8]| {
+        let certificate = Certificate::from_der(der).ok()?;
+        let fields = certificate.tbs_certificate();
+        Some((fields.subject().clone(), fields.subject_public_key_info().clone()))
+    };
+    let issuer = get_identity(build_authority_parameters().self_signed(authority_key)?.der())
+        .context("cannot parse the issuer's certificate")?;
+    let authorities = parse_certificates(&text).with_context(|| format!("cannot parse {path:?}"))?;
+    ensure!(
+        authorities.iter().filter_map(|der| get_identity(der)).any(|authority| authority == issuer),
+        "{path:?} has no authority that `keys generate` created with the key in {AUTHORITY_KEY_FILE}"
+    );
+    Ok(())
 }
 
 /// Returns the DNS names and IP addresses of the certificate at `path`.

@@ -104,6 +104,28 @@ fn keep_host_names_in_renewed_certificate_unless_others_are_given() {
 }
 
 #[test]
+fn refuse_renewal_with_key_of_another_authority() {
+    let (keys, other_keys) = (KeyDirectory::generate(), KeyDirectory::generate());
+    let read_files = || {
+        ["http.pem", "http-key.pem", "peer.pem", "peer-key.pem"]
+            .map(|name| fs::read(keys.get_path(name)).unwrap())
+    };
+    let initial_files = read_files();
+    fs::copy(other_keys.get_path("ca-key.pem"), keys.get_path("ca-key.pem")).unwrap();
+    run_tailwater(&["keys", "renew", "--directory", &keys.get_path("")], b"")
+        .assert_failure(&["ca.pem", "ca-key.pem"]);
+    assert_eq!(read_files(), initial_files);
+
+    // During a change of the authority, the file has both certificates.
+    let authorities = [&keys, &other_keys].map(|keys| fs::read(keys.get_path("ca.pem")).unwrap()).concat();
+    fs::write(keys.get_path("ca.pem"), authorities).unwrap();
+    keys.run_keys_command(&["renew"]);
+    assert_ne!(read_files(), initial_files);
+    fs::remove_file(keys.get_path("ca.pem")).unwrap();
+    keys.run_keys_command(&["renew"]);
+}
+
+#[test]
 fn keep_client_port_certificate_if_its_replacement_is_expired() {
     let keys = KeyDirectory::generate();
     let mut options = ClusterOptions { node_count: 1, ..keys.build_options(&["http"]) };
