@@ -9,27 +9,40 @@ use crate::quorum::{has_any_majority, is_unanimous};
 use crate::replica::Role;
 use crate::{Environment, Replica, get_members, has_quorum, is_member, is_voter};
 
+/// One voter's vote. See [`RaftBody::VoteResponse`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Grant {
+    pub(crate) voter: NodeId,
+    pub(crate) rejoin: Option<Rejoin>,
+    pub(crate) is_suspected: bool,
+}
+
 /// The grants of one election phase, the candidate's own included.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Election {
     phase: VotePhase,
-    grants: SmallVec<[(NodeId, Option<Rejoin>); 5]>,
+    grants: SmallVec<[Grant; 5]>,
 }
 
 impl Election {
-    fn get_grant(&self, node: NodeId) -> Option<Option<Rejoin>> {
-        self.grants.iter().find(|(voter, _)| *voter == node).map(|(_, rejoin)| *rejoin)
+    fn get_grant(&self, node: NodeId) -> Option<&Grant> {
+        self.grants.iter().find(|grant| grant.voter == node)
     }
 
+    /// Counts only one suspected vote, which keeps a group available after one crash during an outage of the store.
     fn has_trusted_quorum(&self, membership: &Membership) -> bool {
-        let is_counted = |rejoin: Option<Rejoin>| rejoin.is_none_or(|rejoin| rejoin.is_trusted);
+        let suspected_voter = self.grants.iter().find(|grant| grant.is_suspected).map(|grant| grant.voter);
+        let is_counted = |grant: &Grant| {
+            grant.rejoin.is_none_or(|rejoin| rejoin.is_trusted)
+                && (!grant.is_suspected || Some(grant.voter) == suspected_voter)
+        };
         has_quorum(membership, |node| self.get_grant(node).is_some_and(is_counted))
     }
 
     fn is_won_unanimously(&self, membership: &Membership) -> bool {
-        let is_lost = |node| self.get_grant(node).flatten().is_some_and(|rejoin| rejoin.is_lost);
+        let is_lost = |grant: &Grant| grant.is_suspected || grant.rejoin.is_some_and(|rejoin| rejoin.is_lost);
         is_unanimous(membership, |node| self.get_grant(node).is_some())
-            && !has_any_majority(membership, is_lost)
+            && !has_any_majority(membership, |node| self.get_grant(node).is_some_and(is_lost))
     }
 }
 
@@ -81,7 +94,8 @@ impl Replica {
         if let Some(rejoin) = rejoin.as_mut().filter(|rejoin| !rejoin.is_trusted) {
             rejoin.is_lost |= environment.is_disk_suspected(&self.hard_state);
         }
-        RaftBody::VoteResponse { phase, is_granted, run_id, generation, rejoin }
+        let is_suspected = rejoin.is_none() && environment.is_disk_suspected(&self.hard_state);
+        RaftBody::VoteResponse { phase, is_granted, run_id, generation, rejoin, is_suspected }
     }
 
     fn get_election_term(&self, phase: VotePhase) -> Term {
@@ -129,13 +143,13 @@ impl Replica {
 
     pub(crate) fn handle_grant(
         &mut self,
-        voter: NodeId,
+        grant: Grant,
         term: Term,
         phase: VotePhase,
         generation: Generation,
-        rejoin: Option<Rejoin>,
         environment: &mut impl Environment,
     ) {
+        let Grant { voter, rejoin, .. } = grant;
         let is_expected = matches!(&self.role, Role::Candidate(election)
             if election.phase == phase && election.get_grant(voter).is_none());
         if !is_expected
@@ -146,7 +160,7 @@ impl Replica {
         }
         let is_counted = self.counts_toward_quorum();
         let Role::Candidate(election) = &mut self.role else { return };
-        election.grants.push((voter, rejoin));
+        election.grants.push(grant);
         let membership = self.log.get_membership();
         let is_unanimous = election.is_won_unanimously(membership);
         let is_won = is_unanimous || (is_counted && election.has_trusted_quorum(membership));
@@ -156,9 +170,9 @@ impl Replica {
         match phase {
             VotePhase::PreVote => self.start_election(VotePhase::Vote, environment),
             VotePhase::Vote => {
-                let grants = election.grants.iter().filter(|(node, _)| is_unanimous || *node == self.node);
+                let grants = election.grants.iter().filter(|grant| is_unanimous || grant.voter == self.node);
                 let unverified_voters: SmallVec<[_; 5]> =
-                    grants.filter_map(|&(node, rejoin)| Some((node, rejoin?))).collect();
+                    grants.filter_map(|grant| Some((grant.voter, grant.rejoin?))).collect();
                 self.become_leader(&unverified_voters);
             }
         }

@@ -5,7 +5,7 @@ use tailwater_types::{
     VotePhase,
 };
 
-use crate::election::Election;
+use crate::election::{Election, Grant};
 use crate::leader::Leader;
 use crate::{HardState, Log, SavedReplica};
 
@@ -30,7 +30,7 @@ pub trait Environment {
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
 
     /// Returns whether the owner suspects that the replica with `hard_state` is outdated. If so, an unverified
-    /// replica votes as [`Trust::Lost`].
+    /// replica votes as [`Trust::Lost`]. A verified one does in a unanimous election, and a quorum counts only one such.
     fn is_disk_suspected(&self, _hard_state: &HardState) -> bool {
         false
     }
@@ -224,10 +224,11 @@ impl Replica {
             RaftBody::VoteRequest { phase, last, run_id } => {
                 self.handle_vote_request(from, term, phase, last, run_id, environment);
             }
-            RaftBody::VoteResponse { phase, is_granted: true, run_id, generation, rejoin }
+            RaftBody::VoteResponse { phase, is_granted: true, run_id, generation, rejoin, is_suspected }
                 if run_id == self.run_id =>
             {
-                self.handle_grant(from, term, phase, generation, rejoin, environment);
+                let grant = Grant { voter: from, rejoin, is_suspected };
+                self.handle_grant(grant, term, phase, generation, environment);
             }
             RaftBody::Verify { run_id, index } if is_current && run_id == self.run_id => {
                 self.handle_verify(index)

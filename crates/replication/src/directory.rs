@@ -3,14 +3,14 @@
 //! Those are the unverified ones, each *sole voter*, which is a quorum by itself, and the verified ones until they
 //! hear a leader. A freshness marker also verifies the old machine of a moved node, and a majority of those would
 //! elect a leader. So such a replica campaigns only on a current directory. It still votes while the bucket is silent,
-//! because the candidate's log shows whether it is superseded.
+//! because a verified candidate's log shows whether it is superseded. That vote is marked as suspected.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use tailwater_raft::{HardState, get_epoch, has_quorum};
-use tailwater_types::{Generation, GroupId, NodeId, Trust};
+use tailwater_types::{Generation, GroupId, Trust};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -86,6 +86,12 @@ impl Context {
         };
         is_restricted && group.0 < self.config.group_count && self.directory.groups.contains(&group)
     }
+
+    /// Like [`Self::is_replica_suspected`], except for a verified replica of a directory that an operator has trusted.
+    pub(crate) fn is_vote_suspected(&self, group: GroupId, hard_state: &HardState) -> bool {
+        let is_trusted = self.directory.is_trusted && hard_state.trust == Trust::Verified;
+        !is_trusted && self.is_replica_suspected(group, hard_state)
+    }
 }
 
 impl Group {
@@ -138,13 +144,6 @@ impl Group {
         match self.get_directory_state(context) {
             DirectoryState::Current => false,
             DirectoryState::Unknown if is_waived && self.replica.counts_toward_quorum() => false,
-            // After a crash of the whole cluster, which does not serve yet, a leader must rebuild lost disks.
-            DirectoryState::Unknown
-                if context.condition.awaits_permit && self.is_verified_among_voters(context) =>
-            {
-                let is_down = |&node: &NodeId| node != context.config.node_id && !context.health.is_up(node);
-                self.replica.get_log().get_membership().voters.iter().any(is_down)
-            }
             _ => self.is_sole_voter(context) || self.replica.is_verified(),
         }
     }

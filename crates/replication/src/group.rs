@@ -131,7 +131,7 @@ impl Environment for ReplicaEnvironment<'_> {
     }
 
     fn is_disk_suspected(&self, hard_state: &HardState) -> bool {
-        self.context.is_replica_suspected(self.group, hard_state)
+        self.context.is_vote_suspected(self.group, hard_state)
     }
 
     fn get_max_append_bytes(&self) -> usize {

@@ -221,6 +221,8 @@ pub enum RaftBody {
         generation: Generation,
         /// Present if the sender is not verified.
         rejoin: Option<Rejoin>,
+        /// Whether the sender is verified, but may run on the old machine of a moved node.
+        is_suspected: bool,
     },
     /// The receiver is verified once it holds the sender's entry at `index`.
     Verify {

@@ -1,5 +1,7 @@
 //! Evidence that a data directory is outdated, and the copies that leave none.
 
+mod old_machines;
+
 use std::time::Duration;
 
 use tailwater_node::MemberChange;

@@ -11,7 +11,7 @@ use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::{
-    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats, disconnect_store,
+    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats,
     put_legacy_object_in_group, wait_for_ownership,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test};
@@ -173,20 +173,23 @@ fn notice_upload_of_release_0_1_behind_a_million_objects() {
 #[test]
 fn own_bucket_after_two_disks_were_replaced_without_permit() {
     run_test(async |mut launcher| {
-        let (machines, processes) = launcher.create_cluster().await;
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, mut processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(5)).await;
-        drop(processes);
-        let store = disconnect_store(&mut launcher);
-        let mut processes = launcher.start_nodes(&machines);
-        for id in [2, 3] {
+        store.state.lock().is_down = true;
+        let replacements = [2, 3].map(|id| (id, Machine::default()));
+        for (id, machine) in &replacements {
             sleep(Duration::from_secs(10)).await;
             processes.remove(1);
-            processes.push(launcher.start_node(id, &Machine::default()).unwrap());
+            processes.push(launcher.start_node(*id, machine).unwrap());
         }
         sleep(Duration::from_secs(10)).await;
-        // Only the coordinator can now grant a permit.
-        processes.remove(0);
+        drop(processes);
+        // A directory in another location inherits no permit, so only the coordinator can now grant one.
+        let processes =
+            replacements.map(|(id, machine)| launcher.start_node(id, &machine.copy_disk()).unwrap());
+        sleep(Duration::from_secs(10)).await;
         store.state.lock().is_down = false;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
