@@ -173,8 +173,13 @@ impl JoinedNode {
         let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
             .map_err(NodeError::wrap_io_error("update the file `runs`"))?;
 
-        let trust = self.decide_trust(identity, &outcome, claim);
-        let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
+        let mut trust = self.decide_trust(identity, &outcome, claim);
+        let mut loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
+        let is_lacked = |position| run_history.lacks_position(self.node.environment.run_id, position);
+        if trust == Trust::Unverified && outcome.earlier_marker.is_some_and(is_lacked) {
+            (trust, loss_reason) =
+                (Trust::Lost, Some("no run of the directory has the freshness marker's position"));
+        }
         tracing::info!(
             ?trust,
             loss_reason,

@@ -158,7 +158,7 @@ fn distrust_backup_of_successor_on_machine_that_stopped_cleanly() {
         let successor = copy_to_new_machine(&machines[1]);
         assert_eq!(get_startup_trust(&mut launcher, &successor).await, Trust::Verified);
         let backup = Machine { marker: machines[1].marker.clone(), ..successor.copy_disk() };
-        assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
+        assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Unverified);
     });
 }
 
@@ -461,5 +461,44 @@ fn lead_no_group_on_copy_of_sole_voter_that_was_trusted_without_bucket() {
         drop(process);
         launcher.node_stores.clear();
         assert_no_quorum(&[&launcher.start_node(2, &backup).unwrap()]).await;
+    });
+}
+
+/// The first machine has not rebooted, so its marker still has the position from before the move.
+#[test]
+fn trust_directory_that_returns_to_its_earlier_machine() {
+    for (stops_cleanly, expected_trust) in [(true, Trust::Verified), (false, Trust::Unverified)] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
+            let second_machine = copy_to_new_machine(&machines[1]);
+            let process = launcher.start_node(2, &second_machine).unwrap();
+            create_streams(&process, 0..20).await;
+            if stops_cleanly {
+                process.node.record_clean_stop(launcher.store_url, None).await;
+            }
+            drop((process, processes));
+            let returned = Machine { marker: machines[1].marker.clone(), ..second_machine.copy_disk() };
+            let process = launcher.start_node(2, &returned).unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let statuses = process.node.list_group_statuses().await;
+            assert!(statuses.iter().all(|status| status.trust == expected_trust), "{statuses:?}");
+        });
+    }
+}
+
+/// The copy's WAL is longer than the marker's position, but it lacks the original's last frames.
+#[test]
+fn distrust_diverged_copy_that_returns_to_machine_of_original() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        let copy = copy_to_new_machine(&machines[1]);
+        create_streams(&processes[0], 0..1).await;
+        processes.remove(1);
+        let process = launcher.start_node(2, &copy).unwrap();
+        create_streams(&process, 1..40).await;
+        drop((process, processes));
+        let returned = Machine { marker: machines[1].marker.clone(), ..copy.copy_disk() };
+        assert_eq!(get_startup_trust(&mut launcher, &returned).await, Trust::Lost);
     });
 }

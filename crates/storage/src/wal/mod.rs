@@ -55,6 +55,9 @@ pub struct WalRecovery {
     pub trust: Trust,
     /// Why `trust` is `Lost`, for the operator's log.
     pub loss_reason: Option<&'static str>,
+    /// The marker's position, if the log has continued past it on another machine. `trust` is then that of a
+    /// log without a marker.
+    pub earlier_marker: Option<WalPosition>,
     /// Whether neither the WAL, the marker nor the options show any earlier batch.
     pub is_new: bool,
     /// The last batch of the log.
@@ -84,6 +87,7 @@ impl Wal {
         let recovery = WalRecovery {
             trust: log.trust,
             loss_reason: log.loss_reason,
+            earlier_marker: log.earlier_marker,
             tip: log.tip,
             is_new: log.next_sequence == 1,
             replayed_batch_count,

@@ -21,16 +21,21 @@ pub struct RecoveredLog {
     pub next_sequence: u64,
     pub trust: Trust,
     pub loss_reason: Option<&'static str>,
+    pub earlier_marker: Option<WalPosition>,
     pub files: FileSets,
 }
 
 impl RecoveredLog {
-    pub fn load(disk: &dyn Disk, options: &WalOptions, marker: Option<WalPosition>) -> io::Result<Self> {
+    pub fn load(disk: &dyn Disk, options: &WalOptions, mut marker: Option<WalPosition>) -> io::Result<Self> {
         let replay_from_sequence = options.replay_from_sequence.max(1);
         let names = files::prepare_directory(disk)?;
         let reader = FileReader::new(disk);
         let scan = scan::scan_files(&reader, &names, replay_from_sequence)?;
         let chain = find_chain(&scan.frames, replay_from_sequence);
+        let is_earlier = |position: &mut WalPosition| {
+            chain.last().is_some_and(|tip| position.sequence < tip.header.previous.sequence)
+        };
+        let earlier_marker = marker.take_if(is_earlier);
         let loss_reason = find_loss_reason(&reader, &scan, &chain, marker)?;
         let trust = match (loss_reason, marker) {
             (Some(_), _) => Trust::Lost,
@@ -45,6 +50,7 @@ impl RecoveredLog {
             next_sequence: minimum_next_sequence.max(last_used_sequence.unwrap_or(0) + 1),
             trust,
             loss_reason,
+            earlier_marker,
             files: assign_file_roles(&names, &scan, &chain, trust),
             chain,
         })
