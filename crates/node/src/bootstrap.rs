@@ -8,6 +8,7 @@
 //! new or has lost data, and gets its replicas from the groups' leaders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -301,8 +302,19 @@ impl EmptyNode {
             nodes.insert((node.id, node.run_id), node);
         }
         // The default of one replica must not result from nodes that have not started yet.
-        let address_error = address_error.filter(|_| nodes.len() == 1 && replica_count.is_none());
+        let address_error = address_error
+            .or_else(|| Some(DescriptorError::AmbiguousSeed(self.find_ambiguous_seed()?.clone()).into()))
+            .filter(|_| nodes.len() == 1 && replica_count.is_none());
         seed_error.or(address_error).map_or(Ok(nodes.into_values().collect()), Err)
+    }
+
+    /// Returns a seed whose name can later resolve to other nodes than this one.
+    fn find_ambiguous_seed(&self) -> Option<&String> {
+        self.node.config.seeds.iter().find(|seed| {
+            **seed != self.node.config.address
+                && seed.parse::<SocketAddr>().is_err()
+                && !seed.starts_with("localhost:")
+        })
     }
 
     /// Returns a map that lists this empty node, through the member at `address`, or `None` if the

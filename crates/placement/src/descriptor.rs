@@ -68,6 +68,11 @@ pub enum DescriptorError {
     /// Two nodes of a new cluster have the same address.
     #[error("more than one node advertises {0:?}; give each its own peer.advertise")]
     DuplicateAddress(String),
+    /// The default replica count would be one, although a seed's name may be meant for more nodes.
+    #[error(
+        "the seed {0:?} leads only to this node; start the other nodes, or pass `--replicas 1` for a cluster without replication"
+    )]
+    AmbiguousSeed(String),
 }
 
 impl ClusterDescriptor {

@@ -323,3 +323,15 @@ fn initialize_all_nodes_behind_one_seed_name() {
         assert_eq!((descriptor.nodes.len(), descriptor.replica_count), (3, 3));
     });
 }
+
+#[test]
+fn require_replica_count_if_seed_name_leads_only_to_own_node() {
+    run_test(async |mut launcher| {
+        (launcher.address_prefix, launcher.seed_count) = ("b", 1);
+        launcher.network.aliases.lock().insert("b1".into(), vec!["a1".into()]);
+        let process = launcher.start_node_at(1, "a1", &Machine::default()).unwrap();
+        let message = process.node.initialize_cluster(8, None).await.unwrap_err().to_string();
+        assert!(message.contains("--replicas"), "{message}");
+        assert_eq!(process.node.initialize_cluster(8, Some(1)).await.unwrap().replica_count, 1);
+    });
+}
