@@ -156,6 +156,8 @@ pub(crate) enum ControlRequest {
     CheckOutdated(ClusterId),
     /// Answered with an `Option<RetentionReport>`, which only a running node of that cluster fills.
     GetRetention(ClusterId),
+    /// Answered with an `Option<bool>`: whether a restart would find the receiver's directory outdated again.
+    CheckRemainingEvidence(ClusterId),
 }
 
 impl LocalNode {

@@ -79,6 +79,12 @@ impl Node {
             ControlRequest::CheckOutdated(cluster_id) => codec::encode(
                 &find_running(cluster_id).map(|running| running.ownership_service.build_directory_report()),
             ),
+            ControlRequest::CheckRemainingEvidence(cluster_id) => {
+                codec::encode(&match find_running(cluster_id) {
+                    Some(running) => Some(running.directory_check.has_remaining_evidence().await),
+                    None => None,
+                })
+            }
             ControlRequest::GetRetention(cluster_id) => {
                 codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_replication::{DirectoryState, VoteRestriction};
+use tailwater_replication::{DirectoryState, ReplicaGenerations, VoteRestriction};
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_types::GroupId;
 use tokio::time::{Instant, sleep, timeout};
@@ -55,6 +55,20 @@ pub(crate) struct DirectoryCheck {
     is_check_waived: AtomicBool,
     /// Whether only verified replicas with other voters depend on the directory.
     are_dependents_verified: AtomicBool,
+    /// Whether a witness has known a position that the directory lacks. Its run has voted in this cluster.
+    is_refuted_by_witness: AtomicBool,
+    /// Whether a replica has depended on an outdated directory in this run.
+    was_outdated: AtomicBool,
+    /// Whether no replica depends on the directory any more, and the next run will know that.
+    is_finished: AtomicBool,
+}
+
+/// The result of a comparison of the directory with its node's published positions.
+struct Comparison {
+    state: DirectoryState,
+    lacked_records: Vec<PositionRecord>,
+    /// Whether the bucket also has a position of this directory.
+    has_own_record: bool,
 }
 
 impl DirectoryCheck {
@@ -75,6 +89,9 @@ impl DirectoryCheck {
             was_superseded: AtomicBool::new(false),
             is_check_waived: AtomicBool::new(false),
             are_dependents_verified: AtomicBool::new(false),
+            is_refuted_by_witness: AtomicBool::new(false),
+            was_outdated: AtomicBool::new(false),
+            is_finished: AtomicBool::new(false),
         }
     }
 
@@ -101,11 +118,21 @@ impl DirectoryCheck {
             }
             if state == DirectoryState::Outdated && state != previous_state {
                 tracing::warn!("this node has served from a later data directory");
+                self.was_outdated.store(true, Ordering::Relaxed);
                 self.run_history.save_outdated(&self.node, true).await;
             }
         }
         *self.suspected_replicas.lock() = Some(SuspectedReplicas::default());
         self.run_history.save_outdated(&self.node, false).await;
+        self.is_finished.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the next run would still find the evidence that this run has found against the directory.
+    pub(crate) async fn has_remaining_evidence(&self) -> bool {
+        self.was_outdated.load(Ordering::Relaxed)
+            && (!self.is_finished.load(Ordering::Relaxed)
+                || self.find_outdated().await
+                || self.cluster.find_lacked_position(&self.run_history).await.is_some())
     }
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
@@ -117,11 +144,10 @@ impl DirectoryCheck {
         let has_suspended_voter = self.progress.lock().1;
         if !delay.is_zero() {
             sleep(delay).await;
-        } else if has_suspended_voter && self.cluster.find_lacked_position(&self.run_history).await.is_some()
-        {
+        } else if has_suspended_voter && self.check_witnesses().await {
             self.run_history.save_outdated(&self.node, true).await;
         }
-        let (state, records) = self.find_state().await;
+        let Comparison { state, lacked_records: records, has_own_record } = self.find_state().await;
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let restriction = match generations.ok().flatten() {
@@ -129,10 +155,22 @@ impl DirectoryCheck {
             _ if state == DirectoryState::Outdated && records.is_empty() => VoteRestriction::All,
             // A claim has cleared them.
             Some(generations) if generations.is_empty() && !records.is_empty() => VoteRestriction::None,
-            Some(generations) => VoteRestriction::UpTo(generations.into()),
+            // A lost replica is omitted only beside the position of the directory that it replaces.
+            Some(generations) if records.is_empty() || has_own_record => {
+                VoteRestriction::UpTo(generations.into())
+            }
+            Some(generations) => VoteRestriction::UpTo(self.add_omitted_replicas(generations).await.into()),
             None => VoteRestriction::All,
         };
         (state, restriction, records.iter().map(|record| record.branch_id).collect())
+    }
+
+    /// Adds the replicas that `published` omits, unless this directory has rejoined a group since. Their groups have
+    /// left the node, and the later directory has no tombstone of them if it started empty.
+    async fn add_omitted_replicas(&self, published: ReplicaGenerations) -> ReplicaGenerations {
+        let own = self.position_records.list_own_generations().await;
+        let has_rejoined = published.iter().any(|(group, generation)| own.get(group) > Some(generation));
+        if has_rejoined { published } else { own.into_iter().chain(published).collect() }
     }
 
     /// Returns [`SuspectedReplicas::groups`], or `None` if `state` applies to no replica.
@@ -197,38 +235,52 @@ impl DirectoryCheck {
             && self.ownership.get_serving_permit() == ServingPermit::Granted
     }
 
-    /// Waits until the bucket answers. Also returns the positions that the directory lacks.
+    /// Waits until the bucket answers.
     ///
     /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced a
     /// heartbeat that lacks their branch, which a superseded cluster does only after `cluster claim-bucket`.
-    async fn find_state(&self) -> (DirectoryState, Vec<PositionRecord>) {
+    async fn find_state(&self) -> Comparison {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
         let mut records =
             retry_request(|| self.position_records.list_published_positions(node, get_transfer_timeout(0)))
                 .await;
+        let published_count = records.len();
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
+        let has_own_record = records.len() < published_count;
         // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
-        let is_discarded = self.is_claimed() || self.ownership.has_discarded_copies();
-        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !is_discarded;
+        let has_unpublished_successor = self.is_outdated()
+            && records.is_empty()
+            && !self.is_claimed()
+            && (!self.ownership.has_discarded_copies() || self.check_witnesses().await);
         if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
             records.retain(|record| lineage.history.contains_branch(record.branch_id));
         }
         let is_current = records.is_empty() && !has_unpublished_successor;
-        (if is_current { DirectoryState::Current } else { DirectoryState::Outdated }, records)
+        let state = if is_current { DirectoryState::Current } else { DirectoryState::Outdated };
+        Comparison { state, lacked_records: records, has_own_record }
+    }
+
+    /// Updates and returns [`Self::is_refuted_by_witness`].
+    async fn check_witnesses(&self) -> bool {
+        if !self.is_refuted_by_witness.load(Ordering::Relaxed)
+            && self.cluster.find_lacked_position(&self.run_history).await.is_some()
+        {
+            self.is_refuted_by_witness.store(true, Ordering::Relaxed);
+        }
+        self.is_refuted_by_witness.load(Ordering::Relaxed)
     }
 
     /// Returns whether there is evidence that the directory is outdated. Waits until the bucket answers.
     pub(crate) async fn find_outdated(&self) -> bool {
-        self.find_state().await.0 == DirectoryState::Outdated
+        self.find_state().await.state == DirectoryState::Outdated
     }
 
     /// Returns whether this node has no serving permit, and there is evidence that its directory is outdated.
     pub(crate) async fn is_outdated_without_permit(&self) -> bool {
         self.ownership.get_serving_permit() != ServingPermit::Granted
-            && (timeout(FIRST_ANSWER_TIMEOUT, self.find_state()).await)
-                .map_or(self.is_outdated(), |(state, _)| state == DirectoryState::Outdated)
+            && (timeout(FIRST_ANSWER_TIMEOUT, self.find_outdated()).await).unwrap_or(self.is_outdated())
     }
 
     /// With one replica, `cluster resume` also vouches for this node's directory.
@@ -257,11 +309,15 @@ impl DirectoryCheck {
         let id = self.node.config.node_id;
         let has_no_position = self.get_suspected_replicas().is_some_and(|known| known.branch_ids.is_empty());
         match *self.progress.lock() {
-            (DirectoryState::Outdated, _) if has_no_position => Some(format!(
-                "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
+            (DirectoryState::Outdated, _)
+                if has_no_position && !self.is_refuted_by_witness.load(Ordering::Relaxed) =>
+            {
+                Some(format!(
+                    "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
                  its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \
                  and is lost, run `tailwater cluster recover`."
-            )),
+                ))
+            }
             (DirectoryState::Outdated, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."

@@ -16,7 +16,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 use tailwater_placement::MemberState;
 use tailwater_replication::ReplicaGenerations;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
-use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout};
+use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -242,8 +242,11 @@ impl PositionRecords {
         branch_id: BranchId,
     ) -> object_store::Result<(Path, ReplicaGenerations)> {
         let generations = self.list_intact_generations().await;
-        let content = GENERATIONS_FORMAT.encode(&generations);
-        let path = self.put_position(self.node.config.node_id, position, branch_id, content.into()).await?;
+        // An empty list would look like the result of a claim. An empty object counts against every replica.
+        let is_empty_disk = generations.is_empty() && self.list_own_generations().await.is_empty();
+        let content =
+            if is_empty_disk { PutPayload::new() } else { GENERATIONS_FORMAT.encode(&generations).into() };
+        let path = self.put_position(self.node.config.node_id, position, branch_id, content).await?;
         Ok((path, generations))
     }
 
@@ -302,11 +305,12 @@ impl PositionRecords {
     }
 
     /// Returns the highest generation of each replica in `records`, unless one is unreadable. Those of removed
-    /// nodes and of earlier releases are empty.
+    /// nodes, of empty disks and of earlier releases are empty.
     pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> Option<ReplicaGenerations> {
         let mut highest_generations = ReplicaGenerations::new();
         for record in records {
-            for (group, generation) in self.load_record_generations(record).await.ok()?? {
+            let generations = retry_with_limit(|| self.load_record_generations(record)).await.ok()??;
+            for (group, generation) in generations {
                 let highest = highest_generations.entry(group).or_default();
                 *highest = generation.max(*highest);
             }
@@ -449,11 +453,16 @@ impl PositionPublisher {
     async fn is_voting(&self) -> bool {
         let statuses = self.node.workers.list_group_statuses().await;
         let (map, node) = (self.position_records.cluster.get_map(), self.node.config.node_id);
+        // With one replica, the metadata group leads on any directory, so only other groups show a current one.
+        let ignores_metadata_group =
+            statuses.len() > 1 && !self.position_records.cluster.has_other_replicas();
         (statuses.is_empty()
             && map.get_member_state(node) == MemberState::Draining
             && !map.list_used_nodes().contains(&node))
             || statuses.iter().any(|status| {
-                status.trust == Trust::Verified && (status.is_available || status.has_live_leader)
+                status.trust == Trust::Verified
+                    && (status.is_available || status.has_live_leader)
+                    && !(ignores_metadata_group && status.group == map.get_metadata_group())
             })
     }
 }

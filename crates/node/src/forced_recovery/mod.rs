@@ -16,12 +16,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tailwater_placement::MemberState;
 use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 pub(crate) use self::fences::{GroupEpochMap, RecoveryFences};
@@ -40,6 +41,8 @@ use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits the wait for survivors on outdated directories, whose other replicas may have much to copy.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Why a recovery was not planned or not finished.
@@ -51,6 +54,9 @@ pub enum RecoveryError {
     /// A plan would ignore the replicas of some nodes. Retry.
     #[error("node {0} knows members that this node does not know yet; send the command to it, or retry")]
     MapOutdated(NodeId),
+    /// The node could become a survivor, which no member would reach. Nothing was done.
+    #[error("node {0} was removed from the cluster; send the command to a member")]
+    NodeRemoved(NodeId),
     /// The cluster has changed since the plan was shown. Nothing was done.
     #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
     PlanChanged(String),
@@ -259,8 +265,32 @@ impl ForcedRecovery {
         let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
         match pending_count.max(count_unrecorded_groups(&record, &reports)) {
             0 if record.last_epoch == 0 => Ok(0),
-            0 => Ok(self.tiering.count_inherited_epochs() + record.last_epoch),
+            0 => {
+                self.wait_for_publications(&plan.groups).await;
+                Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
+            }
             group_count => Err(RecoveryError::Incomplete(group_count)),
+        }
+    }
+
+    /// A survivor on an outdated directory is refused at its next start until it has replaced the later positions.
+    async fn wait_for_publications(&self, groups: &[GroupRecovery]) {
+        let survivors: BTreeSet<_> = groups.iter().map(|planned| planned.survivor).collect();
+        let request = &ControlRequest::CheckRemainingEvidence(self.cluster.descriptor.cluster_id);
+        let has_remaining_evidence = async |node: NodeId| match self.node.addresses.find_address(node) {
+            _ if node == self.node.config.node_id => self.directory_check.has_remaining_evidence().await,
+            Some(address) => !matches!(self.node.call_node(&address, request).await, Ok(Some(false))),
+            None => false,
+        };
+        let wait = async {
+            for &node in &survivors {
+                while has_remaining_evidence(node).await {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        };
+        if timeout(PUBLICATION_TIMEOUT, wait).await.is_err() {
+            tracing::warn!(?survivors, "a survivor is still outdated; do not restart it until it is ready");
         }
     }
 
@@ -310,6 +340,9 @@ impl ForcedRecovery {
             Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
         };
         let map = self.cluster.get_map();
+        if map.members.get(&own_node).is_some_and(|member| member.state == MemberState::Removed) {
+            return Err(RecoveryError::NodeRemoved(own_node));
+        }
         let mut nodes: Vec<_> = map.iter_members().map(|(node, _)| node).collect();
         if !nodes.contains(&own_node) {
             nodes.push(own_node);

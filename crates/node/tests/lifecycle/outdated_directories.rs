@@ -398,3 +398,82 @@ fn elect_leaders_with_old_machine_of_one_moved_node() {
         check_streams(&launcher.start_nodes(&machines)[0], 20).await;
     });
 }
+
+/// Node 4 leaves a group while node 2 is down, and then runs on an empty disk, whose position does not list that group.
+fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool) {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 6).await;
+        let node = processes[&1].node.clone();
+        let (old_map, backup) = (node.get_cluster_map().unwrap(), copy_to_new_machine(&machines[3]));
+        processes.remove(&2);
+        node.change_members(MemberChange::Drain(vec![NodeId(2), NodeId(4)])).await.unwrap();
+        let is_used = |id| node.get_cluster_map().unwrap().list_used_nodes().contains(&NodeId(id));
+        wait_until(async || !is_used(2) && !is_used(4)).await;
+        processes.remove(&4);
+        processes.insert(4, launcher.start_node(4, &Machine::default()).unwrap());
+        if is_undrained {
+            // With more nodes, node 4 gets only some of its groups back.
+            processes.extend((7..=9).map(|id| (id, launcher.start_node(id, &Machine::default()).unwrap())));
+            sleep(Duration::from_secs(10)).await;
+            node.change_members(MemberChange::Undrain(vec![NodeId(4)])).await.unwrap();
+        }
+        // An idle node publishes after a minute.
+        sleep(Duration::from_secs(65)).await;
+        assert_eq!(is_used(4), is_undrained);
+        let map = node.get_cluster_map().unwrap();
+        let (group, placement) = (old_map.iter_groups().take(8))
+            .filter(|(group, _)| !map.get_group(*group).voters.contains(&NodeId(4)))
+            .find(|(_, placement)| [2, 4].iter().all(|&id| placement.voters.contains(&NodeId(id))))
+            .unwrap();
+        let third_id = placement.voters.iter().find(|node| ![2, 4].contains(&node.0)).unwrap().0;
+        drop(processes);
+
+        let machines = [(third_id, &Machine::default()), (2, &machines[1]), (4, &backup)];
+        let processes = machines.map(|(id, machine)| launcher.start_node(id, machine).unwrap());
+        sleep(Duration::from_secs(15)).await;
+        for process in &processes {
+            let statuses = process.node.list_group_statuses().await;
+            assert!(
+                statuses.iter().all(|status| status.group != group || !status.is_available),
+                "{statuses:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn elect_no_leader_with_backup_of_node_that_was_drained_and_emptied() {
+    check_backup_of_replica_that_empty_disk_omits(false);
+}
+
+#[test]
+fn elect_no_leader_with_backup_of_replica_that_later_disk_never_had() {
+    check_backup_of_replica_that_empty_disk_omits(true);
+}
+
+/// The bucket still has the position of node 1's replaced disk when node 1 crashes beside the dead node 3.
+#[test]
+fn vote_on_rebuilt_directory_after_failed_read_of_generations() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(5)).await;
+        let (store, replacement) = (disconnect_store(&mut launcher), Machine::default());
+        drop(processes.remove(0));
+        let process = launcher.start_node(1, &replacement).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        sleep(Duration::from_millis(50)).await;
+        drop((process, processes.pop()));
+        sleep(Duration::from_secs(3)).await;
+
+        {
+            let mut state = store.state.lock();
+            (state.is_down, state.unreadable_path) = (false, Some("positions/"));
+        }
+        let _process = launcher.start_node(1, &replacement).unwrap();
+        sleep(Duration::from_millis(500)).await;
+        store.state.lock().unreadable_path = None;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}

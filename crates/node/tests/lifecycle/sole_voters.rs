@@ -252,6 +252,24 @@ fn lead_no_group_on_copy_that_lacks_position_known_to_peer() {
     });
 }
 
+/// The position shows that the later directory has served in this cluster, so it is no copy that a claim discards.
+#[test]
+fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_millis(200)).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        sleep(Duration::from_secs(3)).await;
+        assert!(processes[0].node.claim_bucket());
+        sleep(Duration::from_secs(15)).await;
+        assert_no_quorum(&[&processes[index]]).await;
+        let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("cluster recover") && !remedies.contains("claim-bucket"), "{remedies}");
+    });
+}
+
 /// Expected to fail. See journal/bugs/copy-after-last-publication.md.
 #[test]
 #[should_panic(expected = "is_available: true")]
@@ -385,9 +403,7 @@ fn lead_on_real_disk_after_start_without_volume_during_drain() {
     });
 }
 
-/// Expected to fail. See journal/bugs/restart-forgets-recovered-backup.md.
 #[test]
-#[should_panic(expected = "the recovered groups are unavailable")]
 fn lead_on_recovered_backup_after_immediate_restart() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
@@ -405,9 +421,7 @@ fn lead_on_recovered_backup_after_immediate_restart() {
     });
 }
 
-/// Expected to fail. See journal/bugs/unreplicated-backups-supersede-latest-disks.md.
 #[test]
-#[should_panic(expected = "the latest disks are superseded")]
 fn own_bucket_on_latest_disks_after_start_on_backups() {
     run_test(async |mut launcher| {
         // No upload causes a heartbeat.
@@ -430,5 +444,60 @@ fn own_bucket_on_latest_disks_after_start_on_backups() {
             Some(tailwater_tiering::Ownership::Superseded),
             "the latest disks are superseded"
         );
+    });
+}
+
+#[test]
+fn recover_unreplicated_cluster_on_backups_of_all_nodes() {
+    run_test(async |mut launcher| {
+        // No upload causes a heartbeat.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        sleep(Duration::from_secs(5)).await;
+        let backups = machines.each_ref().map(copy_to_new_machine);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        drop(processes);
+        let processes = launcher.start_nodes(&backups);
+        wait_for_ownership(&processes, Ownership::Superseded).await;
+        let plan = processes[0].node.plan_recovery().await.unwrap();
+        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        drop(processes);
+        check_streams(&launcher.start_nodes(&backups)[0], STREAM_COUNT).await;
+    });
+}
+
+/// The metadata group leads on the backup, and the other nodes give it the permit.
+#[test]
+fn lead_on_latest_disk_of_coordinator_after_start_on_backup() {
+    run_test(async |mut launcher| {
+        // No upload causes a heartbeat.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, mut processes, other_index) = create_unreplicated_cluster(&mut launcher).await;
+        let index = (other_index + 2) % 3;
+        sleep(Duration::from_secs(5)).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        sleep(Duration::from_secs(10)).await;
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn refuse_recovery_through_removed_node() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let node = processes[index].node.clone();
+        node.change_members(MemberChange::Remove(vec![NodeId(index as u32 + 1)])).await.unwrap();
+        wait_until(async || node.get_cluster_status().await.nodes.len() == 2).await;
+        processes.remove((index + 1) % 3);
+        sleep(Duration::from_secs(3)).await;
+        let error = node.plan_recovery().await.unwrap_err();
+        assert!(error.to_string().contains("was removed"), "{error}");
     });
 }

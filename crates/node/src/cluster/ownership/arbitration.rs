@@ -208,10 +208,10 @@ impl Arbitration<'_> {
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
         let may_be_outdated = !has_foreign_heartbeat
-            && service.ownership.get_serving_permit() != ServingPermit::Granted
+            && (service.ownership.get_serving_permit() != ServingPermit::Granted
+                || !service.cluster.has_other_replicas())
             && self.arbiter.may_continue_copy(&lineage)
-            && (continuity != Continuity::Unknown || self.arbiter.get_remaining_challenge_time().is_none())
-            && service.cluster.has_other_replicas();
+            && (continuity != Continuity::Unknown || self.arbiter.get_remaining_challenge_time().is_none());
         let is_outdated = if may_be_outdated {
             service.find_outdated_majority(&lineage.history).await
         } else {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::UploadHistory;
+use tailwater_tiering::{BranchId, UploadHistory};
 use tailwater_types::{GroupId, NodeId};
 use tokio::time::{sleep, timeout};
 
@@ -70,11 +70,17 @@ impl OwnershipService {
 
     /// Returns whether a majority of some group's voters is outdated, or `None` while a pending check may show that.
     /// Positions of a branch that `history` lacks are those of a discarded copy.
+    ///
+    /// With one replica, only the coordinator's directory counts. Its heartbeat would supersede its latest one.
     pub(super) async fn find_outdated_majority(&self, history: &UploadHistory) -> Option<bool> {
+        let has_own_branch =
+            |branch_ids: &[BranchId]| branch_ids.iter().any(|&branch_id| history.contains_branch(branch_id));
+        if !self.cluster.has_other_replicas() {
+            return Some(has_own_branch(&self.directory_check.get_suspected_replicas()?.branch_ids));
+        }
         let list_outdated_groups = |report: Option<DirectoryReport>| {
             let SuspectedReplicas { groups, branch_ids } = report?.suspected_replicas?;
-            let has_own_branch = branch_ids.iter().any(|&branch_id| history.contains_branch(branch_id));
-            Some(if has_own_branch { groups } else { BTreeSet::new() })
+            Some(if has_own_branch(&branch_ids) { groups } else { BTreeSet::new() })
         };
         let reports = self.collect_directory_reports().await.into_iter();
         let outdated_groups: BTreeMap<_, _> =
