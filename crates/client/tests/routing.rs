@@ -52,7 +52,11 @@ impl MockCluster {
         while let Ok((socket, _)) = listener.accept().await {
             let cluster = self.clone();
             let service = hyper::service::service_fn(move |request| {
-                cluster.clone().handle_request(index, request.uri().path().to_owned())
+                cluster.clone().handle_request(
+                    index,
+                    request.method().clone(),
+                    request.uri().path().to_owned(),
+                )
             });
             tokio::spawn(
                 hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(socket), service),
@@ -64,6 +68,7 @@ impl MockCluster {
     async fn handle_request(
         self: Arc<Self>,
         index: usize,
+        method: http::Method,
         path: String,
     ) -> Result<http::Response<String>, Infallible> {
         self.request_counts.lock()[index] += 1;
@@ -73,6 +78,7 @@ impl MockCluster {
             json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": faults[index] != Fault::Unready})
         });
         let (status, body) = match (faults[index], &path[..]) {
+            (Fault::None, _) if method == http::Method::DELETE => (204, String::new()),
             (Fault::None, "/v1/routes") => (200, json!({"nodes": nodes, "leaders": [1, 2]}).to_string()),
             (Fault::None, _) => (200, "data".to_owned()),
             (Fault::Unready, "/readyz") => (503, String::new()),
