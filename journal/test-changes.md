@@ -553,3 +553,12 @@ Not yet checked by somebody else.
 - `test_send_no_retry_before_retry_after` no longer counts fences, which [now follow a refused append](bugs/refused-copy-skips-fence.md). It counts the append's attempts as before.
 - In "watches for a closure with HEAD if the server refuses renewals", the scripted 400 has a node's error code. One without a code is a proxy's, after which
   [renewals resume](bugs/refused-renewal-ends-renewals.md). The assertions are unchanged.
+
+## Disks that are replaced before the bucket answers
+
+Not yet checked by somebody else.
+
+| Commit | Change |
+|---|---|
+| 4325479 | `own_bucket_after_two_disks_were_replaced_without_permit` replaced two disks after a crash of all nodes in an outage of the store. That needs the elections which [reused offsets](bugs/old-machines-elect-before-bucket-answers.md). It now replaces them in the outage while the cluster runs, and then restarts both without a permit. As before, neither has published a position, node 1 is down, and only the coordinator can grant the permit |
+| ffbe256 | `distrust_backup_of_successor_on_machine_that_stopped_cleanly` expects `Unverified` instead of `Lost`. Its directory equals one that [returns after a crash](bugs/returning-directory-counts-as-lost.md), and gets the verdict that it gets on any other machine. The test still fails if the marker verifies it |

@@ -13,8 +13,8 @@ and votes as lost in the latter case. While the bucket is silent it votes after 
 
 **Cost.** A majority that crashes during an outage of the store can wait for it, or for `cluster resume`.
 
-**What remains,** by reading. The first case [has been reproduced](old-machines-elect-before-bucket-answers.md), also with a slow bucket. A node without a permit campaigns if all voters are up, so that a crashed cluster still rebuilds lost disks. And with five replicas,
-two old machines can vote for a candidate that has missed both moves. The metadata group is exempt, as before.
+**What remained.** [A node without a permit still campaigned](old-machines-elect-before-bucket-answers.md), and old machines could
+[vote for a node that had missed their moves](old-machine-of-trusted-disk-votes.md). The metadata group is exempt, as before.
 
 **Tests.** `elect_no_leader_on_old_machines_of_moved_majority` fails without the fix. `serve_through_crashes_of_each_node_without_bucket` and
 `elect_leaders_with_old_machine_of_one_moved_node` limit its cost. The tester's script passes.

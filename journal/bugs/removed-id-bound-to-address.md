@@ -18,4 +18,4 @@ duplicate. In-memory nodes have no connections. A link is now reset when its nod
 
 **Tests.** `admit_removed_id_at_another_address_and_stop_its_old_directory` fails without the first fix. `join_with_id_of_removed_node_that_still_runs`, on real processes, did not finish
 in 100 s without the second. The testers' scripts pass, with one and three replicas. The second tester also saw the exit when a killed, removed node restarted together with
-its successor, which was not run again.
+its successor, which passed 3 of 3 attempts with each replica count in a later run.

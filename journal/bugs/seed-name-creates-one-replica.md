@@ -8,6 +8,8 @@
 
 **Fix** (e5d009a). It calls every address of a name. It fails instead of choosing that default while another address of the same IP family does not answer.
 
-**What remains.** A name that has only one address when the command runs still gives one replica, unless `--replicas` is set.
+**Second fix** (a9e984a). A name that had only one address at that time still gave one replica. The default of one now needs each seed to be the node's own address, an IP address or `localhost`.
 
-**Test.** `initialize_all_nodes_behind_one_seed_name` fails without the fix. The tester's script passes.
+**Cost.** A single node with another name of itself as its seed needs `--replicas 1`.
+
+**Tests.** `initialize_all_nodes_behind_one_seed_name` and `require_replica_count_if_seed_name_leads_only_to_own_node` fail without their fixes. The tester's script passes.
