@@ -163,12 +163,18 @@ def test_retry_with_same_tuple(endpoints, stream):
     assert (tuples, read_text(stream)) == ([tuples[0]] * 4, "once")
 
 
+FENCE_RETRY_XFAIL = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/fence-ignores-retry-after.md"
+)
+
+
+@pytest.mark.parametrize("counts_fences", [False, pytest.param(True, marks=FENCE_RETRY_XFAIL)])
 @pytest.mark.parametrize("code", ["shutting_down", "overloaded"])
-def test_send_no_retry_before_retry_after(endpoints, stream, code):
+def test_send_no_retry_before_retry_after(endpoints, stream, code, counts_fences):
     ports = []
 
     async def refuse_request(request, _):
-        if "producer-fence" not in request.headers:
+        if counts_fences or "producer-fence" not in request.headers:
             ports.append(request.url.port)
         headers = {"Retry-After": "3600", "Content-Type": "application/problem+json"}
         return httpx.Response(503, headers=headers, json={"code": code, "detail": "", "status": 503})

@@ -11,7 +11,7 @@ use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::{
-    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats,
+    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats, disconnect_store,
     put_legacy_object_in_group, wait_for_ownership,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test};
@@ -190,6 +190,29 @@ fn own_bucket_after_two_disks_were_replaced_without_permit() {
         let processes =
             replacements.map(|(id, machine)| launcher.start_node(id, &machine.copy_disk()).unwrap());
         sleep(Duration::from_secs(10)).await;
+        store.state.lock().is_down = false;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn rebuild_two_disks_after_crash_and_resume_in_store_outage() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        drop(processes);
+        let store = disconnect_store(&mut launcher);
+        let mut processes = launcher.start_nodes(&machines);
+        processes[0].wait_for_router().await;
+        assert!(processes[0].node.resume_serving().await);
+        for id in [2, 3] {
+            sleep(Duration::from_secs(10)).await;
+            processes.remove(1);
+            processes.push(launcher.start_node(id, &Machine::default()).unwrap());
+        }
+        sleep(Duration::from_secs(10)).await;
+        processes.remove(0);
         store.state.lock().is_down = false;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
