@@ -518,16 +518,16 @@ none measures the 8 s on processes.
 
 ## The wire version in the test of handshakes
 
-Not yet checked by somebody else. Since 251626d the wire version is 4, so the two corrupt frames of `explain_invalid_handshakes_and_keep_serving` have that version instead of 3.
+[Checked](#independent-check-of-the-changes-after-db49084). Since 251626d the wire version is 4, so the two corrupt frames of `explain_invalid_handshakes_and_keep_serving` have that version instead of 3.
 
 ## Tests that need untiered bytes
 
-Not yet checked by somebody else. 4e91c7a gives the tests of corrupt files and `read_cold_and_hot_bytes_in_one_response` a longer flush interval, so that
+[Checked](#independent-check-of-the-changes-after-db49084). 4e91c7a gives the tests of corrupt files and `read_cold_and_hot_bytes_in_one_response` a longer flush interval, so that
 [no upload removes the bytes that they corrupt or read](bugs/disk-fault-tests-depend-on-time-of-day.md). Their faults, limits and assertions are unchanged.
 
 ## The renewal of creation tokens
 
-Not yet checked by somebody else. All are in d4cb417.
+[Checked](#independent-check-of-the-changes-after-db49084). All are in d4cb417.
 
 | Test | Change |
 |---|---|
@@ -548,7 +548,7 @@ Three fixed bugs have only component tests. Their last scripts were taken from t
 
 ## Two client tests with scripted refusals
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-db49084).
 
 - `test_send_no_retry_before_retry_after` no longer counts fences, which [now follow a refused append](bugs/refused-copy-skips-fence.md). It counts the append's attempts as before.
 - In "watches for a closure with HEAD if the server refuses renewals", the scripted 400 has a node's error code. One without a code is a proxy's, after which
@@ -556,9 +556,40 @@ Not yet checked by somebody else.
 
 ## Disks that are replaced before the bucket answers
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-db49084).
 
 | Commit | Change |
 |---|---|
 | 4325479 | `own_bucket_after_two_disks_were_replaced_without_permit` replaced two disks after a crash of all nodes in an outage of the store. That needs the elections which [reused offsets](bugs/old-machines-elect-before-bucket-answers.md). It now replaces them in the outage while the cluster runs, and then restarts both without a permit. As before, neither has published a position, node 1 is down, and only the coordinator can grant the permit |
 | ffbe256 | `distrust_backup_of_successor_on_machine_that_stopped_cleanly` expects `Unverified` instead of `Lost`. Its directory equals one that [returns after a crash](bugs/returning-directory-counts-as-lost.md), and gets the verdict that it gets on any other machine. The test still fails if the marker verifies it |
+
+## Independent check of the changes after db49084
+
+An independent reviewer (a model) that wrote none of them read the changes to existing tests, mocks and test clusters up to a38d98b.
+The checkers, the fault harness and the simulator are unchanged. Verdicts come from reading, unless a row gives a result. Nobody else has checked the two restorations.
+
+| Weaker | Was the old test wrong? | Now |
+|---|---|---|
+| `test_send_no_retry_before_retry_after` ignores fences | No: [fences ignore `Retry-After`](bugs/fence-ignores-retry-after.md) | The old count is restored as a second case. It fails, and is marked so |
+| 4325479: `own_bucket_after_two_disks_were_replaced_without_permit` has no initial crash | It needed unsafe elections. Run unchanged, it fails with `NoLeader`: the second disk is lost before the first is rebuilt | `rebuild_two_disks_after_crash_and_resume_in_store_outage` has the old workload plus `cluster resume`, and passes. Whether the changed test detects its original regression was not measured |
+| 6321454: `package.test.js` requires npm to refuse `ai` 7.0.0, and omits 6.0.0 | No: de4f570 promised "AI SDK 6 and 7" | Not restored, because the package now refuses them on purpose. This narrows a promise |
+
+| Other change | Verdict |
+|---|---|
+| fa9f819 replaces `expire_streams_after_upgrade_beside_dead_member` | The old test was wrong: its state equals a retention that is mistyped on all running nodes. The new one has the same limit for expiry, and also checks survival and status. It has four nodes, because three cannot remove a member |
+| ffbe256: `Unverified` instead of `Lost` | The old test was wrong: its backup is the latest state. The comparison is still exact, and a new test requires `Lost` for a diverged copy |
+| 4227cba, d4cb417: wire and format versions | As strict. `close_peer_connection_that_sends_garbage` is stricter |
+| 98448af: the mock answers `DELETE` with 204 | The mock was wrong, because no node answers 200. As strict |
+| 4e91c7a: a longer flush interval and erasure deadline | The old setting did not prevent uploads. As strict |
+| d4cb417: `evict_removals`, the replaced expected failure, and `DeletedByName` in the property test | As strict. Late attempts still send whole tokens, and a new test covers the old kind of tombstone |
+| The scripted 400 of a renewal has an error code | The mock was wrong for a node. As strict |
+| The `todo` test of a lost route answer, and two expected failures in `sole_voters.rs` | Stricter: the same cases must now pass |
+| New options in the faulty store, the proxies, the replication cluster and the helpers of forks, chats and HAProxy | As strict: they are off in earlier tests |
+
+`docs/guarantees.md` drops no promise of de4f570 about stored data. Its exceptions for trims and earlier attempts are clarifications. It promises **less availability**:
+
+- After a crash of all processes, service waits for the bucket. At de4f570 it resumed after 2 s without an answer.
+- A majority that crashes during an outage of the store, or reboots uncleanly, can wait for the bucket.
+- "Without an operator" now excludes a node that stopped after a failed write or ran twice, as other pages of de4f570 already said.
+
+The first two are costs of fixes for reused offsets. The old text would be false, so it is not restored.
