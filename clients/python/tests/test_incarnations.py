@@ -1,7 +1,7 @@
 """Attempts that a node executes after the client has abandoned them, and names that are used again."""
 
 import asyncio
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
 from urllib.parse import quote
 
 import httpx
@@ -241,10 +241,20 @@ async def test_fence_append_whose_copy_was_refused(endpoints, transport, handles
         assert await read_state(handles[1]) == ("old text one", None)
 
 
-async def test_read_after_refused_append_without_write_token(endpoints, transport, handles):
+@pytest.mark.parametrize("is_copy_early", [False, True])
+async def test_repeat_no_copy_after_read_without_write_token(endpoints, transport, handles, is_copy_early):
+    stream, other_stream = handles
     transport.refusal = (401, "token_expired")
-    async with fail_write(endpoints, transport, handles[0].name):
-        assert await read_state(handles[0]) == ("old text one", None)
+    async with fail_write(endpoints, transport, stream.name):
+        assert await read_state(stream) == ("old text one", None)
+        if is_copy_early:
+            await transport.deliver_first_request()
+        await other_stream.create()
+        with pytest.raises(TailwaterError, match="stale_read") if is_copy_early else nullcontext():
+            await other_stream.create_producer().append(" two")
+        await other_stream.create_producer().append(" three")
+        await transport.deliver_first_request()
+        assert await read_state(stream) == ("old text one two three", None)
 
 
 async def test_fence_failed_producer_before_listing(endpoints, transport, handles):
@@ -481,3 +491,32 @@ async def test_address_listed_name_with_trailing_slash(endpoints, client):
     async for info in client.list_streams("user/7/"):
         await client.get_stream(info.name).delete()
     assert [info.name async for info in client.list_streams("user/7")] == ["user/7"]
+
+
+@pytest.mark.parametrize("step_count", range(8))
+@pytest.mark.parametrize("refusal", [(502, "http_error"), (401, "token_expired")], ids=["502", "401"])
+async def test_fence_append_when_client_closes_during_retry(
+    endpoints, transport, handles, refusal, step_count
+):
+    is_retrying = asyncio.Event()
+
+    async def refuse_second_attempt():
+        if transport.delay_count == 0:
+            transport.refusal = refusal
+            is_retrying.set()
+
+    async def fetch_token(_):
+        return "token"
+
+    transport.delay_count, transport.on_delay = 2, refuse_second_attempt
+    async with transport.create_client(endpoints, token=fetch_token) as client:
+        await client.get_stream(handles[0].name).create_producer().submit(" two")
+        await is_retrying.wait()
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+    # Like another process, this reader does not send the pending fences.
+    async with httpx.AsyncClient() as reader:
+        url = transport.delayed_requests[0].url
+        text = (await reader.get(url)).raise_for_status().text
+        await transport.deliver_first_request()
+        assert (await reader.get(url)).text == text

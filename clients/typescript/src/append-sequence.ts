@@ -195,7 +195,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     const { retryState } = append;
     if (!retryState?.isOutcomeUnknown) {
       if (this.#needsFence && retryState?.mayHaveAcceptedCopy)
-        startFence(this.connection, this.buildFenceRequest(), { isOptional: true });
+        startFence(this.connection, this.buildFenceRequest(), append.sequence);
       this.#setNeedsFence(false);
     }
     this.abort(append.failure?.error);

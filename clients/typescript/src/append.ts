@@ -2,8 +2,8 @@
 
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, encodeContents } from "./encoding.js";
-import { hasErrorCode } from "./errors.js";
-import { completeFences, hasPendingFences } from "./fences.js";
+import { hasErrorCode, TailwaterError } from "./errors.js";
+import { completeFences, hasPendingFences, rejectStaleRead } from "./fences.js";
 import { normalizeHeaderValue } from "./http.js";
 import { buildCondition, fetchIncarnation } from "./incarnation.js";
 import {
@@ -88,6 +88,11 @@ export class AppendSource extends Abortable implements RoutedStream {
     const signal = this.callerSignal && this.signal;
     const incarnation = await fetchIncarnation(this.connection, this.name, signal);
     await completeFences(this.connection, signal);
+    await rejectStaleRead(this.connection, signal).catch((error) => {
+      // A later binding would succeed, because only one producer gets this error.
+      if (error instanceof TailwaterError && error.code === "stale_read") this.abort(error);
+      throw error;
+    });
     this.setIncarnation(incarnation);
   }
 

@@ -5,9 +5,9 @@
  */
 
 import type { Connection } from "./connection.js";
-import { isAbsentStream, ResponseError } from "./errors.js";
+import { FencedError, isAbsentStream, ResponseError, StreamClosedError, TailwaterError } from "./errors.js";
 import { fetchNameState, parseIncarnation } from "./incarnation.js";
-import { buildStreamPath, getAddressableName, getStoredName } from "./protocol.js";
+import { buildStreamPath, getAddressableName, getStoredName, parseOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { startBackgroundTimer } from "./signals.js";
@@ -19,24 +19,26 @@ interface Fence {
   /** The failed producer's connection. */
   readonly connection: Connection;
   readonly request: HttpRequest;
-  /** Whether every attempt was refused, so that a read proceeds if no token allows the fence. */
-  readonly isOptional: boolean;
+  /** Set if every attempt of the append with this number was refused. A read then proceeds if no token allows the fence. */
+  readonly refusedSequence: number | undefined;
 }
 
 const fencesByName = new SetMap<string, Fence>();
+/** The fences without which a read has proceeded, until a producer has checked their appends. */
+const skippedFences = new SetMap<string, Fence>();
 /** The fences that each client sends in the background, one at a time. */
 const backgroundQueues = new SetMap<Transport, Fence>();
 
-export function startFence(connection: Connection, request: HttpRequest, { isOptional = false } = {}): void {
+export function startFence(connection: Connection, request: HttpRequest, refusedSequence?: number): void {
   const { name, transport } = connection;
-  const fence = { connection, request, isOptional };
+  const fence = { connection, request, refusedSequence };
   fencesByName.addValue(getStoredName(name), fence);
   backgroundQueues.addValue(transport, fence);
   if (backgroundQueues.getValues(transport).size === 1) void sendBackgroundFences(transport);
 }
 
 export function hasPendingFences(name: string): boolean {
-  return fencesByName.getValues(getStoredName(name)).size > 0;
+  return [fencesByName, skippedFences].some((fences) => fences.getValues(getStoredName(name)).size > 0);
 }
 
 /** Resolves when no failed producer of this process can append to the stream `name`. */
@@ -61,7 +63,7 @@ export async function completePrefixFences(connection: Connection, prefix: strin
 }
 
 async function completeFence(fence: Fence, connection: Connection, signal?: AbortSignal): Promise<void> {
-  if (fence.isOptional) return tryOptionalFence(fence, connection, signal);
+  if (fence.refusedSequence !== undefined) return tryOptionalFence(fence, connection, signal);
   for (const sender of new Set([connection, fence.connection])) {
     try {
       return await sendFence(fence, sender, new RetryState(sender, signal), signal);
@@ -82,7 +84,47 @@ async function tryOptionalFence(fence: Fence, connection: Connection, signal?: A
     if (!(error instanceof ResponseError)) throw error;
     // A single attempt, because the producer's endpoints or its token provider may have failed permanently.
     const retryState = new RetryState(fence.connection, signal, undefined, -1);
-    await sendFence(fence, fence.connection, retryState, signal).catch(() => signal?.throwIfAborted());
+    await sendFence(fence, fence.connection, retryState, signal).catch(() => {
+      signal?.throwIfAborted();
+      skippedFences.addValue(getStoredName(fence.connection.name), fence);
+    });
+  }
+}
+
+/**
+ * For a new producer, after `completeFences`. Throws `stale_read` if a read has skipped a fence, and a copy of
+ * the refused append is stored: the caller may be about to repeat that value.
+ */
+export async function rejectStaleRead(connection: Connection, signal?: AbortSignal): Promise<void> {
+  const storedName = getStoredName(connection.name);
+  for (const fence of skippedFences.getValues(storedName)) {
+    if (fencesByName.getValues(storedName).has(fence) || !(await isSameCluster(fence, connection, signal)))
+      continue;
+    const isStored = await probeFencedAppend(fence, connection, signal);
+    skippedFences.deleteValue(storedName, fence);
+    const detail =
+      "a failed producer's append may have been stored after the last read; read the stream again";
+    if (isStored) throw new TailwaterError("stale_read", detail);
+  }
+}
+
+/** The fenced epoch stores nothing, and its refusal has an offset if the append is stored. */
+async function probeFencedAppend(
+  fence: Fence,
+  connection: Connection,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  const { "Producer-Fence": _, ...producerHeaders } = fence.request.headers ?? {};
+  const headers = { ...producerHeaders, "Producer-Seq": `${fence.refusedSequence}` };
+  // This body is valid for every content type.
+  const body = new TextEncoder().encode("0");
+  try {
+    await connection.sendRequest({ ...fence.request, headers, body, signal }, parseOffset);
+    return true;
+  } catch (error) {
+    if (error instanceof FencedError) return error.headers.has("Stream-Next-Offset");
+    if (error instanceof StreamClosedError || isAbsentStream(error)) return false;
+    throw error;
   }
 }
 

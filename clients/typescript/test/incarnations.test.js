@@ -211,21 +211,20 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     );
   }
 
-  await testStream("a refused append keeps no reader from its stream", async ({ network, stream }) => {
-    await failAppend(network, stream.name, [401, "token_expired"]);
-    assert.equal(await readState(stream), "old text one: open");
-  });
-
-  const todo = "no token allows the fence, and the client cannot know of the copy";
-  await context.test("no copy of a refused append follows a read that may not fence", { todo }, async () => {
-    const network = new DelayingNetwork();
-    const stream = new Client({ endpoints, fetch: network.fetch }).getStream("unfenced copy");
-    await stream.create();
-    await failAppend(network, stream.name, [401, "token_expired"]);
-    const state = await readState(stream);
-    await network.deliverFirstRequest();
-    assert.equal(await readState(stream), state);
-  });
+  for (const isCopyEarly of [false, true]) {
+    const name = `no refused copy is repeated after a read that may not fence, isCopyEarly = ${isCopyEarly}`;
+    await testStream(name, async ({ network, stream, otherStream }) => {
+      await failAppend(network, stream.name, [401, "token_expired"]);
+      assert.equal(await readState(stream), "old text one: open");
+      if (isCopyEarly) await network.deliverFirstRequest();
+      await otherStream.create();
+      const continuation = otherStream.createProducer().append(" two");
+      await (isCopyEarly ? assert.rejects(continuation, { code: "stale_read" }) : continuation);
+      await otherStream.createProducer().append(" three");
+      await network.deliverFirstRequest();
+      assert.equal(await readState(stream), "old text one two three: open");
+    });
+  }
 
   await testStream("a listing fences a producer", async ({ network, stream }) => {
     await failAppend(network, stream.name);

@@ -41,6 +41,20 @@ impl ClientError {
         matches!(self, Self::Rejected { code, .. } if code == expected_code)
     }
 
+    /// Returns whether a node has refused a request for a reason other than its token.
+    pub(crate) fn is_final_refusal(&self) -> bool {
+        matches!(self, Self::Rejected { status: status @ ..500, code, .. }
+            if *status != 401 && !["", "path_not_found"].contains(&&**code))
+    }
+
+    /// For the error of a request that precedes the caller's own, which has therefore not been sent.
+    pub(crate) fn clear_unknown_outcome(self) -> Self {
+        match self {
+            Self::Unavailable { cause, .. } => Self::Unavailable { cause, is_outcome_unknown: false },
+            error => error,
+        }
+    }
+
     /// Returns whether the addressed incarnation is missing, deleted or replaced. A proxy's 404 does not show that.
     pub(crate) fn is_stream_absent(&self) -> bool {
         ["stream_not_found", "stream_soft_deleted", "stream_recreated"].iter().any(|code| self.has_code(code))

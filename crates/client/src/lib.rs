@@ -32,6 +32,7 @@ mod listing;
 mod message;
 mod producer;
 mod reader;
+mod refusal;
 mod retry;
 mod routes;
 mod settlement;

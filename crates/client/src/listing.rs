@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::StreamName;
 
 use crate::message::Request;
+use crate::refusal::list_refused_names;
 use crate::settlement::list_unsettled_names;
 use crate::{Client, ClientError};
 
@@ -57,7 +58,7 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
-        for mut name in list_unsettled_names(prefix) {
+        for mut name in [list_unsettled_names(prefix), list_refused_names(prefix)].concat() {
             convert_to_addressable_name(&mut name);
             self.get_stream(&name).settle_producers().await?;
         }

@@ -62,6 +62,15 @@ impl Request {
         request
     }
 
+    /// Returns a clone that does not share the record of attempts.
+    pub fn clone_unsent(&self) -> Self {
+        Self {
+            effective_attempt_count: Arc::default(),
+            may_have_accepted_copy: Arc::default(),
+            ..self.clone()
+        }
+    }
+
     /// Returns whether the request is a write that some attempt has executed, or may yet execute.
     pub fn may_have_executed(&self) -> bool {
         !self.method.is_safe() && self.effective_attempt_count.load(Ordering::SeqCst) > 0

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use http::Method;
@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use crate::error::ClientError;
 use crate::incarnation::{INCARNATION_HEADER, Incarnation};
 use crate::message::Request;
+use crate::refusal::RefusedAppend;
 use crate::settlement::Settlement;
 use crate::stream::Stream;
 
@@ -28,12 +29,13 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 /// duplicate. Call [`Self::retry_append`], or read the stream and continue with a new producer.
 ///
 /// No such attempt is stored after a read in this process: a new reader and [`Stream::get_metadata`] first send
-/// the appends with an unknown outcome again, or fence the producer if it has been dropped.
+/// the appends with an unknown outcome again, or fence the producer if it has been dropped. If a proxy's copy of a
+/// refused append follows the read, the next producer fails with `stale_read`.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
     content_type: String,
-    id: String,
+    has_random_id: bool,
     epoch: u64,
     next_sequence: u64,
     /// Unacknowledged appends, in the order of their sequence numbers.
@@ -41,6 +43,8 @@ pub struct Producer {
     last_end: Option<OffsetToken>,
     /// Present after a failure that has left an append with an unknown outcome.
     settlement: Option<Arc<Settlement>>,
+    /// Present after a failure that has left only a refused append, of which a proxy may have sent a copy.
+    refused_append: Option<Arc<RefusedAppend>>,
 }
 
 #[derive(Debug)]
@@ -69,7 +73,10 @@ impl PendingAppend {
 #[derive(Debug)]
 struct AppendSender {
     stream: Stream,
+    id: String,
     progress: watch::Sender<Progress>,
+    /// Fails every append. See [`Stream::detect_stale_read`].
+    follows_stale_read: AtomicBool,
 }
 
 #[derive(Debug, Clone)]
@@ -82,7 +89,27 @@ struct Progress {
     cancellation_count: u64,
 }
 
+fn generate_producer_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
 impl AppendSender {
+    fn new(stream: Stream, id: String, incarnation: Option<Incarnation>) -> Arc<Self> {
+        let progress = watch::Sender::new(Progress { incarnation, stored_count: 0, cancellation_count: 0 });
+        Arc::new(Self { stream, id, progress, follows_stale_read: false.into() })
+    }
+
+    async fn reject_stale_read(&self) -> Result<(), ClientError> {
+        if !self.follows_stale_read.load(Ordering::SeqCst)
+            && !self.stream.detect_stale_read(&self.id).await.map_err(ClientError::clear_unknown_outcome)?
+        {
+            return Ok(());
+        }
+        self.follows_stale_read.store(true, Ordering::SeqCst);
+        let detail = "a failed producer's append may have been stored after the last read; read again, and use a new producer";
+        Err(ClientError::Rejected { status: 409, code: "stale_read".to_owned(), detail: detail.to_owned() })
+    }
+
     async fn wait_for_progress(&self, is_reached: impl Fn(&Progress) -> bool) -> Progress {
         self.progress.subscribe().wait_for(is_reached).await.expect("self has the sender").clone()
     }
@@ -109,6 +136,7 @@ impl AppendSender {
         if sequence == 0 {
             self.bind_incarnation().await?;
             self.stream.fence_dropped_producers().await?;
+            self.reject_stale_read().await?;
         }
         let mut progress = self.wait_for_progress(|progress| progress.incarnation.is_some()).await;
         loop {
@@ -150,6 +178,9 @@ impl Drop for SettlementGuard<'_> {
             self.producer.cancel_binding();
         }
         let settlement = if self.has_succeeded { None } else { self.producer.build_settlement() };
+        if !self.has_succeeded && settlement.is_none() {
+            self.producer.register_refused_append();
+        }
         self.producer.replace_settlement(settlement);
     }
 }
@@ -160,7 +191,7 @@ impl Drop for Producer {
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
         let fence = match self.build_settlement() {
             Some(settlement) => Some(Settlement { appends: Vec::new(), ..settlement }),
-            None => self.build_optional_fence(),
+            None => self.build_refusal_fence(),
         };
         self.replace_settlement(fence);
         if let (Some(fence), Ok(runtime)) = (self.settlement.take(), tokio::runtime::Handle::try_current()) {
@@ -175,22 +206,23 @@ impl Producer {
     ///
     /// It appends to the incarnation that the handle `stream` has last seen, or else to that of its first append.
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
-        let progress =
-            Progress { incarnation: stream.get_cached_incarnation(), stored_count: 0, cancellation_count: 0 };
+        let incarnation = stream.get_cached_incarnation();
         Self {
-            sender: Arc::new(AppendSender { stream, progress: watch::Sender::new(progress) }),
+            sender: AppendSender::new(stream, id, incarnation),
             content_type,
-            id,
+            has_random_id: false,
             epoch,
             next_sequence: 0,
             pending: VecDeque::new(),
             last_end: None,
             settlement: None,
+            refused_append: None,
         }
     }
 
     pub(crate) fn with_random_id(stream: Stream, content_type: String, incarnation: Incarnation) -> Self {
-        let producer = Self::new(stream, content_type, format!("{:032x}", rand::random::<u128>()), 0);
+        let mut producer = Self::new(stream, content_type, generate_producer_id(), 0);
+        producer.has_random_id = true;
         producer.sender.progress.send_modify(|progress| progress.incarnation = Some(incarnation));
         producer
     }
@@ -269,6 +301,7 @@ impl Producer {
         &mut self,
         needs_acknowledgement: fn(&VecDeque<PendingAppend>) -> bool,
     ) -> Result<(), ClientError> {
+        self.withdraw_refused_append().await.map_err(ClientError::clear_unknown_outcome)?;
         let mut guard = SettlementGuard { producer: self, has_succeeded: false };
         let producer = &mut *guard.producer;
         while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
@@ -317,8 +350,13 @@ impl Producer {
         let Incarnation(condition) = incarnation?;
         let appends: Vec<_> = (self.pending.iter())
             .skip_while(|append| append.sequence < stored_count)
-            .take_while(|append| append.task.is_some() || append.request.may_have_executed())
-            .map(|append| append.request.add_condition(INCARNATION_HEADER, &condition))
+            .enumerate()
+            .take_while(|(index, PendingAppend { task, request, .. })| {
+                // A proxy's copy of a refused append can follow a predecessor with an unknown outcome.
+                let may_follow = *index > 0 && request.may_have_accepted_copy.load(Ordering::SeqCst);
+                task.is_some() || request.may_have_executed() || may_follow
+            })
+            .map(|(_, append)| append.request.add_condition(INCARNATION_HEADER, &condition))
             .collect();
         if appends.is_empty() {
             return None;
@@ -326,14 +364,55 @@ impl Producer {
         Some(Settlement { appends, ..self.build_fence_settlement()? })
     }
 
-    /// Returns `None` unless a proxy's copy of a refused append may yet be stored.
-    fn build_optional_fence(&self) -> Option<Settlement> {
+    /// Has no effect unless a proxy's copy of a refused append may yet be stored.
+    fn register_refused_append(&mut self) -> Option<()> {
         let stored_count = self.sender.progress.borrow().stored_count;
-        let append = self.pending.iter().find(|append| append.sequence >= stored_count)?;
-        if !append.request.may_have_accepted_copy.load(Ordering::SeqCst) {
-            return None;
+        let index = self.pending.iter().position(|append| append.sequence >= stored_count)?;
+        let request = &self.pending[index].request;
+        if self.refused_append.is_none() && request.may_have_accepted_copy.load(Ordering::SeqCst) {
+            let settlement = self.build_fence_settlement()?;
+            let condition = settlement.fence.headers.get(INCARNATION_HEADER).cloned();
+            // This body is valid for every content type.
+            let probe = Request { body: "0".into(), ..request.clone_unsent() }
+                .add_condition(INCARNATION_HEADER, &condition);
+            // With another ID, a pending append that is already stored would be stored again.
+            let can_change_id = self.has_random_id && index == 0;
+            self.refused_append = Some(RefusedAppend::register_append(
+                settlement,
+                probe,
+                self.sender.id.clone(),
+                can_change_id,
+            ));
         }
-        Some(Settlement { is_optional: true, ..self.build_fence_settlement()? })
+        Some(())
+    }
+
+    /// For a producer that is being dropped.
+    fn build_refusal_fence(&mut self) -> Option<Settlement> {
+        self.register_refused_append();
+        let refused_append = self.refused_append.take()?;
+        refused_append.allow_fence();
+        Some(Settlement { refused_append: Some(refused_append), ..self.build_fence_settlement()? })
+    }
+
+    /// Precedes a retry. If another producer has fenced a random ID, the pending appends move to a new one.
+    async fn withdraw_refused_append(&mut self) -> Result<(), ClientError> {
+        let Some(refused_append) = &self.refused_append else { return Ok(()) };
+        let stream = self.sender.stream.clone();
+        if !refused_append.withdraw_for_retry()
+            && self.has_random_id
+            && !refused_append.fence_and_probe(&stream).await?
+        {
+            let incarnation = self.sender.progress.borrow().incarnation.clone();
+            self.sender = AppendSender::new(stream, generate_producer_id(), incarnation);
+            self.next_sequence = 0;
+            for mut append in std::mem::take(&mut self.pending) {
+                append.abort_task();
+                self.push_request(append.request.clone_unsent())?;
+            }
+        }
+        self.refused_append = None;
+        Ok(())
     }
 
     fn build_fence_settlement(&self) -> Option<Settlement> {
@@ -341,7 +420,7 @@ impl Producer {
         let stream = self.sender.stream.clone();
         let fence = self.build_fence(self.epoch).ok()?.add_condition(INCARNATION_HEADER, &condition);
         let cluster_id = stream.client.0.cluster_id.read().clone();
-        Some(Settlement { stream, fence, appends: Vec::new(), cluster_id, is_optional: false })
+        Some(Settlement { stream, fence, appends: Vec::new(), cluster_id, refused_append: None })
     }
 
     fn replace_settlement(&mut self, settlement: Option<Settlement>) {
@@ -359,7 +438,7 @@ impl Producer {
     }
 
     fn set_identity(&self, request: &mut Request, epoch: u64) -> Result<(), ClientError> {
-        request.set_header("producer-id", &self.id)?;
+        request.set_header("producer-id", &self.sender.id)?;
         request.set_header("producer-epoch", epoch)
     }
 
@@ -382,11 +461,15 @@ impl Producer {
         }
         let mut request = self.sender.stream.build_append(data);
         request.set_header("content-type", &self.content_type)?;
-        self.set_identity(&mut request, self.epoch)?;
-        request.set_header("producer-seq", self.next_sequence)?;
         if let Some(reason) = close {
             request.set_close_reason(reason);
         }
+        self.push_request(request)
+    }
+
+    fn push_request(&mut self, mut request: Request) -> Result<&mut PendingAppend, ClientError> {
+        self.set_identity(&mut request, self.epoch)?;
+        request.set_header("producer-seq", self.next_sequence)?;
         let (sequence, request) = (self.next_sequence, Arc::new(request));
         self.next_sequence += 1;
         self.pending.push_back(PendingAppend { sequence, request, task: None });

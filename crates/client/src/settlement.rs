@@ -17,6 +17,7 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::incarnation::INCARNATION_HEADER;
 use crate::message::Request;
+use crate::refusal::RefusedAppend;
 use crate::stream::Stream;
 
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,8 +34,8 @@ pub(crate) struct Settlement {
     /// The appends with an unknown outcome, in order. Empty if the producer has been dropped.
     pub appends: Vec<Request>,
     pub cluster_id: Option<HeaderValue>,
-    /// Whether every attempt was refused, so that a read proceeds if no token allows the fence.
-    pub is_optional: bool,
+    /// Present if every attempt was refused. A read then proceeds if no token allows the fence.
+    pub refused_append: Option<Arc<RefusedAppend>>,
 }
 
 /// Returns the stored names that start with `prefix` and have pending settlements.
@@ -89,20 +90,17 @@ impl Settlement {
                 Ok(response) => _ = response.get_next_offset()?,
                 Err(ClientError::Rejected { status: 401, .. }) => return Ok(false),
                 // Every other attempt is refused too, and so are those of the later appends.
-                Err(ClientError::Rejected { status: ..500, code, .. })
-                    if !["", "path_not_found"].contains(&&*code) =>
-                {
-                    break;
-                }
+                Err(error) if error.is_final_refusal() => break,
                 Err(error) => return Err(error),
             }
         }
+        self.refused_append.iter().for_each(|append| append.record_fence());
         self.remove_pending();
         Ok(true)
     }
 
     /// Another cluster can have a stream with the same name and incarnation.
-    async fn is_in_cluster_of(&self, reader: &Stream) -> Result<bool, ClientError> {
+    pub async fn is_in_cluster_of(&self, reader: &Stream) -> Result<bool, ClientError> {
         let (own_state, state) = (&self.stream.client.0, &reader.client.0);
         let has_url =
             |url: &str| own_state.routes.configured_endpoints.iter().any(|endpoint| endpoint.url == url);
@@ -120,7 +118,7 @@ impl Settlement {
             return Ok(());
         }
         let result = self.send_requests(&reader.client).await;
-        if self.is_optional && matches!(result, Ok(false) | Err(ClientError::Rejected { .. })) {
+        if self.refused_append.is_some() && matches!(result, Ok(false) | Err(ClientError::Rejected { .. })) {
             _ = tokio::time::timeout(OPTIONAL_FENCE_TIMEOUT, self.send_requests(&self.stream.client)).await;
             return Ok(());
         }
@@ -154,7 +152,9 @@ impl Settlement {
 impl Stream {
     /// Returns when no failed or dropped producer of this process can change what a read has shown.
     pub(crate) async fn settle_producers(&self) -> Result<(), ClientError> {
-        self.complete_settlements(|_| true).await
+        self.complete_settlements(|_| true).await?;
+        self.record_unsettled_read();
+        Ok(())
     }
 
     /// Returns when no unanswered append of a producer that this process has dropped can still be stored.
@@ -168,13 +168,7 @@ impl Stream {
     async fn complete_settlements(&self, is_selected: fn(&Settlement) -> bool) -> Result<(), ClientError> {
         for settlement in list_settlements(&self.name) {
             if is_selected(&settlement) {
-                settlement.complete_for_reader(self).await.map_err(|error| match error {
-                    // The caller's own request has not been sent.
-                    ClientError::Unavailable { cause, .. } => {
-                        ClientError::Unavailable { cause, is_outcome_unknown: false }
-                    }
-                    error => error,
-                })?;
+                settlement.complete_for_reader(self).await.map_err(ClientError::clear_unknown_outcome)?;
             }
         }
         Ok(())

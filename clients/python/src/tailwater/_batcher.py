@@ -85,6 +85,10 @@ class Append:
         """For a failed append."""
         return self.retry_state is not None and self.retry_state.is_outcome_unknown
 
+    def get_refused_sequence(self) -> int | None:
+        """Returns `sequence` if every attempt of this failed append was refused."""
+        return None if self.may_be_stored() else self.sequence
+
     def needs_fence(self) -> bool:
         """Whether a node may store this failed append, or a proxy's copy of a refused attempt."""
         return self.may_be_stored() or bool(self.retry_state and self.retry_state.may_have_accepted_copy)
@@ -121,6 +125,9 @@ class Batcher:
         connection, state = append.head.connection, append.retry_state
         if append.is_abandoned:
             self._fail_append(append, TailwaterError("producer_closed", "an earlier append has failed"))
+        elif self._cluster.is_closed:
+            # A task that starts now would fail the append only after the client has sent its final fences.
+            self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
         elif connection.needs_token:
             self._cluster.start_task(self._fetch_token(append))
         else:

@@ -269,8 +269,9 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""
-        await self._cluster.cancel_tasks()
+        self._cluster.is_closed = True
         self._batcher.fail_waiting_appends()
+        await self._cluster.cancel_tasks()
         final_cluster = self._cluster.create_successor()
         try:
             await send_final_fences(final_cluster)

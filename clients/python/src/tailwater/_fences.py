@@ -14,9 +14,9 @@ from dataclasses import dataclass, field
 
 from ._cluster import Cluster, logger
 from ._connection import Connection
-from ._errors import ABSENT_CODES, ResponseError, RetryTimeoutError, TailwaterError
+from ._errors import ABSENT_CODES, FencedError, ResponseError, RetryTimeoutError, TailwaterError
 from ._incarnation import fetch_name_state
-from ._protocol import build_stream_path, get_addressable_name, get_stored_name
+from ._protocol import build_stream_path, get_addressable_name, get_stored_name, parse_offset
 from ._routing import RouteTable
 from ._transport import Request
 
@@ -35,19 +35,38 @@ class Fence:
     cluster_id: str | None
     routes: RouteTable
     """Identifies the failed producer's client."""
-    is_optional: bool
-    """Whether every attempt was refused, so that a read proceeds if no token allows the fence."""
+    refused_sequence: int | None
+    """Set if every attempt of that append was refused. A read then proceeds if no token allows the fence."""
     background_tasks: list[asyncio.Task[None]] = field(default_factory=list)
     """The task that sends the fence with the producer's token provider, if one was started."""
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
-# Guards changes of `fences_by_name`. Each blocking client has its own thread.
+# The fences without which a read has proceeded, until a producer has checked their appends.
+skipped_fences_by_name: dict[str, frozenset[Fence]] = {}
+# Guards changes of both. Each blocking client has its own thread.
 fences_lock = threading.Lock()
 
 
 def get_fences(stored_name: str) -> frozenset[Fence]:
     return fences_by_name.get(stored_name, frozenset())
+
+
+def has_unsettled_producers(stored_name: str) -> bool:
+    return stored_name in fences_by_name or stored_name in skipped_fences_by_name
+
+
+def add_fence(registry: dict[str, frozenset[Fence]], fence: Fence) -> None:
+    with fences_lock:
+        registry[fence.stored_name] = registry.get(fence.stored_name, frozenset()) | {fence}
+
+
+def remove_fence(registry: dict[str, frozenset[Fence]], fence: Fence) -> None:
+    with fences_lock:
+        if remaining_fences := registry.get(fence.stored_name, frozenset()) - {fence}:
+            registry[fence.stored_name] = remaining_fences
+        else:
+            registry.pop(fence.stored_name, None)
 
 
 def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Request:
@@ -57,7 +76,7 @@ def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Reque
 
 
 def register_fence(
-    connection: Connection, producer_headers: Mapping[str, str], *, is_optional: bool
+    connection: Connection, producer_headers: Mapping[str, str], refused_sequence: int | None
 ) -> Fence:
     """The next `complete_fences` for the stream sends the fence."""
     request = build_fence_request(connection.name, producer_headers)
@@ -67,16 +86,17 @@ def register_fence(
         connection.token,
         connection.cluster.cluster_id,
         connection.cluster.routes,
-        is_optional,
+        refused_sequence,
     )
-    with fences_lock:
-        fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}
+    add_fence(fences_by_name, fence)
     return fence
 
 
-def start_fence(connection: Connection, producer_headers: Mapping[str, str], *, is_optional: bool) -> None:
+def start_fence(
+    connection: Connection, producer_headers: Mapping[str, str], refused_sequence: int | None
+) -> None:
     """Like `register_fence`, but also sends the fence in the background."""
-    fence, cluster = register_fence(connection, producer_headers, is_optional=is_optional), connection.cluster
+    fence, cluster = register_fence(connection, producer_headers, refused_sequence), connection.cluster
     if not cluster.is_closed:
         # Another connection keeps these retries out of the handle's `connection_state`.
         sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
@@ -101,14 +121,13 @@ async def send_final_fences(cluster: Cluster) -> None:
 async def complete_fences(connection: Connection, name: str) -> None:
     """Returns when no failed producer of this process can append to the stream `name`."""
     for fence in get_fences(get_stored_name(name)):
-        producer_urls, reader_urls = set(fence.routes.urls), set(connection.cluster.routes.urls)
-        if producer_urls.isdisjoint(reader_urls) and not await is_same_cluster(fence, connection):
+        if not await is_same_cluster(fence, connection):
             continue
         await send_fence_if_allowed(fence, connection)
         # The producer's token must not go to endpoints that its client does not have.
-        if reader_urls <= producer_urls:
+        if set(connection.cluster.routes.urls) <= set(fence.routes.urls):
             await send_fence_if_allowed(fence, Connection(name, connection.cluster, fence.token))
-        if fence.is_optional:
+        if fence.refused_sequence is not None:
             await wait_for_optional_fence(fence)
         else:
             await wait_for_background_fence(fence, connection)
@@ -124,6 +143,8 @@ async def complete_prefix_fences(connection: Connection, prefix: str) -> None:
 
 async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
     """In another cluster, `fence` could stop a healthy producer with the same identity."""
+    if not set(fence.routes.urls).isdisjoint(connection.cluster.routes.urls):
+        return True
     if not connection.cluster.cluster_id:
         await fetch_name_state(connection, get_addressable_name(fence.stored_name))
     return fence.cluster_id is not None and connection.cluster.cluster_id == fence.cluster_id
@@ -132,10 +153,44 @@ async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
 async def wait_for_optional_fence(fence: Fence) -> None:
     """The wait is bounded, because the producer's endpoints or token provider may never recover."""
     deadline = time.monotonic() + OPTIONAL_FENCE_TIMEOUT_SECONDS
-    while fence in get_fences(fence.stored_name) and time.monotonic() < deadline:
-        if all(task.done() for task in fence.background_tasks):
+    while fence in get_fences(fence.stored_name):
+        if time.monotonic() > deadline or all(task.done() for task in fence.background_tasks):
+            add_fence(skipped_fences_by_name, fence)
             return
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+async def reject_stale_read(connection: Connection) -> None:
+    """For a new producer, after `complete_fences`.
+
+    Raises `stale_read` if a read has skipped a fence, and a copy of the refused append is stored: the caller
+    may be about to repeat that value.
+    """
+    for fence in skipped_fences_by_name.get(get_stored_name(connection.name), ()):
+        if fence in get_fences(fence.stored_name) or not await is_same_cluster(fence, connection):
+            continue
+        is_stored = await probe_fenced_append(fence, connection)
+        remove_fence(skipped_fences_by_name, fence)
+        if is_stored:
+            detail = "a failed producer's append may have been stored after the last read; read again"
+            raise TailwaterError("stale_read", detail)
+
+
+async def probe_fenced_append(fence: Fence, connection: Connection) -> bool:
+    """The fenced epoch stores nothing, and its refusal has an offset if the append is stored."""
+    headers = {**fence.request.headers, "producer-seq": str(fence.refused_sequence)}
+    del headers["producer-fence"]
+    # This body is valid for every content type.
+    request = Request("POST", fence.request.target, headers, b"0")
+    try:
+        await connection.send_request(request, lambda headers, _: parse_offset(headers))
+    except FencedError as error:
+        return "stream-next-offset" in error.headers
+    except ResponseError as error:
+        if error.code not in (*ABSENT_CODES, "stream_closed"):
+            raise
+        return False
+    return True
 
 
 async def wait_for_background_fence(fence: Fence, connection: Connection) -> None:
@@ -168,7 +223,7 @@ async def send_fence_if_allowed(fence: Fence, sender: Connection) -> None:
     try:
         await send_fence(fence, sender)
     except ResponseError as error:
-        if error.status != 401 and not fence.is_optional:
+        if error.status != 401 and fence.refused_sequence is None:
             raise
 
 
@@ -180,11 +235,7 @@ async def send_fence(fence: Fence, sender: Connection) -> None:
     except ResponseError as error:
         if error.code not in ABSENT_CODES:
             raise
-    with fences_lock:
-        if remaining_fences := get_fences(fence.stored_name) - {fence}:
-            fences_by_name[fence.stored_name] = remaining_fences
-        else:
-            fences_by_name.pop(fence.stored_name, None)
+    remove_fence(fences_by_name, fence)
 
 
 async def send_background_fence(fence: Fence, sender: Connection) -> None:

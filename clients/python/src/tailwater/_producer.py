@@ -19,7 +19,14 @@ from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import FencedError, ResponseError, TailwaterError
-from ._fences import build_fence_request, complete_fences, get_fences, register_fence, start_fence
+from ._fences import (
+    build_fence_request,
+    complete_fences,
+    has_unsettled_producers,
+    register_fence,
+    reject_stale_read,
+    start_fence,
+)
 from ._incarnation import fetch_incarnation
 from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
 from ._renewal import Creation, Renewer
@@ -83,7 +90,7 @@ class AsyncProducer(Generic[T]):
         if (
             incarnation
             and incarnation == connection.incarnation
-            and not get_fences(get_stored_name(connection.name))
+            and not has_unsettled_producers(get_stored_name(connection.name))
         ):
             self._set_incarnation(incarnation)
         self._binding_task: asyncio.Task[None] | None = None
@@ -174,11 +181,11 @@ class AsyncProducer(Generic[T]):
             return await self._send_closure(reason)
         if append.needs_fence() and self._has_random_id:
             self._last_fenced_epoch = max(self._last_fenced_epoch, epoch)
-            start_fence(connection, headers, is_optional=not append.may_be_stored())
+            start_fence(connection, headers, append.get_refused_sequence())
         elif append.needs_fence():
             # The next epoch of an `identity` belongs to its successor. To let the caller repeat `close`,
             # this fence waits for a read or for another producer.
-            register_fence(connection, headers, is_optional=not append.may_be_stored())
+            register_fence(connection, headers, append.get_refused_sequence())
         raise append.error
 
     async def __aenter__(self) -> Self:
@@ -250,6 +257,13 @@ class AsyncProducer(Generic[T]):
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name)
         await complete_fences(connection, connection.name)
+        try:
+            await reject_stale_read(connection)
+        except TailwaterError as error:
+            # A later binding would succeed, because only one producer gets this error.
+            if error.code == "stale_read":
+                self._record_failure(error)
+            raise
         self._set_incarnation(incarnation)
 
     def _set_incarnation(self, incarnation: str) -> None:
@@ -262,6 +276,8 @@ class AsyncProducer(Generic[T]):
 
     async def _complete_binding(self) -> str | None:
         """Returns the incarnation, or `None` if the nodes do not support conditions."""
+        if self._error and not self._is_bound:
+            raise self._error
         # The stream may have been created after an earlier request was answered, so a 404 is checked again.
         for is_last_attempt in (False, True):
             try:
@@ -333,7 +349,7 @@ class AsyncProducer(Generic[T]):
             self._record_failure(error)
             # If the first unacknowledged append can never be stored, neither can its successors.
             if append.may_be_stored() or (append.needs_fence() and not self._has_refused_value()):
-                start_fence(self._head.connection, self._head.headers, is_optional=not append.may_be_stored())
+                start_fence(self._head.connection, self._head.headers, append.get_refused_sequence())
 
     def _record_failure(self, error: Exception) -> None:
         self._error = error

@@ -56,6 +56,8 @@ struct RecordingProxy {
     requests: Arc<Mutex<Vec<RecordedRequest>>>,
     /// Closes the connection instead of forwarding a request.
     is_dropping: Arc<AtomicBool>,
+    /// Answers fences with `TOKEN_EXPIRED`.
+    refuses_fences: Arc<AtomicBool>,
     /// Runs after the next write has been forwarded. The proxy then sends that write again.
     before_resend: Arc<Mutex<Option<Action>>>,
     /// Receives the connection of the next request with a body, which is not forwarded.
@@ -73,16 +75,23 @@ impl RecordingProxy {
             url,
             requests: Arc::default(),
             is_dropping: Arc::default(),
+            refuses_fences: Arc::default(),
             before_resend: Arc::default(),
             on_append: Arc::default(),
         };
         let (before_resend, on_append) = (proxy.before_resend.clone(), proxy.on_append.clone());
         let (requests, is_dropping) = (proxy.requests.clone(), proxy.is_dropping.clone());
+        let refuses_fences = proxy.refuses_fences.clone();
         let forward_request = move |mut connection: TcpStream| {
             let request = RecordedRequest::receive(&connection, &node_url)?;
             requests.lock().unwrap().push(request.clone());
             if is_dropping.load(Ordering::SeqCst) {
                 return Ok(());
+            }
+            if refuses_fences.load(Ordering::SeqCst)
+                && request.headers.iter().any(|(name, _)| name == "producer-fence")
+            {
+                return connection.write_all(TOKEN_EXPIRED.as_bytes());
             }
             if let Some(handle_connection) = on_append.lock().unwrap().take_if(|_| !request.body.is_empty()) {
                 handle_connection(connection, request);
@@ -283,36 +292,94 @@ const TOKEN_EXPIRED: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-
 /// Only detects a hang.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The proxy delays an append, and answers with the `refusal` of a copy of it.
-async fn read_after_refused_copy(
+/// Fails `producer` with the `refusal` of a copy of its append. Returns the other copy, which is delayed.
+async fn refuse_copy(
     proxy: &RecordingProxy,
-    name: &str,
+    producer: &mut Producer,
     refusal: &'static str,
-    drops_producer: bool,
-) {
-    let stream = open_stream(&proxy.url, name);
-    create_stream(&stream, "one ").await;
-    let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(refusal));
+) -> RecordedRequest {
+    let late_append = proxy.intercept_append(refusal);
     producer.append_bytes("two ").await.unwrap_err();
-    let _kept_producer = (!drops_producer).then_some(producer);
-    let tail = stream.get_metadata().await.unwrap().tail;
-    late_append.recv().unwrap().1.send_to_node();
-    assert_eq!(stream.get_metadata().await.unwrap().tail, tail, "an append followed the read of {name}");
+    late_append.recv().unwrap().1
 }
 
 #[test]
 fn fence_a_dropped_producer_whose_copy_was_refused() {
     let proxy = RecordingProxy::start();
-    for (name, refusal) in [("refused-copy", NO_LEADER), ("expired-copy", TOKEN_EXPIRED)] {
-        run_async(read_after_refused_copy(&proxy, name, refusal, true));
-    }
+    run_async(async {
+        for (name, refusal) in [("refused-copy", NO_LEADER), ("expired-copy", TOKEN_EXPIRED)] {
+            let stream = open_stream(&proxy.url, name);
+            create_stream(&stream, "one ").await;
+            let late_append = refuse_copy(&proxy, &mut create_producer(&stream), refusal).await;
+            let tail = stream.get_metadata().await.unwrap().tail;
+            late_append.send_to_node();
+            assert_eq!(stream.get_metadata().await.unwrap().tail, tail, "{name}");
+        }
+    });
 }
 
-/// See journal/bugs/refused-copy-skips-fence.md.
 #[test]
-#[should_panic(expected = "an append followed the read")]
-fn settle_a_kept_producer_whose_copy_was_refused() {
-    run_async(read_after_refused_copy(&RecordingProxy::start(), "kept-copy", NO_LEADER, false));
+fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for (case, is_copy_early) in
+            ["random", "explicit", "unauthorized"].into_iter().flat_map(|case| [(case, false), (case, true)])
+        {
+            let name = format!("{case}-{is_copy_early}");
+            let stream = open_stream(&proxy.url, &name);
+            create_stream(&stream, "one ").await;
+            let open_producer = async |epoch| match case {
+                "explicit" => Producer::new(
+                    stream.clone(),
+                    CreateOptions::default().content_type,
+                    "writer".into(),
+                    epoch,
+                ),
+                _ => stream.open_producer().await.unwrap(),
+            };
+            let mut producer = open_producer(0).await;
+            let late_append = refuse_copy(&proxy, &mut producer, TOKEN_EXPIRED).await;
+            proxy.refuses_fences.store(case == "unauthorized", Ordering::SeqCst);
+            let _kept_producer = (case != "unauthorized").then_some(producer);
+            assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4);
+            if is_copy_early {
+                late_append.send_to_node();
+            }
+            proxy.refuses_fences.store(false, Ordering::SeqCst);
+
+            let mut successor = open_producer(1).await;
+            successor.submit_bytes("two ").await.unwrap();
+            let result = successor.flush_appends().await;
+            let is_refused =
+                matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read");
+            assert_eq!((is_refused, result.is_ok()), (is_copy_early, !is_copy_early), "{name}: {result:?}");
+            open_producer(2).await.append_bytes("three").await.unwrap();
+            late_append.send_to_node();
+            assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
+        }
+    });
+}
+
+#[test]
+fn retry_a_refused_append_after_a_read_and_another_producers_append() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for has_random_id in [false, true] {
+            let name = format!("independent-{has_random_id}");
+            let stream = open_stream(&proxy.url, &name);
+            create_stream(&stream, "zero ").await;
+            let mut producer =
+                if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
+            producer.append_bytes("one ").await.unwrap();
+            let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+            stream.get_metadata().await.unwrap();
+            stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
+            assert_eq!(producer.retry_append().await.unwrap().offset.0, 19);
+            producer.append_bytes("three").await.unwrap();
+            late_append.send_to_node();
+            assert_eq!(proxy.read_stream(&name).1, "zero one other two three");
+        }
+    });
 }
 
 #[test]

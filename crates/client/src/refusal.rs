@@ -1,0 +1,142 @@
+//! Checks a refused append before another producer continues from a read that did not settle it.
+//!
+//! A proxy's copy of the append may be stored after that read. The read cannot fence the producer if no token
+//! allows that, and does not fence one that still exists. The next producer's first append therefore fences it,
+//! and fails if the copy is stored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tailwater_types::StreamName;
+
+use crate::error::ClientError;
+use crate::message::Request;
+use crate::settlement::Settlement;
+use crate::stream::Stream;
+
+/// Its lock also orders the changes of each append's flags.
+static REFUSED_APPENDS: Mutex<BTreeMap<StreamName, Vec<Arc<RefusedAppend>>>> = Mutex::new(BTreeMap::new());
+
+/// The first unacknowledged append of a failed producer, if every attempt of it was refused.
+#[derive(Debug)]
+pub(crate) struct RefusedAppend {
+    settlement: Settlement,
+    /// Has the append's producer headers. After the fence, its refusal has an offset if the append is stored.
+    probe: Request,
+    producer_id: String,
+    /// Whether the producer is dropped, or can continue with another ID. Otherwise only its successor fences it.
+    allows_fence: AtomicBool,
+    precedes_read: AtomicBool,
+    is_fence_started: AtomicBool,
+}
+
+impl RefusedAppend {
+    pub fn register_append(
+        settlement: Settlement,
+        probe: Request,
+        producer_id: String,
+        allows_fence: bool,
+    ) -> Arc<Self> {
+        let append = Arc::new(Self {
+            settlement,
+            probe,
+            producer_id,
+            allows_fence: allows_fence.into(),
+            precedes_read: false.into(),
+            is_fence_started: false.into(),
+        });
+        REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
+        append
+    }
+
+    pub fn allow_fence(&self) {
+        self.allows_fence.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns false, and keeps the append registered, if `is_needed` is set.
+    fn remove_unless(&self, is_needed: &AtomicBool) -> bool {
+        let (mut appends_by_name, name) = (REFUSED_APPENDS.lock(), &self.settlement.stream.name);
+        if is_needed.load(Ordering::SeqCst) {
+            return false;
+        }
+        if let Some(appends) = appends_by_name.get_mut(name) {
+            appends.retain(|other| !std::ptr::eq(&**other, self));
+            if appends.is_empty() {
+                appends_by_name.remove(name);
+            }
+        }
+        true
+    }
+
+    /// Records a completed fence of the dropped producer.
+    pub fn record_fence(&self) {
+        self.remove_unless(&self.precedes_read);
+    }
+
+    /// Returns whether the producer can send the append again. If so, no other producer fences it.
+    pub fn withdraw_for_retry(&self) -> bool {
+        self.remove_unless(&self.is_fence_started)
+    }
+
+    /// Fences the producer through the client of `stream`, and returns whether the append is stored.
+    pub async fn fence_and_probe(&self, stream: &Stream) -> Result<bool, ClientError> {
+        match stream.send_request(&self.settlement.fence).await {
+            Ok(response) => response.require_no_content()?,
+            Err(error) if error.is_final_refusal() => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        let response = stream.client.send_request(&self.probe).await?;
+        let has_offset = response.get_next_offset().is_ok();
+        match response.require_success() {
+            Ok(response) => response.get_next_offset().map(|_| true),
+            Err(error) if error.is_final_refusal() => Ok(has_offset && error.has_code("stale_epoch")),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Stream {
+    /// Records that a read follows the refused appends of this name.
+    pub(crate) fn record_unsettled_read(&self) {
+        for append in REFUSED_APPENDS.lock().get(&self.name).into_iter().flatten() {
+            append.precedes_read.store(true, Ordering::SeqCst);
+        }
+    }
+
+    /// For the first append of the producer `producer_id`. Returns whether a read may have missed an append.
+    pub(crate) async fn detect_stale_read(&self, producer_id: &str) -> Result<bool, ClientError> {
+        let appends = REFUSED_APPENDS.lock().get(&self.name).cloned().unwrap_or_default();
+        for append in appends {
+            let may_fence = append.allows_fence.load(Ordering::SeqCst) || append.producer_id == producer_id;
+            if !may_fence
+                || !append.precedes_read.load(Ordering::SeqCst)
+                || !append.settlement.is_in_cluster_of(self).await?
+                || !self.start_fence(&append)
+            {
+                continue;
+            }
+            let is_stored = append.fence_and_probe(self).await?;
+            append.remove_unless(&false.into());
+            if is_stored {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns false if `append` has been withdrawn.
+    fn start_fence(&self, append: &Arc<RefusedAppend>) -> bool {
+        let appends_by_name = REFUSED_APPENDS.lock();
+        let mut appends = appends_by_name.get(&self.name).into_iter().flatten();
+        let is_registered = appends.any(|other| Arc::ptr_eq(other, append));
+        append.is_fence_started.fetch_or(is_registered, Ordering::SeqCst);
+        is_registered
+    }
+}
+
+/// Returns the stored names that start with `prefix` and have refused appends.
+pub(crate) fn list_refused_names(prefix: &str) -> Vec<StreamName> {
+    REFUSED_APPENDS.lock().keys().filter(|name| name.as_str().starts_with(prefix)).cloned().collect()
+}
