@@ -2,7 +2,13 @@
 
 import type { UIMessage, UIMessageChunk } from "ai";
 import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
-import { type ChatView, findAnsweredId, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
+import {
+  type ChatView,
+  CONTINUATION_TYPE,
+  findAnsweredId,
+  type ResponseHistory,
+  ResponseReplay,
+} from "./ai-sdk-replay.js";
 import { createDeferred, raceWithSignal, sleep } from "./signals.js";
 import type { Stream } from "./stream.js";
 
@@ -32,7 +38,11 @@ export interface ResponseReadOptions {
   /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
   getSentMessages: () => readonly UIMessage[];
   /** Returns whether a resumption may show the response, before its first chunk. */
-  acceptResponse: (answeredId: string | undefined, messages: readonly UIMessage[]) => boolean;
+  acceptResponse: (
+    answeredId: string | undefined,
+    messages: readonly UIMessage[],
+    continuedMessage: unknown,
+  ) => boolean;
 }
 
 /** Only an error of this name keeps the SDK from sending the next request automatically. */
@@ -151,7 +161,13 @@ export class ResponseRead implements ChatView {
     let isAccepted = !this.options.isResumption;
     for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
       if (!isAccepted && (data.length > 0 || closeReason)) {
-        isAccepted = this.options.acceptResponse(findAnsweredId(data), this.getChatMessages());
+        const chunk = data.find(({ type }) => type === CONTINUATION_TYPE);
+        const continuedMessage = chunk && "data" in chunk ? chunk.data : undefined;
+        isAccepted = this.options.acceptResponse(
+          findAnsweredId(data),
+          this.getChatMessages(),
+          continuedMessage,
+        );
         if (!isAccepted) throw buildAbortError();
       }
       if (!response.isOriginKnown) {

@@ -41,19 +41,28 @@ export class RequestHistory {
   /**
    * Whether a response would be, or may be, shown as the answer to a message that it does not answer.
    * `answeredId` is the ID of the last message of its request, if its stream has that. `messages` are the chat's.
+   * `continuedMessage` is the stream's copy of the message that the response continues.
    */
-  isResponseOutdated(answeredId: string | undefined, messages: readonly UIMessage[]): boolean {
+  isResponseOutdated(
+    answeredId: string | undefined,
+    messages: readonly UIMessage[],
+    continuedMessage: unknown,
+  ): boolean {
     const index = messages.findIndex(({ id }) => id === answeredId);
     if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
+    // Another device's response is not the answer to a message that still lacks one.
+    if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
     const lastRequest = this.#lastRequest;
     // The application may have loaded the later messages of another device.
     if (!lastRequest || lastRequest.userMessageId !== findLastUserMessage(messages)?.id) return false;
+    const isAnswered = !this.#unansweredRequests.has(lastRequest);
+    // All steps of a message have the same `answeredId`.
+    if (!isAnswered && continuedMessage && JSON.stringify(continuedMessage) === lastRequest.lastMessageJson)
+      return false;
     const earlierRequests = [...this.#unansweredRequests].filter(
-      ({ lastMessageJson }) => lastMessageJson !== lastRequest.lastMessageJson,
+      ({ lastMessageJson }) => isAnswered || lastMessageJson !== lastRequest.lastMessageJson,
     );
     if (answeredId === undefined) return earlierRequests.length > 0;
-    if (earlierRequests.some(({ lastMessageId }) => lastMessageId === answeredId)) return true;
-    // Another device's response is not the answer to a message that still lacks one.
-    return index < 0 && messages.at(-1)?.role === "user";
+    return earlierRequests.some(({ lastMessageId }) => lastMessageId === answeredId);
   }
 }

@@ -119,9 +119,10 @@ function acceptResponse(
   response: ChatResponse,
   answeredId: string | undefined,
   messages: readonly UIMessage[],
+  continuedMessage: unknown,
 ): boolean {
   if (response === chat.acceptedResponse) return true;
-  const isOutdated = chat.requests.isResponseOutdated(answeredId, messages);
+  const isOutdated = chat.requests.isResponseOutdated(answeredId, messages, continuedMessage);
   // A send or another resumption may have followed the lookup.
   if (response !== chat.response || isSuperseded(chat, response)) return !isOutdated;
   if (isOutdated) {
@@ -198,14 +199,25 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   ): Promise<ReadableStream<UIMessageChunk> | null> {
     const chat = this.#getChat(options.chatId);
     const { abortSignal } = options;
-    if (abortSignal && chat.response?.readSignals.size) addReadSignal(chat.response, abortSignal);
-    for (;;) {
-      const { sendRequest } = chat;
-      let response = await this.#findResponse(chat, options);
-      if (!response || isSuperseded(chat, response)) response = await findUnreadResponse(chat, abortSignal);
-      // After a send during the lookup, `response` can be one that the chat has already received.
-      if (chat.sendRequest !== sendRequest) continue;
-      return response ? this.#createRead(response, options, true).createStream() : null;
+    const interruptedResponse = chat.response;
+    if (abortSignal && interruptedResponse?.readSignals.size) addReadSignal(interruptedResponse, abortSignal);
+    try {
+      for (;;) {
+        const { sendRequest } = chat;
+        let response = await this.#findResponse(chat, options).catch(async (error) => {
+          abortSignal?.throwIfAborted();
+          const unreadResponse = await findUnreadResponse(chat, abortSignal);
+          if (!unreadResponse) throw error;
+          return unreadResponse;
+        });
+        if (!response || isSuperseded(chat, response)) response = await findUnreadResponse(chat, abortSignal);
+        // After a send during the lookup, `response` can be one that the chat has already received.
+        if (chat.sendRequest !== sendRequest) continue;
+        return response ? this.#createRead(response, options, true).createStream() : null;
+      }
+    } finally {
+      // A read adds its own signal, and the SDK never aborts `abortSignal` after a failure.
+      if (abortSignal) interruptedResponse?.readSignals.delete(abortSignal);
     }
   }
 
@@ -330,7 +342,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       abortSignal,
       getMessages: this.#getMessages,
       getSentMessages: () => chat.sendOptions?.messages ?? [],
-      acceptResponse: (answeredId, messages) => acceptResponse(chat, response, answeredId, messages),
+      acceptResponse: (...parameters) => acceptResponse(chat, response, ...parameters),
     });
   }
 }

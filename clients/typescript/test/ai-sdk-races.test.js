@@ -33,13 +33,14 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     chunks,
     { nodeFetch, chatSdk = sdk, laterRouteGate, resumptionGate, omitsClosedResponse, ...options } = {},
   ) {
-    const streams = [];
+    const [streams, lookupFailures] = [[], []];
     const answerRoute = async (_, { method }) => {
       if (method === "POST") {
         const stream = backendClient.getStream(crypto.randomUUID());
         await stream.create({ contentType: "application/json" });
         if (streams.push(stream) > 1) await (laterRouteGate ?? stream.close("failed"));
       }
+      if (method !== "POST" && lookupFailures.length > 0) return lookupFailures.pop();
       if (method !== "POST" && omitsClosedResponse && (await streams.at(-1).getMetadata()).closeReason)
         return new Response(null, { status: 204 });
       const answer = Response.json({ stream: streams.at(-1).name });
@@ -57,7 +58,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     await waitUntil("the response exists", () => streams.length === 1);
     const producer = streams[0].createMessageProducer();
     for (const chunk of chunks) await producer.submit(chunk);
-    return { chat, completion, producer, streams, createChat };
+    return { chat, completion, producer, streams, createChat, lookupFailures };
   }
 
   const sendAutomaticallyWhen = sdk.lastAssistantMessageIsCompleteWithToolCalls;
@@ -332,6 +333,49 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     for (const text of ["a", "b"]) await chat.sendMessage({ text });
     assert.equal(await resumeTexts(routes.createChat(chat.messages)), "a,b");
     assert.equal(await resumeTexts(routes.createChat(chat.messages.slice(0, 1))), "a,Re: a");
+  });
+
+  await context.test("a failed lookup continues the active read, but not after stop", async () => {
+    const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
+      omitsClosedResponse: true,
+    });
+    const chat = createChat();
+    chat.resumeStream();
+    await waitForText(chat, "One.");
+    lookupFailures.push(new Response(null, { status: 502 }));
+    const resumption = chat.resumeStream();
+    for (const chunk of buildText("Two.")) await producer.append(chunk);
+    await waitUntil(
+      "the resumption has an outcome",
+      () => chat.error || chat.getResponseText() === "One.Two.",
+    );
+    const { error } = chat;
+    await Promise.all([chat.stop(), resumption]);
+    await producer.pipeFrom(buildText("Three."));
+    await chat.resumeStream();
+    assert.deepEqual([error, chat.getResponseText()], [undefined, "One.Two."]);
+  });
+
+  await context.test("a resumption ignores the response to a message that the chat lacks", async () => {
+    const routes = Object.assign(createEchoRoutes([200, 200]), { resumedIndex: 1 });
+    const chat = routes.createChat();
+    for (const text of ["a", "b"]) await chat.sendMessage({ text });
+    assert.equal(await resumeTexts(routes.createChat(chat.messages.slice(0, 1))), "a");
+  });
+
+  await context.test("a resumption adds no second response after a repeated request", async () => {
+    const chat = createEchoRoutes([502, 200]).createChat();
+    await chat.sendMessage({ text: "a" });
+    await chat.regenerate();
+    assert.equal(await resumeTexts(chat), "a,Re: a");
+  });
+
+  await context.test("a resumption recovers a step that follows a refused one", async () => {
+    const chat = Object.assign(createEchoRoutes([200, 429, 200, 502]), { resumedIndex: 2 }).createChat();
+    await chat.sendMessage({ text: "a" });
+    for (let index = 0; index < 3; index++) await chat.sendMessage();
+    await chat.resumeStream();
+    assert.equal(chat.lastMessage.parts.length, 3);
   });
 
   await context.test("cancelResponse closes an ignored response and that of the last message", async () => {
