@@ -206,7 +206,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
         const { sendRequest } = chat;
         let response = await this.#findResponse(chat, options).catch(async (error) => {
           abortSignal?.throwIfAborted();
-          const unreadResponse = await findUnreadResponse(chat, abortSignal);
+          // The read of a send survives an error, after which the SDK would send a tool's output twice.
+          const unreadResponse = chat.response?.initialRead && (await findUnreadResponse(chat, abortSignal));
           if (!unreadResponse) throw error;
           return unreadResponse;
         });

@@ -335,7 +335,19 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.equal(await resumeTexts(routes.createChat(chat.messages.slice(0, 1))), "a,Re: a");
   });
 
-  await context.test("a failed lookup continues the active read, but not after stop", async () => {
+  await context.test("a failed lookup continues the read of a send", async () => {
+    const { chat, producer, lookupFailures } = await startChat(buildText("One."));
+    await waitForText(chat, "One.");
+    lookupFailures.push(new Response(null, { status: 502 }));
+    const lookupMock = context.mock.method(chat.transport, "reconnectToStream").mock;
+    const resumption = chat.resumeStream();
+    await waitUntil("the lookup has started", () => lookupMock.callCount() > 0);
+    await lookupMock.calls[0].result.finally(() => producer.pipeFrom(buildText("Two.")));
+    await resumption;
+    assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two."]);
+  });
+
+  await context.test("a stopped read is not continued after a failed lookup", async () => {
     const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
       omitsClosedResponse: true,
     });
@@ -343,18 +355,46 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     chat.resumeStream();
     await waitForText(chat, "One.");
     lookupFailures.push(new Response(null, { status: 502 }));
-    const resumption = chat.resumeStream();
-    for (const chunk of buildText("Two.")) await producer.append(chunk);
-    await waitUntil(
-      "the resumption has an outcome",
-      () => chat.error || chat.getResponseText() === "One.Two.",
-    );
-    const { error } = chat;
-    await Promise.all([chat.stop(), resumption]);
-    await producer.pipeFrom(buildText("Three."));
     await chat.resumeStream();
-    assert.deepEqual([error, chat.getResponseText()], [undefined, "One.Two."]);
+    await chat.stop();
+    await producer.pipeFrom(buildText("Two."));
+    await chat.resumeStream();
+    assert.equal(chat.getResponseText(), "One.");
   });
+
+  await context.test(
+    "no queued tool starts after another device's cancellation",
+    { todo: "a suspended read does not see the closure" },
+    async () => {
+      const [callIds, toolGate] = [[], createGate()];
+      const onToolCall = ({ toolCall }) => callIds.push(toolCall.toolCallId) && toolGate;
+      const { completion, streams } = await startChat([], { onToolCall });
+      await streams[0]
+        .createProducer({ contentType: "application/json" })
+        .append(JSON.stringify([...START_CHUNKS, buildCall("a"), buildCall("b")]));
+      await waitUntil("the first call runs", () => callIds.length === 1);
+      await streams[0].close("cancelled");
+      toolGate.resolve();
+      await completion;
+      assert.deepEqual(callIds, ["a"]);
+    },
+  );
+
+  await context.test(
+    "a resumption of a later response completes the unread one",
+    { todo: "a resumption reads only one response" },
+    async () => {
+      const { producer, streams, createChat } = await startChat(buildText("One."));
+      const chat = createChat();
+      chat.resumeStream();
+      await waitForText(chat, "One.");
+      streams.push(backendClient.getStream(crypto.randomUUID()));
+      await streams[1].create({ contentType: "application/json" });
+      await streams[1].createMessageProducer().pipeFrom(buildText("Three."));
+      await Promise.all([chat.resumeStream(), producer.pipeFrom(buildText("Two."))]);
+      assert.match(chat.getResponseText(), /Two/);
+    },
+  );
 
   await context.test("a resumption ignores the response to a message that the chat lacks", async () => {
     const routes = Object.assign(createEchoRoutes([200, 200]), { resumedIndex: 1 });
