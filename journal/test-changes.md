@@ -593,3 +593,8 @@ The checkers, the fault harness and the simulator are unchanged. Verdicts come f
 - "Without an operator" now excludes a node that stopped after a failed write or ran twice, as other pages of de4f570 already said.
 
 The first two are costs of fixes for reused offsets. The old text would be false, so it is not restored.
+
+## Retention beside a dead member
+
+Not yet checked by somebody else. fa9f819 replaces `expire_streams_after_upgrade_beside_dead_member` by its opposite, `expire_streams_after_upgrade_only_once_dead_member_is_removed`.
+The old test required the expiry that [let a typo delete streams](bugs/mistyped-retention-deletes-streams.md). The new one requires no expiry, a remedy in the status, and expiry after the member's removal.

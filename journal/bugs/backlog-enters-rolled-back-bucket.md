@@ -12,3 +12,5 @@
 copying the latest state into it, instead of switching back, keeps that object.
 
 **Test.** `keep_hot_copies_of_uploads_to_rolled_back_bucket` in `crates/node/tests/lifecycle/ownership/rollback.rs` fails without the fix.
+
+**Later.** fa9f819 [commits no such upload](rollback-without-coordinator.md), so no copy is dropped before the verdict.

@@ -8,6 +8,6 @@
 
 **Fix** (968a403). The metadata group commits that heartbeat with the lineage, which has format 2.
 
-**Cost.** Removing `last-heartbeat` no longer accepts an outdated bucket by itself; `cluster claim-bucket` must follow. Without a coordinator, nothing detects a rollback.
+**Cost.** Removing `last-heartbeat` no longer accepts an outdated bucket by itself; `cluster claim-bucket` must follow.
 
 **Test.** `report_rollback_under_coordinator_without_saved_heartbeat` in `crates/node/tests/lifecycle/ownership/rollback.rs` fails without the fix.

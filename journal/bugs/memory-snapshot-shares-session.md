@@ -11,6 +11,9 @@ A coordinator that finds a later heartbeat of its own session is `superseded`. A
 
 **Cost.** The copy that stops can be the original.
 
-**What remains.** [Until its next listing or heartbeat](undetectable-copies.md), the copy acts as the original.
+**Second fix** (fa9f819). Uploads are create-only, and a node looks for its last heartbeat before each deletion. A store that refuses `If-None-Match` costs one failed upload
+in each run, and a HEAD before each later one. `overwrite_nothing_in_memory_snapshot` and `delete_nothing_in_memory_snapshot_from_before_last_heartbeat` pass. There is no record of a run without that fix.
+
+**What remains.** The copy [reuses offsets, and can delete uploads that no heartbeat follows](undetectable-copies.md).
 
 **Test.** `supersede_one_of_two_coordinators_with_the_same_memory` in `crates/tiering/src/ownership/arbiter.rs`. Its steps were an expected failure before.

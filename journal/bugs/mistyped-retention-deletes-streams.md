@@ -19,4 +19,9 @@ such a node takes the longest value among a majority of the live members. `expir
 
 **That let a majority with a typo delete streams** just after an upgrade, while the last node was still starting. A reviewer (a model) saw it by reading. Since 8857711,
 if no node has a value, every active member must answer, so expiry waits until a stopped one counts as dead. `ignore_short_retention_of_majority_after_upgrade` fails
-without that. A dead member's setting is still unknown, so at that one upgrade a typo on all other nodes counts as a typo on all.
+without that.
+
+**A typo on all nodes but a dead one still applied.** Since fa9f819, every member must answer, and `cluster status` names the dead ones that expiry waits for.
+`expire_streams_after_upgrade_only_once_dead_member_is_removed` replaces the test of 5c622fc.
+
+**Open.** An independent tester (a model) showed on real processes that a stopped drained member also suspends expiry, and that `cluster status` is then silent, because it lists only dead members. That has no test yet.
