@@ -598,3 +598,11 @@ The first two are costs of fixes for reused offsets. The old text would be false
 
 Not yet checked by somebody else. fa9f819 replaces `expire_streams_after_upgrade_beside_dead_member` by its opposite, `expire_streams_after_upgrade_only_once_dead_member_is_removed`.
 The old test required the expiry that [let a typo delete streams](bugs/mistyped-retention-deletes-streams.md). The new one requires no expiry, a remedy in the status, and expiry after the member's removal.
+
+## Expected failures for refused copies
+
+Not yet checked by somebody else.
+
+4d36eac replaces "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` with [regression tests](bugs/refused-copy-skips-fence.md).
+The old tests required that no copy follows the read, which is still possible. The new ones require that the next producer does not store the value twice.
+They include the assertions of "a refused append keeps no reader from its stream" and `test_read_after_refused_append_without_write_token`.

@@ -13,10 +13,13 @@ early by that margin and the error of one interval, up to a second. Without a ma
 of that count which the last heartbeats of a quorum confirm, without extrapolation. Each follower's clock has its own offset, so a dead follower confirms nothing.
 The script fires 0 of 40 timers.
 
-**Cost.** Timers are later by the age of a heartbeat and 40 ms. An entry grows by a byte or two. A backward step of the followers' clocks delays timers by up to 1.5 s.
+**Cost.** Timers are later by the age of a heartbeat and 40 ms. An entry grows by a byte or two.
 
-**Limit,** by reasoning. A clock is compared with heartbeats whose delay is unknown. A fast leader whose heartbeats are also delayed by over 40 ms when a timer
-starts, and not when it ends, can be early by that difference. Excluding it needs a round trip for each comparison.
+**Third fix** (2729edd). A follower's clock was anchored at a heartbeat of unknown delay. When that delay ended, a fast leader fired timers early by it. Heartbeats now
+echo the receiver's uptime, and the anchor is an upper bound from that round trip. The leader also advanced its followers' reports on its own clock, and so applied
+`Stream-Expires-At` early. An entry's wall time now stays at what a quorum has reported. Heartbeats have two more fields, and both kinds of expiry wait for delayed heartbeats.
+This fix has scenario tests, and no recorded run on processes.
 
 **Tests.** `count_no_more_time_than_the_quorum_when_the_clock_of_the_leader_runs_fast` and `fire_no_timer_early_at_any_rate_and_start_of_a_fast_clock` in
 `crates/replication`. The second allows no error at three rates and eight starts of the fault, and fails if timers fire on the leader's own count.
+The third fix has `fire_no_timer_early_when_delay_of_heartbeats_to_fast_leader_ends` and `expire_at_absolute_time_despite_fast_leader_and_dead_follower`.

@@ -1,6 +1,6 @@
 # An append whose hidden copy was refused could be stored after a read
 
-**Status: fixed, except for two cases.**
+**Status: fixed, except for one case in Rust.**
 
 **Found by** an independent tester (a model), by reading. The tests below reproduce it on real nodes, with a scripted refusal.
 
@@ -13,17 +13,22 @@ the process reads the stream, and the first copy is stored afterwards.
 
 **Cost.** One more write after such a failure, for which the process's reads of that stream wait. A fence passes the hot budget, but not an overload of memory.
 
-## Still open
+## Reads that cannot fence
 
-Each needs a repeated `POST`, and a delay of its first copy beyond the producer's failure.
+A read proceeds without the fence if no token of the process allows it, or if the failed Rust producer still exists. Failing such a read was [a bug itself](refused-connection-blocks-reads.md).
 
-| Case | Why the fix does not apply | Design that was not built |
+**Fix** (4d36eac). The next producer sends the fence, and then repeats the refused sequence number in the fenced epoch. That refusal has an offset if the copy is stored, and the new
+producer then fails with `stale_read`. A fenced Rust producer with a random ID moves its pending appends to a new ID, so `retry_append` keeps working.
+
+**Cost.** Up to two more requests before that producer's first append, and a new error code, which can also follow a read that did include the copy.
+
+**Still open.** A failed Rust producer with an explicit ID that still exists is fenced only by a successor with that ID, because it has no free epoch for `retry_append`.
+A successor with another ID can repeat the value. This case has no expected-failure test.
+
+**Tests.** These fail without their fixes:
+
+| File | d839aac | 4d36eac |
 |---|---|---|
-| No token of the process allows the fence | The read proceeds. Failing it would keep readers from a stream after every expiry of a producer's token, which was [a bug itself](refused-connection-blocks-reads.md) | The first request with a write token fences, asks whether the append was stored, and fails once if so |
-| The failed Rust producer still exists | A fence would refuse its `retry_append`. Sending the append again would store one that was reported as refused, which the program may have passed to another producer | After the fence, a producer with a random ID renumbers its pending appends under a new ID. An explicit ID has no free epoch for that |
-
-Both designs add a path to the ordinary recovery from an outage, where a mistake would repeat or lose values without any proxy.
-
-**Tests.** "a read fences an append whose copy got ..." in `clients/typescript/test/incarnations.test.js`, `test_fence_append_whose_copy_was_refused` in
-`clients/python/tests/test_incarnations.py` and `fence_a_dropped_producer_whose_copy_was_refused` in `crates/cli/tests/cluster/late_attempts.rs` fail without the fix.
-"no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused`, in the same files, are expected to fail.
+| `clients/typescript/test/incarnations.test.js` | "a read fences an append whose copy got ..." | "no refused copy is repeated after a read that may not fence" |
+| `clients/python/tests/test_incarnations.py` | `test_fence_append_whose_copy_was_refused` | `test_repeat_no_copy_after_read_without_write_token` |
+| `crates/cli/tests/cluster/late_attempts.rs` | `fence_a_dropped_producer_whose_copy_was_refused` | `repeat_no_refused_copy_after_a_read_that_did_not_fence_it` |
