@@ -21,6 +21,7 @@ The rate was chosen first, by a run of 100 s without faults: p99 14 ms, and 25-4
 | `9b430bf` | **Failed** | 3,058 `late_delivery` of history reads, and no other kind | 0 | 1,057 | 80 s | 40 and 655 ms |
 | With [a shorter `Retry-After`](bugs/readers-return-late-after-stall.md), and the first memory fixes | Passed | 0 | 0 | 1,062 | 40 s | 54 and 659 ms |
 | `5a74708` | Passed | 0 | 0 | 1,096 | 40 s | 61 and 639 ms |
+| `a38d98b` | Passed | 0 | 0 | 1,073 | Not recorded | Not recorded |
 
 Each node's backlog reached 1.5 GiB, and was under 110 MiB within 40 s. The times in the table differ because the earlier maximum was 83 MiB in the first run, and 110 MiB in the others. The paused node was ready again
 50 s after its first pause in the first run. The longest write pause was under 1 s.
