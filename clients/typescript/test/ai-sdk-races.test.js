@@ -369,9 +369,11 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       const [callIds, toolGate] = [[], createGate()];
       const onToolCall = ({ toolCall }) => callIds.push(toolCall.toolCallId) && toolGate;
       const { completion, streams } = await startChat([], { onToolCall });
-      await streams[0]
-        .createProducer({ contentType: "application/json" })
-        .append(JSON.stringify([...START_CHUNKS, buildCall("a"), buildCall("b")]));
+      await fetch(`${endpoints[0]}/v1/stream/${streams[0].name}`, {
+        method: "POST",
+        headers: { "Content-Type": "application/json" },
+        body: JSON.stringify([...START_CHUNKS, buildCall("a"), buildCall("b")]),
+      });
       await waitUntil("the first call runs", () => callIds.length === 1);
       await streams[0].close("cancelled");
       toolGate.resolve();
