@@ -606,3 +606,14 @@ Not yet checked by somebody else.
 4d36eac replaces "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` with [regression tests](bugs/refused-copy-skips-fence.md).
 The old tests required that no copy follows the read, which is still possible. The new ones require that the next producer does not store the value twice.
 They include the assertions of "a refused append keeps no reader from its stream" and `test_read_after_refused_append_without_write_token`.
+
+## The unready cause of a node with an empty disk
+
+Not yet checked by somebody else.
+
+`exclude_node_with_empty_disk_from_quorum` failed now and then, because it waited for `/readyz` to say "not verified". If the second node was the coordinator when it was killed, and its
+successor wrote a heartbeat before the other two were killed, the second node has missed a session. It then [inherits no permit](serving-permit.md), and `/readyz` names that cause instead. The system is right: the
+bucket shows a run that neither disk knows. With a pause of 3 s before the last kill, the test failed in both of 16 runs that had this coordinator, and in no other.
+
+The wait now also ends on that cause, if the status counts an unverified or lost replica on the node. A node without a permit refuses requests whoever leads, so the test now also requires that neither node
+leads a group. Its workload and limits are unchanged. With the same pause, it and `exclude_node_with_old_disk_from_quorum` passed 48 of 48 runs, 5 of them with this coordinator.

@@ -113,13 +113,23 @@ fn check_node_with_lost_appends_cannot_vote(corrupt_disk: impl Fn(&TestCluster))
     wait_until("the node has joined with unverified replicas", || {
         let response = send_request("GET", &format!("{}/readyz", cluster.get_node_url(2)), &[], &[]).unwrap();
         assert_eq!(response.status, 503);
-        response.get_text().contains("not verified")
+        let text = response.get_text();
+        // If node 1 was the coordinator, it may have missed its successor's session. Neither node then has a permit.
+        text.contains("not verified")
+            || (text.contains("outdated copy") && {
+                let node = &cluster.get_cluster_status(2)["nodes"][2];
+                ["unverified_replica_count", "lost_replica_count"]
+                    .iter()
+                    .any(|field| node[field].as_u64() > Some(0))
+            })
     });
     std::thread::scope(|scope| {
         for url in streams.iter().flat_map(|stream| [stream.get_url(1), stream.get_url(2)]) {
             scope.spawn(|| assert_eq!(send_once("GET", url, &[], &[]).status, 503));
         }
     });
+    // A leader without a permit would answer with 503 too.
+    assert_eq!([1, 2].map(|index| cluster.get_metric(index, "tailwater_leaders")), [0.0; 2]);
     cluster.restart_node(0);
     assert_last_node_caught_up(&mut cluster, &mut streams);
 }
