@@ -163,12 +163,7 @@ def test_retry_with_same_tuple(endpoints, stream):
     assert (tuples, read_text(stream)) == ([tuples[0]] * 4, "once")
 
 
-FENCE_RETRY_XFAIL = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/fence-ignores-retry-after.md"
-)
-
-
-@pytest.mark.parametrize("counts_fences", [False, pytest.param(True, marks=FENCE_RETRY_XFAIL)])
+@pytest.mark.parametrize("counts_fences", [False, True])
 @pytest.mark.parametrize("code", ["shutting_down", "overloaded"])
 def test_send_no_retry_before_retry_after(endpoints, stream, code, counts_fences):
     ports = []

@@ -8,12 +8,14 @@ import type { Connection } from "./connection.js";
 import { FencedError, isAbsentStream, ResponseError, StreamClosedError, TailwaterError } from "./errors.js";
 import { fetchNameState, parseIncarnation } from "./incarnation.js";
 import { buildStreamPath, getAddressableName, getStoredName, parseOffset } from "./protocol.js";
-import { RetryState } from "./retry.js";
+import { parseRetryAfterMs, RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { startBackgroundTimer } from "./signals.js";
 import type { HttpRequest, Transport } from "./transport.js";
 
 const BACKGROUND_RETRY_INTERVAL_MS = 1000;
+/** `setTimeout` replaces a longer delay with 1 ms. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 interface Fence {
   /** The failed producer's connection. */
@@ -164,6 +166,12 @@ async function isSameCluster(fence: Fence, connection: Connection, signal?: Abor
   return clusterId !== undefined && transport.clusterId === clusterId;
 }
 
+function getRetryDelayMs(error: unknown): number {
+  const refusal = error instanceof Error ? error.cause : undefined;
+  const retryAfterMs = refusal instanceof ResponseError ? parseRetryAfterMs(refusal.headers) : 0;
+  return Math.min(Math.max(BACKGROUND_RETRY_INTERVAL_MS, retryAfterMs), MAX_TIMER_DELAY_MS);
+}
+
 async function sendBackgroundFences(transport: Transport): Promise<void> {
   for (const fence of backgroundQueues.getValues(transport)) {
     const { connection } = fence;
@@ -173,7 +181,7 @@ async function sendBackgroundFences(transport: Transport): Promise<void> {
         await sendFence(fence, connection, new RetryState(connection, undefined, undefined, -1));
     } catch (error) {
       if (!(error instanceof ResponseError))
-        return startBackgroundTimer(() => sendBackgroundFences(transport), BACKGROUND_RETRY_INTERVAL_MS);
+        return startBackgroundTimer(() => sendBackgroundFences(transport), getRetryDelayMs(error));
     }
     backgroundQueues.deleteValue(transport, fence);
   }

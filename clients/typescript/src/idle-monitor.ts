@@ -2,7 +2,7 @@
 
 import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
-import { ResponseError, StreamClosedError } from "./errors.js";
+import { isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
 import { parseIncarnation } from "./incarnation.js";
 import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
 import { Abortable, startBackgroundTimer } from "./signals.js";
@@ -154,7 +154,7 @@ export class IdleMonitor {
       // Only a node's refusal shows that the cluster does not support renewals.
       if (error.status === 400)
         this.#skippedRenewalCount = error.code === "http_error" ? 1 : Number.POSITIVE_INFINITY;
-      if ([404, 409, 410].includes(error.status)) source.abort(error);
+      if (isAbsentStream(error) || error instanceof StreamClosedError) source.abort(error);
     }
   }
 }

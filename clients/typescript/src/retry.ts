@@ -38,7 +38,7 @@ function isRefusedConnection(error: unknown): boolean {
   );
 }
 
-function parseRetryAfterMs(headers: Headers): number {
+export function parseRetryAfterMs(headers: Headers): number {
   const milliseconds = headers.get("Retry-After-Ms") ?? "";
   if (/^\d+$/.test(milliseconds)) return Number(milliseconds);
   const value = headers.get("Retry-After") ?? "";

@@ -254,6 +254,35 @@ test("client", TEST_OPTIONS, async (context) => {
     await stream.createProducer().keepAlive(waitUntil("a renewal follows", () => renewalCount > 1));
   });
 
+  for (const status of [404, 409, 410]) {
+    await context.test(`a proxy's ${status} for a renewal does not fail the producer`, async () => {
+      let renewalCount = 0;
+      const refuseFirstRenewal = async (url, request) =>
+        request.headers["Stream-Keep-Alive"] && ++renewalCount === 1
+          ? new Response(null, { status })
+          : fetch(url, request);
+      const stream = new Client({ endpoints, fetch: refuseFirstRenewal }).getStream(`renewal/${status}`);
+      await stream.create();
+      const producer = stream.createProducer();
+      await producer.keepAlive(waitUntil("a renewal is refused", () => renewalCount > 0));
+      await producer.append("text");
+    });
+  }
+
+  await context.test("repeats no fence before its Retry-After", async ({ mock }) => {
+    const refuseWrites = async (url, request) =>
+      request.method === "POST"
+        ? new Response(null, { status: 503, headers: { "Retry-After": "3600" } })
+        : fetch(url, request);
+    const stream = new Client({ endpoints: [endpoints[0]], fetch: refuseWrites }).getStream("late fence");
+    await stream.create();
+    const timerMock = mock.method(globalThis, "setTimeout").mock;
+    await assert.rejects(stream.createProducer().append("text"), RetryTimeoutError);
+    const findTimer = () => timerMock.calls.find((call) => /sendBackgroundFences/.test(call.arguments[0]));
+    await waitUntil("the fence is scheduled", findTimer);
+    assert.equal(findTimer().arguments[1], 3_600_000);
+  });
+
   await context.test("renews the writer timeout during a slow append", async () => {
     const renewalGate = createGate();
     const delayAppend = async (url, request) => {

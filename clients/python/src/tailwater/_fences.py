@@ -17,6 +17,7 @@ from ._connection import Connection
 from ._errors import ABSENT_CODES, FencedError, ResponseError, RetryTimeoutError, TailwaterError
 from ._incarnation import fetch_name_state
 from ._protocol import build_stream_path, get_addressable_name, get_stored_name, parse_offset
+from ._retry import get_retry_after
 from ._routing import RouteTable
 from ._transport import Request
 
@@ -37,6 +38,8 @@ class Fence:
     """Identifies the failed producer's client."""
     refused_sequence: int | None
     """Set if every attempt of that append was refused. A read then proceeds if no token allows the fence."""
+    earliest_time: float
+    """The `time.monotonic` before which only a read or another producer sends the fence."""
     background_tasks: list[asyncio.Task[None]] = field(default_factory=list)
     """The task that sends the fence with the producer's token provider, if one was started."""
 
@@ -76,9 +79,14 @@ def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Reque
 
 
 def register_fence(
-    connection: Connection, producer_headers: Mapping[str, str], refused_sequence: int | None
+    connection: Connection,
+    producer_headers: Mapping[str, str],
+    refused_sequence: int | None,
+    error: Exception,
 ) -> Fence:
-    """The next `complete_fences` for the stream sends the fence."""
+    """The next `complete_fences` for the stream sends the fence. `error` is that of the failed append."""
+    # The fence of an append that a node may have received does not wait for a proxy's `Retry-After`.
+    delay = 0 if refused_sequence is None else get_retry_after(error)
     request = build_fence_request(connection.name, producer_headers)
     fence = Fence(
         get_stored_name(connection.name),
@@ -87,16 +95,20 @@ def register_fence(
         connection.cluster.cluster_id,
         connection.cluster.routes,
         refused_sequence,
+        time.monotonic() + delay,
     )
     add_fence(fences_by_name, fence)
     return fence
 
 
 def start_fence(
-    connection: Connection, producer_headers: Mapping[str, str], refused_sequence: int | None
+    connection: Connection,
+    producer_headers: Mapping[str, str],
+    refused_sequence: int | None,
+    error: Exception,
 ) -> None:
     """Like `register_fence`, but also sends the fence in the background."""
-    fence, cluster = register_fence(connection, producer_headers, refused_sequence), connection.cluster
+    fence, cluster = register_fence(connection, producer_headers, refused_sequence, error), connection.cluster
     if not cluster.is_closed:
         # Another connection keeps these retries out of the handle's `connection_state`.
         sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
@@ -109,9 +121,12 @@ async def send_final_fences(cluster: Cluster) -> None:
         own_fences = [
             fence for fences in fences_by_name.values() for fence in fences if fence.routes is cluster.routes
         ]
-    requests = [
-        send_fence(fence, Connection(fence.stored_name, cluster, fence.token)) for fence in own_fences
-    ]
+
+    async def send_final_fence(fence: Fence) -> None:
+        await asyncio.sleep(fence.earliest_time - time.monotonic())
+        await send_fence(fence, Connection(fence.stored_name, cluster, fence.token))
+
+    requests = map(send_final_fence, own_fences)
     with suppress(asyncio.TimeoutError):
         await asyncio.wait_for(
             asyncio.gather(*requests, return_exceptions=True), FINAL_FENCES_TIMEOUT_SECONDS
@@ -239,11 +254,13 @@ async def send_fence(fence: Fence, sender: Connection) -> None:
 
 
 async def send_background_fence(fence: Fence, sender: Connection) -> None:
+    await asyncio.sleep(fence.earliest_time - time.monotonic())
     async with sender.cluster.background_fence_lock:
         try:
             while fence in get_fences(fence.stored_name):
-                with suppress(RetryTimeoutError):
+                try:
                     return await send_fence(fence, sender)
-                await asyncio.sleep(BACKGROUND_RETRY_INTERVAL_SECONDS)
+                except RetryTimeoutError as error:
+                    await asyncio.sleep(max(BACKGROUND_RETRY_INTERVAL_SECONDS, get_retry_after(error)))
         except TailwaterError as error:
             logger.info("the next read of stream %r fences its failed producer: %r", sender.name, error)

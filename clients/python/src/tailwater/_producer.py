@@ -181,11 +181,11 @@ class AsyncProducer(Generic[T]):
             return await self._send_closure(reason)
         if append.needs_fence() and self._has_random_id:
             self._last_fenced_epoch = max(self._last_fenced_epoch, epoch)
-            start_fence(connection, headers, append.get_refused_sequence())
+            start_fence(connection, headers, append.get_refused_sequence(), append.error)
         elif append.needs_fence():
             # The next epoch of an `identity` belongs to its successor. To let the caller repeat `close`,
             # this fence waits for a read or for another producer.
-            register_fence(connection, headers, append.get_refused_sequence())
+            register_fence(connection, headers, append.get_refused_sequence(), append.error)
         raise append.error
 
     async def __aenter__(self) -> Self:
@@ -349,7 +349,7 @@ class AsyncProducer(Generic[T]):
             self._record_failure(error)
             # If the first unacknowledged append can never be stored, neither can its successors.
             if append.may_be_stored() or (append.needs_fence() and not self._has_refused_value()):
-                start_fence(self._head.connection, self._head.headers, append.get_refused_sequence())
+                start_fence(self._head.connection, self._head.headers, append.get_refused_sequence(), error)
 
     def _record_failure(self, error: Exception) -> None:
         self._error = error

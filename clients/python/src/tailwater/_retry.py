@@ -106,6 +106,12 @@ def is_endpoint_failure(error: BaseException) -> bool:
     return isinstance(error, NetworkError | InvalidResponseError)
 
 
+def get_retry_after(error: Exception) -> float:
+    """Returns the `Retry-After` of the refusal that has caused `error`, in seconds, or 0."""
+    refusal = error.__cause__
+    return parse_retry_after(refusal.headers) if isinstance(refusal, ResponseError) else 0
+
+
 def parse_retry_after(headers: Mapping[str, str]) -> float:
     """Returns seconds."""
     if (milliseconds := headers.get("retry-after-ms", "")).isdecimal():
