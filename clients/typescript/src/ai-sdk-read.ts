@@ -9,8 +9,12 @@ import {
   type ResponseHistory,
   ResponseReplay,
 } from "./ai-sdk-replay.js";
+import { RetryTimeoutError } from "./errors.js";
+import type { StreamMetadata } from "./metadata.js";
 import { createDeferred, raceWithSignal, sleep } from "./signals.js";
 import type { Stream } from "./stream.js";
+
+const METADATA_RETRY_DELAY_MS = 1000;
 
 export interface ChatResponse extends ResponseHistory {
   readonly stream: Stream;
@@ -62,6 +66,16 @@ export function recordStoppedCalls(response: ChatResponse): void {
     response.stoppedCallIds.add(id);
 }
 
+/** Returns `undefined` if the stream of `response` has been deleted or replaced. */
+export async function fetchResponseMetadata(
+  response: ChatResponse,
+  signal?: AbortSignal,
+): Promise<StreamMetadata | undefined> {
+  const metadata = await response.stream.getMetadata(signal && { signal });
+  const incarnation = metadata && Number.parseInt(metadata.nextOffset, 10);
+  return incarnation === (response.incarnation ?? incarnation) ? metadata : undefined;
+}
+
 /**
  * Records that a chat expects the rest of `response` until `signal` aborts. The SDK aborts a resumption directly
  * before it calls `reconnectToStream` for the next, which must still find the signal.
@@ -104,6 +118,22 @@ export class ResponseRead implements ChatView {
 
   findChatAtNextChange(): void {
     if (!this.options.getMessages) this.#search ??= new ChatSearch(this.options.chatId, "streaming");
+  }
+
+  async detectCancellation(signal: AbortSignal): Promise<void> {
+    const { response } = this;
+    while (!response.isClosed && !response.isCancelled) {
+      try {
+        if ((await fetchResponseMetadata(response, signal))?.closeReason === "cancelled")
+          response.isCancelled = true;
+        break;
+      } catch (error) {
+        // Like the read itself, this outlasts any outage.
+        if (!(error instanceof RetryTimeoutError)) throw error;
+        await sleep(METADATA_RETRY_DELAY_MS, signal);
+      }
+    }
+    signal.throwIfAborted();
   }
 
   /** The stream has no queue, so each chunk is converted only after the SDK has processed its predecessor. */
@@ -183,7 +213,7 @@ export class ResponseRead implements ChatView {
       response.isClosed ||= closeReason !== undefined;
       response.isCancelled ||= closeReason === "cancelled";
       response.incarnation = Number.parseInt(offset, 10);
-      yield* replay.convertMessages(data, `${stream.name}@${response.incarnation}`);
+      yield* replay.convertMessages(data, `${stream.name}@${response.incarnation}`, signal);
       if (closeReason) yield* replay.convertEnd();
       if (closeReason && response.isCancelled) {
         // An output that has arrived during the read has started no request.

@@ -41,6 +41,8 @@ export interface ChatView {
   /** May lack the response's message unless `isChatKnown`. */
   getChatMessages(): readonly UIMessage[];
   findChatAtNextChange(): void;
+  /** Sets `isCancelled` if the response has been cancelled after the chunks that the read has received. */
+  detectCancellation(signal: AbortSignal): Promise<void>;
 }
 
 /** What a transport remembers about one response between its reads. */
@@ -120,7 +122,11 @@ export class ResponseReplay {
   }
 
   /** `defaultMessageId` must be the same in every read, or a replay would add a second message. */
-  *convertMessages(newMessages: UIMessageChunk[], defaultMessageId: string): Generator<UIMessageChunk> {
+  async *convertMessages(
+    newMessages: UIMessageChunk[],
+    defaultMessageId: string,
+    readSignal: AbortSignal,
+  ): AsyncGenerator<UIMessageChunk> {
     const messages = this.#deferredMessages ?? newMessages;
     if (this.#deferredMessages) {
       for (const message of newMessages) messages.push(message);
@@ -135,6 +141,7 @@ export class ResponseReplay {
         if (message.data) this.history.continuedMessage = message.data as UIMessage;
         continue;
       }
+      if (this.#isLateCall(message)) await this.chat.detectCancellation(readSignal);
       if (this.#messageId === undefined && changesMessage(message))
         yield* this.#startMessage(messages, defaultMessageId);
       if (message.type === "start") yield* this.#convertStart(message, defaultMessageId);
@@ -148,6 +155,19 @@ export class ResponseReplay {
     const errorText =
       "A resumption would discard a client tool's output. Set the transport's option getMessages.";
     yield* laterMessages.some(changesMessage) ? [{ type: "error", errorText } as const] : laterMessages;
+  }
+
+  /** Whether `chunk` starts `onToolCall`, and may have waited behind an earlier call or a replay. */
+  #isLateCall(chunk: UIMessageChunk): boolean {
+    if (chunk.type !== "tool-input-available" || chunk.providerExecuted) return false;
+    const { toolCalls } = this.history;
+    const isDelivered = toolCalls.get(this.#getCallKey(chunk.toolCallId))?.isDelivered();
+    return !isDelivered && (this.isResumption || toolCalls.size > 0);
+  }
+
+  /** Returns the key in `toolCalls` of the first incomplete call with `toolCallId`. */
+  #getCallKey(toolCallId: string): string {
+    return `${this.#callCounts.get(toolCallId) ?? 0} ${toolCallId}`;
   }
 
   #listDeliveredCalls(): ToolCall[] {
@@ -227,8 +247,8 @@ export class ResponseReplay {
     const { toolCallId } = chunk;
     const callCount = this.#callCounts.get(toolCallId) ?? 0;
     const isLastChunk = chunk.type === "tool-input-available" || chunk.type === "tool-input-error";
+    const callKey = this.#getCallKey(toolCallId);
     if (isLastChunk) this.#callCounts.set(toolCallId, callCount + 1);
-    const callKey = `${callCount} ${toolCallId}`;
     const call = this.history.toolCalls.get(callKey);
     if (!call?.isDelivered()) {
       if (chunk.type !== "tool-input-available") return [chunk];

@@ -11,6 +11,7 @@ import {
   addReadSignal,
   buildAbortError,
   type ChatResponse,
+  fetchResponseMetadata,
   listRunningCallIds,
   ResponseRead,
   recordStoppedCalls,
@@ -149,10 +150,8 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
 async function findUnreadResponse(chat: ChatState, signal?: AbortSignal): Promise<ChatResponse | undefined> {
   const { response } = chat;
   if (!response?.readSignals.size || isSuperseded(chat, response)) return undefined;
-  const metadata = await response.stream.getMetadata(signal && { signal });
-  const incarnation = metadata && Number.parseInt(metadata.nextOffset, 10);
-  const isStored = metadata && incarnation === (response.incarnation ?? incarnation);
-  return isStored && response.readSignals.size > 0 ? response : undefined;
+  const metadata = await fetchResponseMetadata(response, signal);
+  return metadata && response.readSignals.size > 0 ? response : undefined;
 }
 
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {

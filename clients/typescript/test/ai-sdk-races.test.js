@@ -362,25 +362,21 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.equal(chat.getResponseText(), "One.");
   });
 
-  await context.test(
-    "no queued tool starts after another device's cancellation",
-    { todo: "a suspended read does not see the closure" },
-    async () => {
-      const [callIds, toolGate] = [[], createGate()];
-      const onToolCall = ({ toolCall }) => callIds.push(toolCall.toolCallId) && toolGate;
-      const { completion, streams } = await startChat([], { onToolCall });
-      await fetch(`${endpoints[0]}/v1/stream/${streams[0].name}`, {
-        method: "POST",
-        headers: { "Content-Type": "application/json" },
-        body: JSON.stringify([...START_CHUNKS, buildCall("a"), buildCall("b")]),
-      });
-      await waitUntil("the first call runs", () => callIds.length === 1);
-      await streams[0].close("cancelled");
-      toolGate.resolve();
-      await completion;
-      assert.deepEqual(callIds, ["a"]);
-    },
-  );
+  await context.test("no queued tool starts after another device's cancellation", async () => {
+    const [callIds, toolGate] = [[], createGate()];
+    const onToolCall = ({ toolCall }) => callIds.push(toolCall.toolCallId) && toolGate;
+    const { completion, streams } = await startChat([], { onToolCall });
+    await fetch(`${endpoints[0]}/v1/stream/${streams[0].name}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify([...START_CHUNKS, buildCall("a"), buildCall("b")]),
+    });
+    await waitUntil("the first call runs", () => callIds.length === 1);
+    await streams[0].close("cancelled");
+    toolGate.resolve();
+    await completion;
+    assert.deepEqual(callIds, ["a"]);
+  });
 
   await context.test(
     "a resumption of a later response completes the unread one",
