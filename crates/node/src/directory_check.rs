@@ -57,7 +57,7 @@ pub(crate) struct DirectoryCheck {
     are_dependents_verified: AtomicBool,
     /// Whether a witness has known a position that the directory lacks. Its run has voted in this cluster.
     is_refuted_by_witness: AtomicBool,
-    /// Whether a replica has depended on an outdated directory in this run.
+    /// Whether this run has found evidence of another directory, which also concerns replicas that it creates.
     was_outdated: AtomicBool,
     /// Whether no replica depends on the directory any more, and the next run will know that.
     is_finished: AtomicBool,
@@ -131,7 +131,7 @@ impl DirectoryCheck {
     pub(crate) async fn has_remaining_evidence(&self) -> bool {
         self.was_outdated.load(Ordering::Relaxed)
             && (!self.is_finished.load(Ordering::Relaxed)
-                || self.find_outdated().await
+                || (!self.position_records.has_replaced_earlier_runs() && self.find_outdated().await)
                 || self.cluster.find_lacked_position(&self.run_history).await.is_some())
     }
 
@@ -229,16 +229,23 @@ impl DirectoryCheck {
         self.run_history.is_outdated()
     }
 
-    /// Returns whether a heartbeat has superseded the cluster in this run, and it serves now.
+    /// Returns whether a witness has shown that a later directory has voted in this cluster.
+    pub(crate) fn is_refuted_by_witness(&self) -> bool {
+        self.is_refuted_by_witness.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a heartbeat has superseded the cluster in this run, and it serves now because of a claim.
+    /// It also serves again once the metadata group's voters have returned to their latest disks.
     fn is_claimed(&self) -> bool {
         self.was_superseded.fetch_or(self.ownership.is_superseded_by_heartbeat(), Ordering::Relaxed)
+            && self.ownership.has_discarded_copies()
             && self.ownership.get_serving_permit() == ServingPermit::Granted
     }
 
     /// Waits until the bucket answers.
     ///
-    /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced a
-    /// heartbeat that lacks their branch, which a superseded cluster does only after `cluster claim-bucket`.
+    /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced an
+    /// uncontested heartbeat that lacks their branch, which takes `cluster claim-bucket` or a forced recovery.
     async fn find_state(&self) -> Comparison {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
         let mut records =
@@ -250,26 +257,26 @@ impl DirectoryCheck {
         // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
         let has_unpublished_successor = self.is_outdated()
             && records.is_empty()
-            && !self.is_claimed()
             && (!self.ownership.has_discarded_copies() || self.check_witnesses().await);
-        if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
+        if let Some(heartbeat) = self.ownership.get_uncontested_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
             records.retain(|record| lineage.history.contains_branch(record.branch_id));
         }
         let is_current = records.is_empty() && !has_unpublished_successor;
+        self.was_outdated.fetch_or(!is_current, Ordering::Relaxed);
         let state = if is_current { DirectoryState::Current } else { DirectoryState::Outdated };
         Comparison { state, lacked_records: records, has_own_record }
     }
 
     /// Updates and returns [`Self::is_refuted_by_witness`].
     async fn check_witnesses(&self) -> bool {
-        if !self.is_refuted_by_witness.load(Ordering::Relaxed)
+        if !self.is_refuted_by_witness()
             && self.cluster.find_lacked_position(&self.run_history).await.is_some()
         {
             self.is_refuted_by_witness.store(true, Ordering::Relaxed);
         }
-        self.is_refuted_by_witness.load(Ordering::Relaxed)
+        self.is_refuted_by_witness()
     }
 
     /// Returns whether there is evidence that the directory is outdated. Waits until the bucket answers.
@@ -309,9 +316,7 @@ impl DirectoryCheck {
         let id = self.node.config.node_id;
         let has_no_position = self.get_suspected_replicas().is_some_and(|known| known.branch_ids.is_empty());
         match *self.progress.lock() {
-            (DirectoryState::Outdated, _)
-                if has_no_position && !self.is_refuted_by_witness.load(Ordering::Relaxed) =>
-            {
+            (DirectoryState::Outdated, _) if has_no_position && !self.is_refuted_by_witness() => {
                 Some(format!(
                     "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
                  its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \

@@ -176,6 +176,7 @@ pub(crate) struct PositionRecords {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    has_replaced_earlier_runs: AtomicBool,
 }
 
 impl PositionRecords {
@@ -184,7 +185,17 @@ impl PositionRecords {
         cluster: &Arc<ClusterView>,
         binding: &Arc<StoreBinding>,
     ) -> Self {
-        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
+        Self {
+            node: node.clone(),
+            cluster: cluster.clone(),
+            binding: binding.clone(),
+            has_replaced_earlier_runs: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether this run has deleted the positions of its node's other runs.
+    pub(crate) fn has_replaced_earlier_runs(&self) -> bool {
+        self.has_replaced_earlier_runs.load(Ordering::Relaxed)
     }
 
     fn build_position_prefix(&self) -> Path {
@@ -278,6 +289,7 @@ impl PositionRecords {
                 self.node.environment.object_store.delete(&record.path).await?;
             }
         }
+        self.has_replaced_earlier_runs.fetch_or(!keeps_earlier_runs, Ordering::Relaxed);
         Ok(keeps_earlier_runs)
     }
 

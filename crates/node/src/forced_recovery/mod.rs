@@ -17,12 +17,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::MemberState;
-use tailwater_raft::get_epoch;
+use tailwater_raft::{get_epoch, has_quorum};
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 pub(crate) use self::fences::{GroupEpochMap, RecoveryFences};
@@ -84,6 +84,12 @@ pub enum RecoveryError {
     /// Some groups were not recovered. Retry.
     #[error("{0} groups still have no leader; run the recovery again")]
     Incomplete(usize),
+    /// The groups are recovered, but would refuse the survivor's directory after a restart. Retry.
+    #[error(
+        "the groups are recovered, but node {0} has not replaced the WAL positions of its earlier disk yet; do not \
+         restart it, and run the recovery again"
+    )]
+    UnpublishedSurvivor(NodeId),
     /// Stream IDs have no room for another epoch.
     #[error("the cluster has used all {MAX_EPOCH} epochs")]
     EpochsExhausted,
@@ -266,32 +272,46 @@ impl ForcedRecovery {
         match pending_count.max(count_unrecorded_groups(&record, &reports)) {
             0 if record.last_epoch == 0 => Ok(0),
             0 => {
-                self.wait_for_publications(&plan.groups).await;
+                self.wait_for_publications(&plan.groups, &reports).await?;
                 Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
             }
             group_count => Err(RecoveryError::Incomplete(group_count)),
         }
     }
 
-    /// A survivor on an outdated directory is refused at its next start until it has replaced the later positions.
-    async fn wait_for_publications(&self, groups: &[GroupRecovery]) {
-        let survivors: BTreeSet<_> = groups.iter().map(|planned| planned.survivor).collect();
+    /// A survivor on an outdated or empty directory is refused at its next start until it has replaced the later
+    /// positions. Those of an earlier command count while they are sole voters.
+    async fn wait_for_publications(
+        &self,
+        groups: &[GroupRecovery],
+        reports: &Reports,
+    ) -> Result<(), RecoveryError> {
+        let sole_voters = reports.iter().filter_map(|(&node, replicas)| {
+            let is_sole_survivor = |replica: &ReplicaReport| {
+                replica.epoch > 0
+                    && replica.is_available
+                    && has_quorum(&replica.membership, |voter| voter == node)
+            };
+            replicas.values().any(is_sole_survivor).then_some(node)
+        });
+        let survivors: BTreeSet<_> =
+            groups.iter().map(|planned| planned.survivor).chain(sole_voters).collect();
         let request = &ControlRequest::CheckRemainingEvidence(self.cluster.descriptor.cluster_id);
         let has_remaining_evidence = async |node: NodeId| match self.node.addresses.find_address(node) {
             _ if node == self.node.config.node_id => self.directory_check.has_remaining_evidence().await,
             Some(address) => !matches!(self.node.call_node(&address, request).await, Ok(Some(false))),
             None => false,
         };
-        let wait = async {
-            for &node in &survivors {
+        let deadline = Instant::now() + PUBLICATION_TIMEOUT;
+        for node in survivors {
+            let wait = async {
                 while has_remaining_evidence(node).await {
                     sleep(POLL_INTERVAL).await;
                 }
-            }
-        };
-        if timeout(PUBLICATION_TIMEOUT, wait).await.is_err() {
-            tracing::warn!(?survivors, "a survivor is still outdated; do not restart it until it is ready");
+            };
+            timeout_at(deadline, wait).await.map_err(|_| RecoveryError::UnpublishedSurvivor(node))?;
         }
+        Ok(())
     }
 
     /// Returns the reports once all `groups` have a leader in `epoch`, or after a timeout.

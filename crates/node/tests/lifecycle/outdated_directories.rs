@@ -1,5 +1,6 @@
 //! Evidence that a data directory is outdated, and the copies that leave none.
 
+mod coordinators;
 mod old_machines;
 
 use std::time::Duration;

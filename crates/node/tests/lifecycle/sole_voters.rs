@@ -11,6 +11,7 @@ use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
 use crate::identity::{assert_no_quorum, copy_to_new_machine};
 use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
+use crate::store_binding::connect_faulty_store;
 use crate::{check_streams, create_streams};
 
 /// Exceeds the pause between two publications of a WAL position by one of three nodes.
@@ -418,6 +419,44 @@ fn lead_on_recovered_backup_after_immediate_restart() {
         sleep(Duration::from_secs(10)).await;
         let status = processes[0].node.get_cluster_status().await;
         assert_eq!(status.groups_available, 8, "the recovered groups are unavailable");
+    });
+}
+
+#[test]
+fn lead_on_recovered_empty_disk_after_immediate_restart() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let machine = Machine::default();
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(3)).await;
+        let plan = processes[index].node.plan_recovery().await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
+#[test]
+fn fail_recovery_until_survivor_has_replaced_positions() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (machine, store) = (Machine::default(), connect_faulty_store(&mut launcher));
+        store.state.lock().failed_delete_count = usize::MAX;
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(3)).await;
+        let node = processes[(index + 1) % 3].node.clone();
+        let run_recovery = async || node.force_recovery(&node.plan_recovery().await?.plan_id, false).await;
+        // The second plan is empty.
+        for _ in 0..2 {
+            let error = run_recovery().await.unwrap_err();
+            assert!(error.to_string().contains("run the recovery again"), "{error}");
+        }
+        store.state.lock().failed_delete_count = 0;
+        assert_eq!(run_recovery().await.unwrap(), 1);
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(node.get_cluster_status().await.groups_available, 8);
     });
 }
 

@@ -207,13 +207,19 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        let may_be_outdated = !has_foreign_heartbeat
-            && (service.ownership.get_serving_permit() != ServingPermit::Granted
-                || !service.cluster.has_other_replicas())
+        // A running peer also continues the session of a metadata group that has started on backups.
+        let may_write_on_backups = if has_foreign_heartbeat {
+            continuity == Continuity::Running
+                && listing.heartbeats.iter().all(|heartbeat| heartbeat.epoch <= get_epoch(self.term))
+        } else {
+            service.ownership.get_serving_permit() != ServingPermit::Granted
+                || !service.cluster.has_other_replicas()
+        };
+        let may_be_outdated = may_write_on_backups
             && self.arbiter.may_continue_copy(&lineage)
             && (continuity != Continuity::Unknown || self.arbiter.get_remaining_challenge_time().is_none());
         let is_outdated = if may_be_outdated {
-            service.find_outdated_majority(&lineage.history).await
+            service.find_outdated_majority(&lineage.history, has_foreign_heartbeat).await
         } else {
             Some(false)
         };

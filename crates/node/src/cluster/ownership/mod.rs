@@ -173,6 +173,15 @@ impl BucketOwnership {
         Some(self.knowledge.lock().announced_heartbeat?.1)
     }
 
+    /// Returns the announced heartbeat, unless the bucket has one of another copy that nothing has discarded.
+    pub(crate) fn get_uncontested_heartbeat(&self) -> Option<Heartbeat> {
+        let is_uncontested = matches!(
+            self.get_bucket_ownership()?,
+            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed
+        );
+        self.get_announced_heartbeat().filter(|_| is_uncontested)
+    }
+
     /// Returns whether `cluster claim-bucket` has succeeded during this run.
     pub(crate) fn has_discarded_copies(&self) -> bool {
         self.knowledge.lock().has_discarded_copies

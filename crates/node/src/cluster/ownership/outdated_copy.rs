@@ -69,18 +69,27 @@ impl OwnershipService {
     }
 
     /// Returns whether a majority of some group's voters is outdated, or `None` while a pending check may show that.
-    /// Positions of a branch that `history` lacks are those of a discarded copy.
+    /// Positions of a branch that `history` lacks are those of a discarded copy, unless `has_foreign_heartbeat`.
     ///
     /// With one replica, only the coordinator's directory counts. Its heartbeat would supersede its latest one.
-    pub(super) async fn find_outdated_majority(&self, history: &UploadHistory) -> Option<bool> {
-        let has_own_branch =
-            |branch_ids: &[BranchId]| branch_ids.iter().any(|&branch_id| history.contains_branch(branch_id));
+    pub(super) async fn find_outdated_majority(
+        &self,
+        history: &UploadHistory,
+        has_foreign_heartbeat: bool,
+    ) -> Option<bool> {
+        let has_valid_position = |branch_ids: &[BranchId]| {
+            branch_ids.iter().any(|&branch_id| has_foreign_heartbeat || history.contains_branch(branch_id))
+        };
         if !self.cluster.has_other_replicas() {
-            return Some(has_own_branch(&self.directory_check.get_suspected_replicas()?.branch_ids));
+            let check = &self.directory_check;
+            let branch_ids = check.get_suspected_replicas()?.branch_ids;
+            return Some(
+                has_valid_position(&branch_ids) || (check.is_outdated() && check.is_refuted_by_witness()),
+            );
         }
         let list_outdated_groups = |report: Option<DirectoryReport>| {
             let SuspectedReplicas { groups, branch_ids } = report?.suspected_replicas?;
-            Some(if has_own_branch(&branch_ids) { groups } else { BTreeSet::new() })
+            Some(if has_valid_position(&branch_ids) { groups } else { BTreeSet::new() })
         };
         let reports = self.collect_directory_reports().await.into_iter();
         let outdated_groups: BTreeMap<_, _> =
