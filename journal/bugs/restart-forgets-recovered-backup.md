@@ -10,6 +10,6 @@
 
 **Rejected.** Letting a sole voter lead in a later epoch than the position's would also admit the loser of a clean stop's claim.
 
-**Cost.** The command takes until the survivor's next publication. It gives up after 30 s and logs a warning, because a survivor with other replicas publishes only once those have caught up.
+**Cost.** The command takes until the survivor's next publication. It [fails](restart-after-recovery-on-empty-disk.md) after 30 s, because a survivor with other replicas publishes only once those have caught up.
 
 **Test.** `lead_on_recovered_backup_after_immediate_restart` in `crates/node/tests/lifecycle/sole_voters.rs` fails without the fix. The tester's script passes with both signals.
