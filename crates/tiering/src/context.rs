@@ -61,7 +61,7 @@ pub struct TieringConfig {
     pub hedges_gets: bool,
     /// Most GET requests in flight.
     pub max_concurrent_gets: usize,
-    /// Deadline for fetching the cold part of one read, including queueing and retries.
+    /// Timeout of each round trip of a cold read, including queueing and retries.
     pub cold_read_timeout: Duration,
     /// The cluster that this one is restored from, if any.
     pub restore_source: Option<RestoreSource>,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
 use tailwater_budget::{Budget, Reservation};
@@ -79,8 +80,8 @@ impl ColdReader {
         stream_id: StreamId,
         range: Range<StreamOffset>,
     ) -> Result<Bytes, StoredReadError> {
+        let object = self.open_object(group, descriptor).await?;
         self.run_lookup(group, descriptor, async {
-            let object = self.open_object(group, descriptor).await?;
             let Some(span) = object.footer.find_blocks(stream_id, range.clone()) else { return Ok(None) };
             let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
                 let mut data = Vec::with_capacity((range.end - range.start) as usize);
@@ -99,8 +100,8 @@ impl ColdReader {
         descriptor: ObjectDescriptor,
         query: &ReceiptQuery,
     ) -> Result<ReceiptRun, StoredReadError> {
+        let object = self.open_object(group, descriptor).await?;
         self.run_lookup(group, descriptor, async {
-            let object = self.open_object(group, descriptor).await?;
             let spans = object.footer.find_receipt_blocks(query.stream_id);
             let _reservation = self.admit_receipt_scan(&spans).await?;
             let mut lookups = FuturesUnordered::new();
@@ -131,7 +132,7 @@ impl ColdReader {
         reservation.map(Some).map_err(|_| StoredReadError::Overloaded)
     }
 
-    /// Applies the deadline. `lookup` returns `None` if the intact object lacks the indexed content.
+    /// Applies the timeout of one round trip. `lookup` returns `None` if the intact object lacks the indexed content.
     async fn run_lookup<T>(
         &self,
         group: GroupId,
@@ -166,7 +167,9 @@ impl ColdReader {
         let is_small = byte_count <= WHOLE_OBJECT_BYTES;
         let start = if is_small { 0 } else { byte_count.saturating_sub(footer_byte_count.into()) };
         let decode = move |suffix: Bytes| Ok((decode_footer(group, &descriptor, &suffix)?, suffix));
-        let (footer, suffix) = self.fetch_verified(group, descriptor, start..byte_count, decode).await?;
+        // This round trip has its own timeout, because a store that has answered it is not failing.
+        let fetch = self.fetch_verified(group, descriptor, start..byte_count, decode).map_ok(Some);
+        let (footer, suffix) = self.run_lookup(group, descriptor, fetch).await?;
         let footer = Arc::new(footer);
         self.footers.lock().insert((group, descriptor.key), footer.clone(), footer.get_memory_bytes());
         let prefetched = (suffix.len() as u64 == byte_count).then_some(suffix);

@@ -91,9 +91,12 @@ impl Fetcher {
 
     /// Returns the first response. A hedge never waits for a slot, so it cannot delay another reader.
     async fn send_hedged_gets(&self, range: &ObjectRange, timeout: Duration) -> FetchResult {
-        let send_get = async |_slot| self.send_get(range, timeout).await;
-        let mut requests = FuturesUnordered::from_iter([send_get(self.requests.acquire_slot().await)]);
+        let send_get = async |_slot, timeout| self.send_get(range, timeout).await;
+        let slot = self.requests.acquire_slot().await;
         let delay = *self.hedge_delay.lock();
+        // On a slow store the first GET ends first, so it may run for as long as the last hedge.
+        let mut requests =
+            FuturesUnordered::from_iter([send_get(slot, timeout + delay * MAX_HEDGE_COUNT as u32)]);
         let mut delay_count = 0;
         let result = loop {
             tokio::select! {
@@ -107,7 +110,7 @@ impl Fetcher {
                     delay_count += 1;
                     if let Some(slot) = self.requests.try_acquire_slot().filter(|_| self.context.config.hedges_gets) {
                         self.context.metrics.hedged_gets.add(1);
-                        requests.push(send_get(slot));
+                        requests.push(send_get(slot, timeout));
                     }
                 }
             }

@@ -62,6 +62,16 @@ async fn need_two_round_trips_for_large_objects_and_one_otherwise() {
     }
 }
 
+/// The hedge delay grows to its limit during these reads.
+#[tokio::test(start_paused = true)]
+async fn read_from_store_that_is_slower_than_the_first_timeout_of_a_get() {
+    let node = start_with_objects(20, 200_000).await;
+    node.store.state.lock().latency = Duration::from_secs(3);
+    for index in 0..20 {
+        assert_eq!(node.verify_page(GROUP, index * 200_000, 100).await, Ok(100), "object {index}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn end_page_at_object_limit_without_suffix() {
     let mut node = start_with_objects(40, 10).await;
@@ -158,6 +168,13 @@ async fn resend_appends(node: &TestNode, sequences: std::ops::Range<usize>) -> R
         Ok(())
     });
     join_all(lookups).await.into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn find_receipt_in_store_that_is_slower_than_the_first_timeout_of_a_get() {
+    let node = start_with_objects(2, 200_000).await;
+    node.store.state.lock().latency = Duration::from_secs(3);
+    assert_eq!(resend_appends(&node, 0..1).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
