@@ -125,7 +125,7 @@ impl Subscriptions {
         context: &mut Context,
     ) {
         let Some(subscribers) = self.0.get(&stream_id) else { return };
-        let is_last_event = event == TailEvent::Deleted;
+        let is_last_event = matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted);
         for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
             context.output.send_message(node, Message::Push { workers, group, stream_id, event });

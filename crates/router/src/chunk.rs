@@ -38,6 +38,8 @@ pub enum TailItem {
     Chunk(Rc<Chunk>),
     /// The stream was deleted, has expired, or was re-created.
     Deleted,
+    /// The stream was deleted or has expired while it had forks.
+    SoftDeleted,
     /// The bytes at the reader's position were trimmed.
     Trimmed,
     /// A forced recovery has discarded bytes or a closure that this tail knew; the client should reconnect.

@@ -268,7 +268,7 @@ impl Transition<'_> {
         self.store_hidden_bytes(stream, &[]);
         self.delete_expiry_row(stream);
         self.update_timer(stream);
-        self.event = Some((stream.stream_id, TailEvent::Deleted));
+        self.event = Some((stream.stream_id, TailEvent::SoftDeleted));
         true
     }
 

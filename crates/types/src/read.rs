@@ -66,4 +66,6 @@ pub enum TailEvent {
     /// An [`crate::Message::Unsubscribe`] has ended the subscription. After a change of path, that message
     /// can arrive later than a newer subscribing read.
     Unsubscribed,
+    /// Like `Deleted`, for a stream that has forks.
+    SoftDeleted,
 }

@@ -246,20 +246,21 @@ fn learn_closure_that_happened_while_node_was_cut_off() {
 #[test]
 fn release_waiting_readers_on_deletion_soft_deletion_and_expiry() {
     let cluster = start_with_long_polls();
-    let assert_released = |url: &str, action: &dyn Fn()| {
+    let assert_released = |url: &str, (status, code), action: &dyn Fn()| {
         let [long_poll, events] = wait_on_node(&cluster, url, "now", action);
-        assert_problem(&long_poll, 404, "stream_not_found");
+        assert_problem(&long_poll, status, code);
         assert!(!events.get_text().contains("streamClosed"));
     };
-    for name in ["plain", "source"] {
+    let not_found = (404, "stream_not_found");
+    for (name, problem) in [("plain", not_found), ("source", (410, "stream_soft_deleted"))] {
         let urls = create_stream(&cluster, name, &[], b"x");
         if name == "source" {
             create_stream(&cluster, "fork", &[("stream-forked-from", "/v1/stream/source")], b"");
         }
-        assert_released(&urls[1], &|| drop(send_once("DELETE", &urls[0], &[], &[])));
+        assert_released(&urls[1], problem, &|| drop(send_once("DELETE", &urls[0], &[], &[])));
     }
     let deadline = std::time::SystemTime::now() + std::time::Duration::from_secs(5);
     let deadline = humantime::format_rfc3339_millis(deadline).to_string();
     let urls = create_stream(&cluster, "expiring", &[("stream-expires-at", &deadline)], b"x");
-    assert_released(&urls[1], &|| ());
+    assert_released(&urls[1], not_found, &|| ());
 }

@@ -169,7 +169,7 @@ impl EventStream {
                 }
                 return self.encode_chunk(&chunk);
             }
-            TailItem::Deleted | TailItem::Trimmed => self.phase = Phase::Ended,
+            TailItem::Deleted | TailItem::SoftDeleted | TailItem::Trimmed => self.phase = Phase::Ended,
             TailItem::Draining | TailItem::RolledBack | TailItem::Failed(_) => self.begin_ending(),
         }
         None

@@ -188,6 +188,7 @@ fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
     match item {
         TailItem::Chunk(chunk) => Ok(chunk),
         TailItem::Deleted => Err(StreamError::NotFound.into()),
+        TailItem::SoftDeleted => Err(StreamError::SoftDeleted.into()),
         TailItem::Trimmed => {
             let info = tail.get_info();
             Err(StreamError::OffsetTrimmed(build_token(&info, info.start_offset)).into())

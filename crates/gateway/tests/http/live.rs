@@ -32,6 +32,23 @@ fn answer_long_poll_on_append_closure_and_deletion() {
 }
 
 #[test]
+fn answer_long_poll_with_410_on_soft_deletion() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "a").await;
+        client.create_stream("fork", &[("stream-forked-from", "/v1/stream/s")], "").await;
+        let delete = async {
+            wait_until(|| metrics.budgets.get_tail_count() == 1).await;
+            // Replies keep their order, so the tail is open after this one.
+            client.send_get("s").await;
+            client.send("DELETE", "s", &[], "").await
+        };
+        let response = tokio::join!(client.send_get("s?offset=1&live=long-poll"), delete).0;
+        response.assert_problem(410, "stream_soft_deleted").await;
+    });
+}
+
+#[test]
 fn time_out_long_poll_with_advanced_cursor() {
     let config = GatewayConfig { long_poll_timeout: Duration::from_millis(20), ..GatewayConfig::default() };
     run_test_with_config(config, async |server| {

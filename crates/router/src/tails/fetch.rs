@@ -116,8 +116,12 @@ impl Tails {
                 }
                 TailItem::Chunk(chunk)
             }
-            Ok(Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch)) => {
-                self.mark_deleted(requests, slot);
+            Ok(Err(StreamError::SoftDeleted)) => {
+                self.mark_deleted(requests, slot, true);
+                TailItem::SoftDeleted
+            }
+            Ok(Err(StreamError::NotFound | StreamError::IncarnationMismatch)) => {
+                self.mark_deleted(requests, slot, false);
                 TailItem::Deleted
             }
             Ok(Err(StreamError::OffsetTrimmed(start))) => {

@@ -149,7 +149,7 @@ impl Tails {
         if let Some(failure) = subscription.failure {
             return Some(failure.into());
         }
-        let (info, is_deleted) = (&subscription.info, subscription.is_deleted);
+        let (info, deletion) = (&subscription.info, subscription.find_deletion());
         match reader.next_item.take() {
             Some(TailItem::Chunk(chunk)) if !is_chunk_current(info, &chunk) => {
                 Some(TailItem::Chunk(build_chunk(info, offset, chunk.data.clone())))
@@ -159,10 +159,10 @@ impl Tails {
                 Some(TailItem::Chunk(build_chunk(info, offset, Bytes::new())))
             }
             None if self.is_draining => Some(TailItem::Draining),
-            None if offset == info.tail_offset => is_deleted.then_some(TailItem::Deleted),
+            None if offset == info.tail_offset => deletion,
             None => match self.read_window(subscription_slot, offset) {
                 Some(chunk) => Some(TailItem::Chunk(chunk)),
-                None if is_deleted => Some(TailItem::Deleted),
+                None if deletion.is_some() => deletion,
                 None => {
                     self.request_fetch(requests, slot);
                     None

@@ -78,7 +78,9 @@ impl Tails {
         };
         self.subscriptions[slot].is_refreshing = false;
         match result {
-            Ok((Ok(page), _)) if page.info.stream_id != stream.stream_id => self.mark_deleted(requests, slot),
+            Ok((Ok(page), _)) if page.info.stream_id != stream.stream_id => {
+                self.mark_deleted(requests, slot, false)
+            }
             Ok((Ok(page), attempt)) => {
                 if self.merge_info(slot, &page.info) {
                     self.attach_subscription(requests, slot, attempt);
@@ -89,9 +91,13 @@ impl Tails {
                 self.fail_subscription(slot, Failure::RolledBack)
             }
             Ok((
-                Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch),
+                Err(
+                    error @ (StreamError::NotFound
+                    | StreamError::SoftDeleted
+                    | StreamError::IncarnationMismatch),
+                ),
                 _,
-            )) => self.mark_deleted(requests, slot),
+            )) => self.mark_deleted(requests, slot, error == StreamError::SoftDeleted),
             Ok((Err(StreamError::OffsetTrimmed(start)), _)) => {
                 self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);

@@ -57,6 +57,8 @@ pub(super) struct Subscription {
     /// Whether the stream has changed since the current pass began.
     pub needs_wake_pass: bool,
     pub is_deleted: bool,
+    /// Implies `is_deleted`.
+    is_soft_deleted: bool,
     /// A failed subscription is not in `Tails::subscription_slots`, and only waits for its readers to leave.
     pub failure: Option<Failure>,
     /// Whether a refresh is queued or unfinished.
@@ -76,6 +78,15 @@ const _: () = assert!(size_of::<Subscription>() <= 264);
 impl Subscription {
     pub fn get_stream_key(&self) -> StreamKey {
         StreamKey { group: self.group, stream_id: self.info.stream_id }
+    }
+
+    /// Returns the item that ends the readers of a deleted stream.
+    pub fn find_deletion(&self) -> Option<TailItem> {
+        self.is_deleted.then_some(if self.is_soft_deleted {
+            TailItem::SoftDeleted
+        } else {
+            TailItem::Deleted
+        })
     }
 
     /// Returns whether the stream can receive no more bytes.
@@ -111,6 +122,7 @@ impl Tails {
             wake_index: 0,
             needs_wake_pass: false,
             is_deleted: false,
+            is_soft_deleted: false,
             failure: None,
             is_refreshing: false,
             activity_time: self.now,
@@ -191,19 +203,23 @@ impl Tails {
                 self.update_window(slot, |window| window.add_bytes(offset, data, max_bytes));
                 self.advance_tail(slot, end_offset, close_reason);
             }
-            (Some(slot), TailEvent::Deleted) => self.mark_deleted(requests, slot),
+            (Some(slot), TailEvent::Deleted) => self.mark_deleted(requests, slot, false),
+            (Some(slot), TailEvent::SoftDeleted) => self.mark_deleted(requests, slot, true),
             (None, TailEvent::Appended { .. }) => self.send_unsubscribe(requests, sender, stream),
             (Some(slot), TailEvent::Unsubscribed) => {
                 self.record_ending(requests, stream);
                 self.detach_subscription(requests, slot);
                 self.request_refresh(slot);
             }
-            (None, TailEvent::Deleted | TailEvent::Unsubscribed) => self.record_ending(requests, stream),
+            (None, TailEvent::Deleted | TailEvent::SoftDeleted | TailEvent::Unsubscribed) => {
+                self.record_ending(requests, stream)
+            }
         }
     }
 
-    pub(super) fn mark_deleted(&mut self, requests: &mut Requests, slot: usize) {
+    pub(super) fn mark_deleted(&mut self, requests: &mut Requests, slot: usize, is_soft_deleted: bool) {
         self.subscriptions[slot].is_deleted = true;
+        self.subscriptions[slot].is_soft_deleted = is_soft_deleted;
         self.detach_subscription(requests, slot);
         self.wake_readers(slot);
     }

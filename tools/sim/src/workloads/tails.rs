@@ -97,7 +97,7 @@ impl TailReader {
                 }
                 return chunk.close_reason.is_none();
             }
-            TailItem::Deleted => {
+            TailItem::Deleted | TailItem::SoftDeleted => {
                 count_path("tail ended by a removal");
                 model.observe_removal(&self.floor);
             }
