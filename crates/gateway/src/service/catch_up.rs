@@ -14,6 +14,7 @@ use super::deadline::Deadline;
 use super::page_reader::{PageReader, start_read};
 use super::page_stream::PageStream;
 use super::read_ahead::{Page, PageSource};
+use super::ttl_renewal::TtlRenewal;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::budgets::REQUEST_BYTES;
 use crate::client::Client;
@@ -106,7 +107,9 @@ impl StreamService {
             })
         } else {
             let pages = PageReader::new(create_source(), client.clone());
-            ResponseBody::Pages(Box::new(PageStream::new(pages, range, Page { offset, data }, is_json)))
+            let first_page = Page { offset, data };
+            let ttl_renewal = TtlRenewal::start_renewals(&info, create_source);
+            ResponseBody::Pages(Box::new(PageStream::new(pages, range, first_page, is_json, ttl_renewal)))
         };
         Ok(Response { head, body })
     }

@@ -21,6 +21,7 @@ mod routes;
 pub mod shedding;
 mod tail_reader;
 pub mod timing;
+mod ttl_renewal;
 mod write;
 
 use std::rc::Rc;

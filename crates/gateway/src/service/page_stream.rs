@@ -9,6 +9,7 @@ use tailwater_types::StreamOffset;
 use super::BodyAborted;
 use super::page_reader::PageReader;
 use super::read_ahead::Page;
+use super::ttl_renewal::TtlRenewal;
 use crate::budgets::DOWNLOAD_BYTES;
 use crate::protocol::json;
 
@@ -20,6 +21,7 @@ pub struct PageStream {
     unsent: Range<StreamOffset>,
     is_json: bool,
     is_started: bool,
+    ttl_renewal: Option<TtlRenewal>,
 }
 
 impl PageStream {
@@ -29,8 +31,9 @@ impl PageStream {
         range: Range<StreamOffset>,
         first_page: Page,
         is_json: bool,
+        ttl_renewal: Option<TtlRenewal>,
     ) -> Self {
-        Self { first_page, pages, unsent: range, is_json, is_started: false }
+        Self { first_page, pages, unsent: range, is_json, is_started: false, ttl_renewal }
     }
 
     pub fn get_remaining_length(&self) -> u64 {
@@ -39,7 +42,8 @@ impl PageStream {
 
     /// Returns the memory that the response holds besides its pages.
     pub fn get_state_bytes(&self) -> usize {
-        DOWNLOAD_BYTES + self.pages.get_name().as_str().len()
+        let renewal_bytes = if self.ttl_renewal.is_some() { DOWNLOAD_BYTES } else { 0 };
+        DOWNLOAD_BYTES + renewal_bytes + self.pages.get_name().as_str().len()
     }
 
     pub fn needs_bulk_turn(&self) -> bool {

@@ -1,16 +1,19 @@
 //! Clients that together need more memory than the budgets have. They wait, and none is refused or aborted.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use h2::client::SendRequest;
 use tailwater_gateway::GatewayConfig;
+use tailwater_types::Request;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::client::{CLOSED, JSON, TEXT, read_until_closed};
-use crate::server::{TestServer, run_test_with_config, wait_until};
+use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
 const SHARE_BYTES: usize = 2 * MAX_APPEND_BYTES;
 
@@ -210,6 +213,31 @@ fn abort_longest_stalled_download_when_downloads_exceed_their_budget() {
             while bodies[0].data().await.expect("the oldest response ended cleanly").is_ok() {}
         },
     );
+}
+
+#[test]
+fn renew_ttl_until_slow_download_ends() {
+    run_test(async |server| {
+        let (client, text) = (server.create_http1_client(), generate_text(3000));
+        client.create_stream("s", &[TEXT, ("stream-ttl", "1")], &text).await;
+        let body = open_body(&mut connect_with_window(&server, 100).await, "s").await;
+        let renewal_count = Rc::new(Cell::new(0));
+        let counter = renewal_count.clone();
+        server.set_reply_delay(move |request| {
+            if matches!(request, Request::Read(read) if read.renews_ttl) {
+                counter.set(counter.get() + 1);
+            }
+            Duration::ZERO
+        });
+        wait_until(|| renewal_count.get() >= 2).await;
+        assert!(read_text(body).await == text);
+
+        // The leader receives this request after every renewal that was submitted earlier.
+        client.send("HEAD", "s", &[], "").await;
+        renewal_count.set(0);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(renewal_count.get(), 0, "renewals continue after the response");
+    });
 }
 
 #[test]
