@@ -1,6 +1,7 @@
 //! What every node does: report to the coordinator, and exchange map changes with whoever answers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -81,6 +82,7 @@ impl ClusterAgent {
                     self.answer_report(source, report, map_checksum)
                 }
                 Ok(ClusterMessage::Update(update)) => {
+                    self.record_answer(source);
                     let source_version = update.changes.version;
                     self.apply_map_update(Some(source), update);
                     // After a forced recovery, a node can know a newer map than the coordinator.
@@ -113,6 +115,12 @@ impl ClusterAgent {
             coordination.add_report(source, report, cached.map.version);
         }
         self.cluster.send_map_updates([(source, version)]);
+    }
+
+    fn record_answer(&self, source: NodeId) {
+        if source != self.node.config.node_id {
+            self.cluster.unanswered_report_count.store(0, Ordering::Relaxed);
+        }
     }
 
     fn apply_map_update(&self, source: Option<NodeId>, MapUpdate { coordinator, changes }: MapUpdate) {
@@ -148,6 +156,9 @@ impl ClusterAgent {
                 self.health.get_impairment(),
                 self.health.is_severely_slow(),
             );
+            if destination != self.node.config.node_id {
+                self.cluster.unanswered_report_count.fetch_add(1, Ordering::Relaxed);
+            }
             self.cluster.send_cluster_message(
                 destination,
                 &ClusterMessage::Report {
@@ -217,9 +228,11 @@ impl ClusterAgent {
     async fn push_map(&self, node: NodeId, request: &ControlRequest) {
         if let Some(address) = self.node.addresses.find_address(node)
             && let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(&address, request).await
-            && changes.version < self.cluster.get_map().version
         {
-            self.cluster.send_map_updates([(node, changes.version)]);
+            self.record_answer(node);
+            if changes.version < self.cluster.get_map().version {
+                self.cluster.send_map_updates([(node, changes.version)]);
+            }
         }
     }
 

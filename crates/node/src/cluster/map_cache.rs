@@ -87,6 +87,7 @@ impl ClusterView {
             map_changed,
             hint: Mutex::default(),
             report_requested: Notify::new(),
+            unanswered_report_count: Default::default(),
             coordination: Mutex::default(),
             witnessed_positions: Mutex::default(),
         }

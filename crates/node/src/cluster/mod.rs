@@ -17,6 +17,7 @@ mod status;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,8 @@ use crate::{NodeError, RunningNode};
 
 /// Further control messages are dropped. All of them are repeated.
 pub(crate) const INBOX_LENGTH: usize = 2048;
+/// Without a coordinator, a node reports to each of the up to five voters of the metadata group in turn.
+const MAX_UNANSWERED_REPORT_COUNT: u64 = 6;
 
 /// The content of a [`Message::Control`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,6 +84,8 @@ pub(crate) struct ClusterView {
     map_changed: Notify,
     hint: Mutex<CoordinatorHint>,
     report_requested: Notify,
+    /// The reports to other nodes since the last [`MapUpdate`] from any of them.
+    unanswered_report_count: AtomicU64,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
     /// The last WAL position that each node has sent to this one, with the sender's admission version.
@@ -116,6 +121,11 @@ pub(crate) async fn run_cluster_service(
 impl ClusterView {
     pub(crate) fn request_report(&self) {
         self.report_requested.notify_one();
+    }
+
+    /// Returns whether no node has answered for several report intervals.
+    pub(crate) fn are_reports_unanswered(&self) -> bool {
+        self.unanswered_report_count.load(Ordering::Relaxed) > MAX_UNANSWERED_REPORT_COUNT
     }
 
     fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {

@@ -136,6 +136,10 @@ impl HealthMonitor {
             if health.load.can_shed_leaderships() { Slowness::Severe } else { Slowness::Moderate };
         let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level.max(min_level));
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
+        // A node without replicas gets no heartbeats.
+        let is_cut_off =
+            shards.iter().all(|shard| shard.replica_count == 0) && self.cluster.are_reports_unanswered();
+        let impairment = if is_cut_off { Some(Impairment::CutOff) } else { impairment };
         let snapshots = &self.shared.snapshots;
         health.load.update_limits(&shards, snapshots.get_stats().page_bytes, impairment.is_some(), elapsed);
         snapshots.set_spare_rate(health.load.get_limits().catch_up_bytes_per_second * shards.len() as u64);

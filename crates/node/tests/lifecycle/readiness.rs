@@ -71,6 +71,42 @@ fn stay_unready_after_crash_between_rejoins_of_two_groups() {
 }
 
 #[test]
+fn become_unready_without_replicas_only_while_cut_off() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 7] = Default::default();
+        let mut processes: Vec<_> =
+            (1..).zip(&machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect();
+        let first_node = processes[0].node.clone();
+        first_node.initialize_cluster(1, None).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let map = first_node.get_cluster_map().unwrap();
+        let has_replica = |id: u32| map.iter_groups().any(|(_, group)| group.voters.contains(&NodeId(id)));
+        let id = (4..=7).find(|&id| !has_replica(id)).unwrap();
+        let process = processes.remove(id as usize - 1);
+        assert_eq!(process.node.find_unready_cause().await, None);
+
+        // Routing needs no coordinator, and no voter of the metadata group.
+        let voters = &map.get_group(map.get_metadata_group()).voters;
+        processes.retain(|process| !voters.contains(&process.node.get_config().node_id));
+        for _ in 0..20 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(process.node.find_unready_cause().await, None);
+        }
+
+        processes.clear();
+        sleep(Duration::from_secs(10)).await;
+        // The node also polls itself for the map, which shows no contact.
+        for _ in 0..40 {
+            sleep(Duration::from_secs(1)).await;
+            let cause = process.node.find_unready_cause().await;
+            assert!(cause.as_ref().is_some_and(|cause| cause.contains("cut off")), "{cause:?}");
+        }
+        let _voter = launcher.start_node(voters[0].0, &machines[voters[0].0 as usize - 1]).unwrap();
+        wait_until(async || process.node.find_unready_cause().await.is_none()).await;
+    });
+}
+
+#[test]
 fn name_remedy_for_dead_and_for_empty_majority() {
     run_test(async |mut launcher| {
         let (_machines, mut processes) = launcher.create_cluster().await;
