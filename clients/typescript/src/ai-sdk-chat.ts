@@ -10,6 +10,8 @@ import type { Stream } from "./stream.js";
 export interface Chat {
   readonly id: string;
   readonly messages: readonly UIMessage[];
+  /** The SDK's private state of the last request. */
+  readonly activeResponse?: { state: { message: UIMessage }; abortController: AbortController };
   setStatus(change: { status: string }): void;
 }
 

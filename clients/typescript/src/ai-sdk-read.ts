@@ -31,6 +31,8 @@ export interface ChatResponse extends ResponseHistory {
   readonly stoppedCallIds: Set<string>;
   /** The unfinished read of `sendMessages`, and the last user message of its request. */
   initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
+  /** The earlier response whose resumption the SDK has aborted for this one, until it is read to its end. */
+  unreadPredecessor: ChatResponse | undefined;
 }
 
 export interface ResponseReadOptions {
@@ -41,8 +43,11 @@ export interface ResponseReadOptions {
   getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
   /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
   getSentMessages: () => readonly UIMessage[];
+  /** Whether the SDK empties the message at the first `start` chunk of a resumption, and when its ID changes. */
+  isReplaySupported: () => boolean;
   /** Returns whether a resumption may show the response, before its first chunk. */
   acceptResponse: (
+    response: ChatResponse,
     answeredId: string | undefined,
     messages: readonly UIMessage[],
     continuedMessage: unknown,
@@ -95,16 +100,28 @@ export class ResponseRead implements ChatView {
   readonly #replacementEnd = createDeferred<void>();
   #replacedRead: ResponseRead | undefined;
   #search: ChatSearch | undefined;
+  #isChatFoundAtStart = false;
+  readonly #end = createDeferred<void>();
+  readonly #replay: ResponseReplay;
+  /** The ID of the message that the SDK holds after the read of `unreadPredecessor`. */
+  #previousMessageId: string | undefined;
 
   constructor(
     private readonly response: ChatResponse,
     private readonly options: ResponseReadOptions,
+    search?: ChatSearch,
   ) {
     const { chatId, isResumption, abortSignal, getMessages } = options;
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     addReadSignal(response, this.#signal);
-    if (isResumption && !getMessages) this.#search = new ChatSearch(chatId, "submitted");
+    if (isResumption && !(getMessages && abortSignal))
+      this.#search = search ?? new ChatSearch(chatId, "submitted");
+    this.#replay = new ResponseReplay(response, isResumption, this, this.#signal);
+  }
+
+  isReplaced(): boolean {
+    return this.#replacement.signal.aborted;
   }
 
   isChatKnown(): boolean {
@@ -134,6 +151,44 @@ export class ResponseRead implements ChatView {
       }
     }
     signal.throwIfAborted();
+  }
+
+  *startEmptyMessage(messageId: string, metadata: unknown): Generator<UIMessageChunk> {
+    const isEmptiedBySdk = this.options.isReplaySupported() && messageId !== this.#previousMessageId;
+    if (!isEmptiedBySdk && !this.#search?.chat) {
+      this.#search?.endSearch();
+      this.#search = new ChatSearch(this.options.chatId, "streaming");
+    }
+    yield { type: "start", messageId, messageMetadata: metadata };
+    this.#followStop();
+    // Before 6.0.90, two resumptions can overlap, and `activeResponse` is that of the later one.
+    if (isEmptiedBySdk || (!this.options.abortSignal && this.response.chat !== this)) return;
+    if (this.getChatMessages().find(({ id }) => id === messageId)?.parts.length === 0) return;
+    // In later versions of the SDK, `start` sets no status.
+    if (!this.#search?.chat) yield { type: "text-start", id: messageId };
+    const message = this.#search?.chat?.activeResponse?.state.message;
+    const errorText = "A resumption would repeat parts of the message. Upgrade ai, and use one copy of it.";
+    if (message?.id === messageId) Object.assign(message, { parts: [], metadata });
+    else yield { type: "error", errorText };
+  }
+
+  /** For an SDK that passes no signal to a resumption. */
+  #followStop(): void {
+    if (this.options.abortSignal) return;
+    const signal = this.#search?.chat?.activeResponse?.abortController.signal;
+    if (signal?.aborted) this.#cancellation.abort();
+    signal?.addEventListener("abort", () => this.#cancellation.abort());
+  }
+
+  /** Ends a resumption that the SDK does not abort for the next one, and waits until the SDK has seen that. */
+  async endResumption(): Promise<void> {
+    // The SDK starts to read within the task in which it gets the stream.
+    await sleep(0, undefined);
+    // Otherwise the SDK has already started the next request, whose state the end of this one would clear.
+    if (!this.#isChatFoundAtStart) return;
+    this.#cancellation.abort();
+    await this.#end.promise;
+    await sleep(0, undefined);
   }
 
   /** The stream has no queue, so each chunk is converted only after the SDK has processed its predecessor. */
@@ -176,17 +231,20 @@ export class ResponseRead implements ChatView {
       else this.response.readSignals.clear();
       if (this.#replacedRead) this.#replacedRead.#replacementEnd.resolve();
       if (this.response.initialRead?.read === this) this.response.initialRead = undefined;
+      this.#end.resolve();
     }
   }
 
   async *#readChunks(signal: AbortSignal): AsyncGenerator<UIMessageChunk> {
-    const { response } = this;
+    const [response, replay] = [this.response, this.#replay];
     const { stream } = response;
-    const replay = new ResponseReplay(response, this.options.isResumption, this, this.#signal);
     if (this.options.isResumption) {
       // The chat sets its status before it starts to read.
       this.#search?.endSearch();
+      this.#isChatFoundAtStart = this.#search?.chat !== undefined;
+      this.#followStop();
       this.#replaceInitialRead();
+      yield* this.#readPredecessor();
     }
     let isAccepted = !this.options.isResumption;
     for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
@@ -194,6 +252,7 @@ export class ResponseRead implements ChatView {
         const chunk = data.find(({ type }) => type === CONTINUATION_TYPE);
         const continuedMessage = chunk && "data" in chunk ? chunk.data : undefined;
         isAccepted = this.options.acceptResponse(
+          response,
           findAnsweredId(data),
           this.getChatMessages(),
           continuedMessage,
@@ -222,6 +281,23 @@ export class ResponseRead implements ChatView {
         throw buildAbortError();
       }
     }
+  }
+
+  /** Without this, the message of the earlier response would stay truncated. */
+  async *#readPredecessor(): AsyncGenerator<UIMessageChunk> {
+    const [{ unreadPredecessor }, abortSignal] = [this.response, this.#signal];
+    if (unreadPredecessor && (await fetchResponseMetadata(unreadPredecessor, abortSignal))) {
+      const read = new ResponseRead(unreadPredecessor, { ...this.options, abortSignal }, this.#search);
+      try {
+        yield* read.#generateChunks();
+      } catch (error) {
+        // A cancelled or ignored predecessor does not end this read.
+        if (abortSignal.aborted || !(error instanceof DOMException && error.name === "AbortError"))
+          throw error;
+      }
+      this.#previousMessageId = read.#replay.messageId ?? read.#previousMessageId;
+    }
+    this.response.unreadPredecessor = undefined;
   }
 
   /**

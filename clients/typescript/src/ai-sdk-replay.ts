@@ -43,6 +43,8 @@ export interface ChatView {
   findChatAtNextChange(): void;
   /** Sets `isCancelled` if the response has been cancelled after the chunks that the read has received. */
   detectCancellation(signal: AbortSignal): Promise<void>;
+  /** Returns the `start` chunk of a replay, and then empties the SDK's message unless the SDK has done that. */
+  startEmptyMessage(messageId: string, metadata: unknown): Iterable<UIMessageChunk>;
 }
 
 /** What a transport remembers about one response between its reads. */
@@ -101,7 +103,7 @@ function changesMessage(chunk: UIMessageChunk): boolean {
 
 /** Converts the messages of one read, from the start of the stream, to chunks for the SDK. */
 export class ResponseReplay {
-  #messageId: string | undefined;
+  messageId: string | undefined;
   #chunkCount = 0;
   /** The number of completed calls in the stream for each ID. Some providers repeat IDs in every step. */
   readonly #callCounts = new Map<string, number>();
@@ -142,7 +144,7 @@ export class ResponseReplay {
         continue;
       }
       if (this.#isLateCall(message)) await this.chat.detectCancellation(readSignal);
-      if (this.#messageId === undefined && changesMessage(message))
+      if (this.messageId === undefined && changesMessage(message))
         yield* this.#startMessage(messages, defaultMessageId);
       if (message.type === "start") yield* this.#convertStart(message, defaultMessageId);
       else yield* this.#convertChunk(message, index);
@@ -211,34 +213,33 @@ export class ResponseReplay {
     return message !== undefined && Reflect.set(message, "id", newId);
   }
 
-  #startMessage(messages: UIMessageChunk[], defaultMessageId: string): UIMessageChunk[] {
+  *#startMessage(messages: UIMessageChunk[], defaultMessageId: string): Generator<UIMessageChunk> {
     const { continuedMessage } = this.history;
     const messageId = this.#selectMessageId(messages, defaultMessageId);
-    this.#messageId = messageId;
+    this.messageId = messageId;
     if (!messages.some(({ type }) => type === "start")) this.chat.findChatAtNextChange();
-    if (!this.isResumption) return [{ type: "start", messageId }];
+    if (!this.isResumption) return yield { type: "start", messageId };
     this.#changeMessageId(defaultMessageId, messageId);
     this.#chatMessage = this.#findChatMessage(messageId);
-    return [
-      { type: "start", messageId, messageMetadata: continuedMessage?.metadata },
-      ...buildRestoringChunks(continuedMessage?.parts ?? [], messageId),
-    ];
+    yield* this.#rebuildMessage(messageId, continuedMessage);
+  }
+
+  *#rebuildMessage(messageId: string, content: UIMessage | undefined): Generator<UIMessageChunk> {
+    const restoringChunks = buildRestoringChunks(content?.parts ?? [], messageId);
+    yield* this.chat.startEmptyMessage(messageId, content?.metadata);
+    yield* restoringChunks;
   }
 
   /** A route can set the message ID after the first part, when the message already has `defaultMessageId`. */
-  #convertStart(chunk: StartChunk, defaultMessageId: string): UIMessageChunk[] {
+  *#convertStart(chunk: StartChunk, defaultMessageId: string): Generator<UIMessageChunk> {
     const { messageId, ...otherFields } = chunk;
-    if (!messageId || messageId === defaultMessageId || this.#messageId !== defaultMessageId) return [chunk];
-    if (!this.#changeMessageId(defaultMessageId, messageId)) return [otherFields];
-    this.#messageId = messageId;
-    if (!this.isResumption) return [chunk];
+    if (!messageId || messageId === defaultMessageId || this.messageId !== defaultMessageId)
+      return yield chunk;
+    if (!this.#changeMessageId(defaultMessageId, messageId)) return yield otherFields;
+    this.messageId = messageId;
     // In a resumption, another ID makes the SDK empty the message.
-    const { parts, metadata } = this.#findChatMessage(messageId) as UIMessage;
-    return [
-      { type: "start", messageId, messageMetadata: metadata },
-      ...buildRestoringChunks(parts, messageId),
-      chunk,
-    ];
+    if (this.isResumption) yield* this.#rebuildMessage(messageId, this.#findChatMessage(messageId));
+    yield chunk;
   }
 
   #convertChunk(chunk: UIMessageChunk, index: number): UIMessageChunk[] {
@@ -267,7 +268,7 @@ export class ResponseReplay {
     call.part = findToolParts(this.#chatMessage, chunk.toolCallId)[partIndex] ?? call.part;
     const part = call.part ?? buildToolPart(chunk);
     if ("approval" in part && part.approval) this.#restoredApprovalIds.add(part.approval.id);
-    return buildRestoringChunks([part], this.#messageId ?? "");
+    return buildRestoringChunks([part], this.messageId ?? "");
   }
 
   /** `stop` discards a chunk that the SDK has pulled, unless the SDK has read its input. */

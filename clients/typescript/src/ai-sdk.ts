@@ -42,6 +42,8 @@ interface ChatState {
   readonly requests: RequestHistory;
   /** By stream name, the responses that may still run, but that a later request of this chat has superseded. */
   readonly supersededResponses: Map<string, ChatResponse>;
+  /** The last resumption, if the SDK is too old to pass a signal to it. */
+  unabortableRead?: ResponseRead | undefined;
   /** The last request that starts a response. */
   sendRequest?: Promise<ChatResponse>;
   /** Whether `sendRequest` is unanswered or has failed. */
@@ -137,6 +139,14 @@ function acceptResponse(
   return !isOutdated;
 }
 
+/** Records the response that a lookup has named. The read of a send continues beside its resumption. */
+function setResponse(chat: ChatState, response: ChatResponse): void {
+  const previous = chat.response;
+  chat.response = response;
+  if (response === previous || !previous?.readSignals.size || isSuperseded(chat, previous)) return;
+  if (previous.initialRead?.read.isReplaced() ?? true) response.unreadPredecessor = previous;
+}
+
 /** Whether the route has used the name of `response` again for a later one. */
 async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortSignal): Promise<boolean> {
   const metadata = incarnation === undefined ? undefined : await stream.getMetadata(signal && { signal });
@@ -157,7 +167,8 @@ async function findUnreadResponse(chat: ChatState, signal?: AbortSignal): Promis
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
   response.isCancelled = true;
   recordStoppedCalls(response);
-  const { stream, incarnation, isClosed } = response;
+  const { stream, incarnation, isClosed, unreadPredecessor } = response;
+  if (unreadPredecessor) await closeResponse(unreadPredecessor);
   if (isClosed) return undefined;
   return incarnation === undefined
     ? stream.close("cancelled")
@@ -169,8 +180,7 @@ async function closeResponse(response: ChatResponse): Promise<Closure | undefine
  * application writes the response's `UIMessageChunk` values to that stream.
  */
 export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends HttpChatTransport<M> {
-  /** A resumed response is read from its first chunk. */
-  readonly resumeStreamIsReplay = true;
+  #isReplaySupported = false;
   readonly #client: Client;
   readonly #getMessages: TailwaterChatTransportOptions<M>["getMessages"];
   readonly #chats = new Map<string, ChatState>();
@@ -179,6 +189,12 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     super(options);
     this.#client = client;
     this.#getMessages = getMessages;
+  }
+
+  /** A resumed response is read from its first chunk. The SDK reads this from 6.0.304 and 7.0.138. */
+  get resumeStreamIsReplay(): boolean {
+    this.#isReplaySupported = true;
+    return true;
   }
 
   override async sendMessages(options: SendOptions<M>): Promise<ReadableStream<UIMessageChunk>> {
@@ -200,6 +216,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const { abortSignal } = options;
     const interruptedResponse = chat.response;
     if (abortSignal && interruptedResponse?.readSignals.size) addReadSignal(interruptedResponse, abortSignal);
+    if (interruptedResponse?.readSignals.size === 0) interruptedResponse.unreadPredecessor = undefined;
     try {
       for (;;) {
         const { sendRequest } = chat;
@@ -211,9 +228,16 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
           return unreadResponse;
         });
         if (!response || isSuperseded(chat, response)) response = await findUnreadResponse(chat, abortSignal);
+        while (response && chat.unabortableRead) {
+          const read = chat.unabortableRead;
+          await read.endResumption();
+          if (chat.unabortableRead === read) chat.unabortableRead = undefined;
+        }
         // After a send during the lookup, `response` can be one that the chat has already received.
         if (chat.sendRequest !== sendRequest) continue;
-        return response ? this.#createRead(response, options, true).createStream() : null;
+        const read = response && this.#createRead(response, options, true);
+        if (read && !abortSignal) chat.unabortableRead = read;
+        return read?.createStream() ?? null;
       }
     } finally {
       // A read adds its own signal, and the SDK never aborts `abortSignal` after a failure.
@@ -274,6 +298,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       chat: undefined,
       stoppedCallIds: new Set(),
       initialRead: undefined,
+      unreadPredecessor: undefined,
       toolCalls: new Map(),
     };
   }
@@ -326,7 +351,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     // The response to a message that was sent meanwhile is newer.
     if (chat.sendRequest !== sendRequest) return response;
     chat.isResponseUnknown = false;
-    if (response && !isSuperseded(chat, response)) chat.response = response;
+    if (response && !isSuperseded(chat, response)) setResponse(chat, response);
     return response;
   }
 
@@ -342,7 +367,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       abortSignal,
       getMessages: this.#getMessages,
       getSentMessages: () => chat.sendOptions?.messages ?? [],
-      acceptResponse: (...parameters) => acceptResponse(chat, response, ...parameters),
+      acceptResponse: (...parameters) => acceptResponse(chat, ...parameters),
+      isReplaySupported: () => this.#isReplaySupported,
     });
   }
 }

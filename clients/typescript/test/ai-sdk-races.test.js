@@ -347,20 +347,26 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two."]);
   });
 
-  await context.test("a stopped read is not continued after a failed lookup", async () => {
-    const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
-      omitsClosedResponse: true,
-    });
-    const chat = createChat();
-    chat.resumeStream();
-    await waitForText(chat, "One.");
-    lookupFailures.push(new Response(null, { status: 502 }));
-    await chat.resumeStream();
-    await chat.stop();
-    await producer.pipeFrom(buildText("Two."));
-    await chat.resumeStream();
-    assert.equal(chat.getResponseText(), "One.");
-  });
+  // This version's `stop` has no effect while the status is `error`.
+  const ignoresStop = process.env.AI_SDK_ALIAS === "ai-6-0-90";
+  await context.test(
+    "a stopped read is not continued after a failed lookup",
+    { skip: ignoresStop },
+    async () => {
+      const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
+        omitsClosedResponse: true,
+      });
+      const chat = createChat();
+      chat.resumeStream();
+      await waitForText(chat, "One.");
+      lookupFailures.push(new Response(null, { status: 502 }));
+      await chat.resumeStream();
+      await chat.stop();
+      await producer.pipeFrom(buildText("Two."));
+      await chat.resumeStream();
+      assert.equal(chat.getResponseText(), "One.");
+    },
+  );
 
   await context.test("no queued tool starts after another device's cancellation", async () => {
     const [callIds, toolGate] = [[], createGate()];
@@ -378,21 +384,52 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual(callIds, ["a"]);
   });
 
-  await context.test(
-    "a resumption of a later response completes the unread one",
-    { todo: "a resumption reads only one response" },
-    async () => {
-      const { producer, streams, createChat } = await startChat(buildText("One."));
-      const chat = createChat();
-      chat.resumeStream();
-      await waitForText(chat, "One.");
-      streams.push(backendClient.getStream(crypto.randomUUID()));
-      await streams[1].create({ contentType: "application/json" });
-      await streams[1].createMessageProducer().pipeFrom(buildText("Three."));
-      await Promise.all([chat.resumeStream(), producer.pipeFrom(buildText("Two."))]);
-      assert.match(chat.getResponseText(), /Two/);
-    },
-  );
+  /** Returns a chat that has resumed an open response, after which a second one has finished. */
+  async function startLaterResponse(buildChunks) {
+    const { producer, streams, createChat } = await startChat(buildText("One."));
+    const chat = createChat();
+    chat.resumeStream();
+    await waitForText(chat, "One.");
+    streams.push(backendClient.getStream(crypto.randomUUID()));
+    await streams[1].create({ contentType: "application/json" });
+    await streams[1].createMessageProducer().pipeFrom(buildChunks(chat));
+    return { chat, producer, streams };
+  }
+
+  for (const closeReason of ["completed", "cancelled"]) {
+    await context.test(`a resumption of a later response completes a ${closeReason} one`, async () => {
+      const { chat, producer } = await startLaterResponse(() => buildText("Three."));
+      const resumptions = [chat.resumeStream()];
+      for (const chunk of buildText("Two.")) await producer.append(chunk);
+      await waitUntil("the resumption shows text", () => chat.getResponseText().length > "One.".length);
+      resumptions.push(chat.resumeStream());
+      await Promise.all([...resumptions, producer.close(closeReason)]);
+      const texts = chat.messages.map(({ parts }) => parts.map(({ text }) => text).join(""));
+      assert.deepEqual([chat.status, texts], ["ready", ["One.Two.", "Three."]]);
+    });
+  }
+
+  await context.test("a resumption of a later step repeats no part of the unread one", async () => {
+    const parts = ["One.", "Two."].map((text) => ({ type: "text", text }));
+    const { chat, producer } = await startLaterResponse(({ lastMessage }) =>
+      includeContinuedMessage({ messages: [{ ...lastMessage, parts }] }, buildText("Three.")),
+    );
+    await Promise.all([chat.resumeStream(), producer.pipeFrom(buildText("Two."))]);
+    assert.deepEqual(
+      [chat.status, chat.messages.length, chat.getResponseText()],
+      ["ready", 1, "One.Two.Three."],
+    );
+  });
+
+  await context.test("cancelResponse closes an unread response that delays a later one", async () => {
+    const { chat, producer, streams } = await startLaterResponse(() => buildText("Three."));
+    const resumption = chat.resumeStream();
+    for (const chunk of buildText("Two.")) await producer.append(chunk);
+    await waitUntil("the resumption shows text", () => chat.getResponseText().length > "One.".length);
+    await chat.transport.cancelResponse(chat.id);
+    assert.equal((await streams[0].close()).closeReason, "cancelled");
+    await resumption;
+  });
 
   await context.test("a resumption ignores the response to a message that the chat lacks", async () => {
     const routes = Object.assign(createEchoRoutes([200, 200]), { resumedIndex: 1 });
