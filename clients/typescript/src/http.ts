@@ -39,6 +39,10 @@ export async function sendWithFetch(
   // A followed redirect can turn an append into a successful GET.
   const { status, headers, body } = await sendFetch(url, { ...options, signal, redirect: "error" });
   const reader = body?.getReader();
+  // With this redirect mode, the `fetch` of Node.js 20 ignores `signal` for the body after a garbage collection.
+  const cancelBody = () => void reader?.cancel().catch(() => {});
+  if (signal.aborted) cancelBody();
+  else signal.addEventListener("abort", cancelBody);
   return {
     status,
     headers,

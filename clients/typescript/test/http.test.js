@@ -1,9 +1,14 @@
 import assert from "node:assert/strict";
 import { subscribe } from "node:diagnostics_channel";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
 import { FaultProxy } from "./fault-proxy.js";
-import { collectText, generateKeys, startCluster, TEST_OPTIONS } from "./support.js";
+import { collectText, generateKeys, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 import { startTlsProxy, trustKeys } from "./tls-proxy.js";
 
 test("HTTP modules of Node.js", { ...TEST_OPTIONS, skip: !process.getBuiltinModule }, async (context) => {
@@ -96,5 +101,31 @@ test("TLS with the modules of Node.js", {
         assert.equal(await streams[0].getMetadata(), undefined);
       },
     );
+  }
+});
+
+test("an ended request closes its connection after a garbage collection", TEST_OPTIONS, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = async () => {
+    for (let index = 0; index < 3; index++) await sleep(1).then(runInNewContext("gc"));
+  };
+  const server = createServer().listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const stream = new Client({ endpoints: [`http://127.0.0.1:${server.address().port}`] }).getStream("open");
+  for (const sendsHeaders of [false, true]) {
+    const controller = new AbortController();
+    const reader = stream.readText({ signal: controller.signal });
+    const firstChunk = reader.next().catch(() => {});
+    const [, response] = await once(server, "request");
+    if (sendsHeaders) {
+      response.writeHead(200, { "Content-Type": "text/event-stream" });
+      response.write('event:control\ndata:{"streamNextOffset":"0_0"}\n\n');
+      await firstChunk;
+    }
+    await collectGarbage();
+    controller.abort();
+    await reader.return();
+    await waitUntil(`the connection is closed, sendsHeaders = ${sendsHeaders}`, () => response.closed);
   }
 });
