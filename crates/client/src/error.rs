@@ -41,10 +41,18 @@ impl ClientError {
         matches!(self, Self::Rejected { code, .. } if code == expected_code)
     }
 
-    /// Returns whether a node has refused a request for a reason other than its token.
+    /// Returns whether a node has refused a request for a reason other than its token, its endpoint or its transfer.
     pub(crate) fn is_final_refusal(&self) -> bool {
+        const ATTEMPT_CODES: &[&str] = &[
+            "",
+            "path_not_found",
+            "host_not_allowed",
+            "origin_not_allowed",
+            "malformed_request",
+            "incomplete_body",
+        ];
         matches!(self, Self::Rejected { status: status @ ..500, code, .. }
-            if *status != 401 && !["", "path_not_found"].contains(&&**code))
+            if *status != 401 && !ATTEMPT_CODES.contains(&&**code))
     }
 
     /// For the error of a request that precedes the caller's own, which has therefore not been sent.

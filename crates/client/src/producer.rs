@@ -30,7 +30,8 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 ///
 /// No such attempt is stored after a read in this process: a new reader and [`Stream::get_metadata`] first send
 /// the appends with an unknown outcome again, or fence the producer if it has been dropped. If a proxy's copy of a
-/// refused append follows the read, the next producer fails with `stale_read`.
+/// refused append follows the read, the next producer fails with `stale_read`. That producer fences this one, whose
+/// `retry_append` then fails with `stale_epoch` if it has an explicit ID.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
@@ -101,7 +102,7 @@ impl AppendSender {
 
     async fn reject_stale_read(&self) -> Result<(), ClientError> {
         if !self.follows_stale_read.load(Ordering::SeqCst)
-            && !self.stream.detect_stale_read(&self.id).await.map_err(ClientError::clear_unknown_outcome)?
+            && !self.stream.detect_stale_read().await.map_err(ClientError::clear_unknown_outcome)?
         {
             return Ok(());
         }
@@ -377,12 +378,7 @@ impl Producer {
                 .add_condition(INCARNATION_HEADER, &condition);
             // With another ID, a pending append that is already stored would be stored again.
             let can_change_id = self.has_random_id && index == 0;
-            self.refused_append = Some(RefusedAppend::register_append(
-                settlement,
-                probe,
-                self.sender.id.clone(),
-                can_change_id,
-            ));
+            self.refused_append = Some(RefusedAppend::register_append(settlement, probe, can_change_id));
         }
         Some(())
     }
@@ -391,7 +387,6 @@ impl Producer {
     fn build_refusal_fence(&mut self) -> Option<Settlement> {
         self.register_refused_append();
         let refused_append = self.refused_append.take()?;
-        refused_append.allow_fence();
         Some(Settlement { refused_append: Some(refused_append), ..self.build_fence_settlement()? })
     }
 
@@ -400,7 +395,7 @@ impl Producer {
         let Some(refused_append) = &self.refused_append else { return Ok(()) };
         let stream = self.sender.stream.clone();
         if !refused_append.withdraw_for_retry()
-            && self.has_random_id
+            && refused_append.can_change_id
             && !refused_append.fence_and_probe(&stream).await?
         {
             let incarnation = self.sender.progress.borrow().incarnation.clone();

@@ -25,34 +25,23 @@ pub(crate) struct RefusedAppend {
     settlement: Settlement,
     /// Has the append's producer headers. After the fence, its refusal has an offset if the append is stored.
     probe: Request,
-    producer_id: String,
-    /// Whether the producer is dropped, or can continue with another ID. Otherwise only its successor fences it.
-    allows_fence: AtomicBool,
+    /// Whether the producer can continue with another ID after a fence. Otherwise its retry is refused.
+    pub can_change_id: bool,
     precedes_read: AtomicBool,
     is_fence_started: AtomicBool,
 }
 
 impl RefusedAppend {
-    pub fn register_append(
-        settlement: Settlement,
-        probe: Request,
-        producer_id: String,
-        allows_fence: bool,
-    ) -> Arc<Self> {
+    pub fn register_append(settlement: Settlement, probe: Request, can_change_id: bool) -> Arc<Self> {
         let append = Arc::new(Self {
             settlement,
             probe,
-            producer_id,
-            allows_fence: allows_fence.into(),
+            can_change_id,
             precedes_read: false.into(),
             is_fence_started: false.into(),
         });
         REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
         append
-    }
-
-    pub fn allow_fence(&self) {
-        self.allows_fence.store(true, Ordering::SeqCst);
     }
 
     /// Returns false, and keeps the append registered, if `is_needed` is set.
@@ -105,13 +94,11 @@ impl Stream {
         }
     }
 
-    /// For the first append of the producer `producer_id`. Returns whether a read may have missed an append.
-    pub(crate) async fn detect_stale_read(&self, producer_id: &str) -> Result<bool, ClientError> {
+    /// For the first append of a producer. Returns whether a read may have missed an append.
+    pub(crate) async fn detect_stale_read(&self) -> Result<bool, ClientError> {
         let appends = REFUSED_APPENDS.lock().get(&self.name).cloned().unwrap_or_default();
         for append in appends {
-            let may_fence = append.allows_fence.load(Ordering::SeqCst) || append.producer_id == producer_id;
-            if !may_fence
-                || !append.precedes_read.load(Ordering::SeqCst)
+            if !append.precedes_read.load(Ordering::SeqCst)
                 || !append.settlement.is_in_cluster_of(self).await?
                 || !self.start_fence(&append)
             {

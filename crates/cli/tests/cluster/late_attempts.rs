@@ -288,6 +288,7 @@ fn keep_later_stream_when_a_proxy_resends_a_deletion() {
 const GATEWAY_TIMEOUT: &str = "HTTP/1.1 504 Status\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
 const NO_LEADER: &str =
     "HTTP/1.1 503 Status\r\nconnection: close\r\nstream-error-code: no_leader\r\ncontent-length: 0\r\n\r\n";
+const HOST_NOT_ALLOWED: &str = "HTTP/1.1 403 Status\r\nconnection: close\r\nstream-error-code: host_not_allowed\r\ncontent-length: 0\r\n\r\n";
 const TOKEN_EXPIRED: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-error-code: token_expired\r\ncontent-length: 0\r\n\r\n";
 /// Only detects a hang.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -322,9 +323,8 @@ fn fence_a_dropped_producer_whose_copy_was_refused() {
 fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
     let proxy = RecordingProxy::start();
     run_async(async {
-        for (case, is_copy_early) in
-            ["random", "explicit", "unauthorized"].into_iter().flat_map(|case| [(case, false), (case, true)])
-        {
+        let cases = ["random", "explicit", "other-id", "unauthorized"];
+        for (case, is_copy_early) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
             let name = format!("{case}-{is_copy_early}");
             let stream = open_stream(&proxy.url, &name);
             create_stream(&stream, "one ").await;
@@ -335,6 +335,7 @@ fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
                     "writer".into(),
                     epoch,
                 ),
+                "other-id" if epoch == 0 => create_producer(&stream),
                 _ => stream.open_producer().await.unwrap(),
             };
             let mut producer = open_producer(0).await;
@@ -374,11 +375,33 @@ fn retry_a_refused_append_after_a_read_and_another_producers_append() {
             let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
             stream.get_metadata().await.unwrap();
             stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
+            if !has_random_id {
+                let result = producer.retry_append().await;
+                assert!(matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_epoch"));
+                producer = Producer::new(stream, CreateOptions::default().content_type, "writer".into(), 1);
+                producer.submit_bytes("two ").await.unwrap();
+            }
             assert_eq!(producer.retry_append().await.unwrap().offset.0, 19);
             producer.append_bytes("three").await.unwrap();
             late_append.send_to_node();
             assert_eq!(proxy.read_stream(&name).1, "zero one other two three");
         }
+    });
+}
+
+#[test]
+fn settle_no_producer_with_a_refused_host() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "refused-host");
+        create_stream(&stream, "one ").await;
+        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(GATEWAY_TIMEOUT));
+        producer.append_bytes("two ").await.unwrap_err();
+        let _refused_append = proxy.intercept_append(HOST_NOT_ALLOWED);
+        _ = stream.get_metadata().await;
+        let tail = stream.get_metadata().await.unwrap().tail;
+        late_append.recv().unwrap().1.send_to_node();
+        assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
     });
 }
 
