@@ -617,3 +617,10 @@ bucket shows a run that neither disk knows. With a pause of 3 s before the last 
 
 The wait now also ends on that cause, if the status counts an unverified or lost replica on the node. A node without a permit refuses requests whoever leads, so the test now also requires that neither node
 leads a group. Its workload and limits are unchanged. With the same pause, it and `exclude_node_with_old_disk_from_quorum` passed 48 of 48 runs, 5 of them with this coordinator.
+
+## A long-poll at a soft deletion
+
+Not yet checked by somebody else.
+
+In f067613, `release_waiting_readers_on_deletion_soft_deletion_and_expiry` expects [410 instead of 404](bugs/long-poll-misses-soft-deletion.md) for the stream with a fork.
+The simulator's tail workload checks the new `SoftDeleted` item as it checks `Deleted`.

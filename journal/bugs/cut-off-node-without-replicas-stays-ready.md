@@ -1,0 +1,16 @@
+# A cut-off node without replicas stayed ready
+
+**Found by** a model, as a lead without a test. A developer (a model) showed it on processes.
+
+**How it showed.** Seven processes had one group. A node without replicas lost its routes to all others, and passed `/readyz` for the whole 40 s.
+
+**Cause.** Only the heartbeats between replicas showed a partition.
+
+**Fix** (79b9d32). Such a node counts its reports since another node last answered a report or a request for its map. At seven, it is cut off. It became unready
+after 12 s, and ready 1 s after the routes returned. A count, unlike a time, does not advance during a pause of the process.
+
+The first version also counted the answers to polls for the map. Those go to a random member or seed, which can be the node itself.
+
+**Cost.** One counter. The node also ends its SSE responses, like any that is cut off.
+
+**Test.** `become_unready_without_replicas_only_while_cut_off` in `crates/node` fails without it. It also requires that the node stays ready while all voters of the metadata group are down.
