@@ -242,7 +242,7 @@ impl Producer {
     ///
     /// On a JSON stream, `data` is one message or an array of messages.
     pub async fn append_bytes(&mut self, data: impl Into<Bytes>) -> Result<OffsetToken, ClientError> {
-        self.push_append(data.into(), None)?;
+        self.push_append(data.into(), None).await?;
         self.retry_append().await
     }
 
@@ -252,7 +252,7 @@ impl Producer {
         data: impl Into<Bytes>,
         reason: CloseReason,
     ) -> Result<OffsetToken, ClientError> {
-        self.push_append(data.into(), Some(reason))?;
+        self.push_append(data.into(), Some(reason)).await?;
         self.retry_append().await
     }
 
@@ -270,7 +270,7 @@ impl Producer {
         })
         .await?;
         let sender = self.sender.clone();
-        let append = self.push_append(data.into(), None)?;
+        let append = self.push_append(data.into(), None).await?;
         let (sequence, request) = (append.sequence, append.request.clone());
         append.task = Some(tokio::spawn(async move { sender.send_append(sequence, &request).await }));
         Ok(())
@@ -444,12 +444,24 @@ impl Producer {
         Ok(())
     }
 
-    fn push_append(
+    async fn push_append(
         &mut self,
         data: Bytes,
         close: Option<CloseReason>,
     ) -> Result<&mut PendingAppend, ClientError> {
         self.check_pending_appends()?;
+        match self.build_append(data, close) {
+            Ok(request) => self.push_request(request),
+            Err(error) => {
+                // After any error, the caller may continue from a read, which no submitted append must follow.
+                // A failure among those registers their settlement, and the next call reports it.
+                _ = self.acknowledge_while(|_| true).await;
+                Err(error)
+            }
+        }
+    }
+
+    fn build_append(&self, data: Bytes, close: Option<CloseReason>) -> Result<Request, ClientError> {
         if data.len() > MAX_APPEND_BYTES || (data.is_empty() && close.is_none()) {
             let cause = format!("append has {} bytes; expected 1 to {MAX_APPEND_BYTES}", data.len());
             return Err(ClientError::InvalidArgument(cause));
@@ -459,7 +471,7 @@ impl Producer {
         if let Some(reason) = close {
             request.set_close_reason(reason);
         }
-        self.push_request(request)
+        Ok(request)
     }
 
     fn push_request(&mut self, mut request: Request) -> Result<&mut PendingAppend, ClientError> {

@@ -6,7 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tailwater_client::*;
@@ -406,6 +406,22 @@ fn settle_no_producer_with_a_refused_host() {
 }
 
 #[test]
+fn store_no_submitted_append_after_an_invalid_one_and_a_read() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "invalid");
+        create_stream(&stream, "one ").await;
+        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(GATEWAY_TIMEOUT));
+        producer.submit_bytes("two ").await.unwrap();
+        assert!(matches!(producer.submit_bytes("").await, Err(ClientError::InvalidArgument(_))));
+        let tail = stream.get_metadata().await.unwrap().tail;
+        _ = producer.flush_appends().await;
+        late_append.recv().unwrap().1.send_to_node();
+        assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
+    });
+}
+
+#[test]
 fn settle_a_failed_producer_before_a_listing() {
     let proxy = RecordingProxy::start();
     run_async(async {
@@ -468,4 +484,31 @@ fn continue_an_append_command_after_an_ignored_signal() {
         .unwrap();
     assert!(child.wait().unwrap().success());
     assert_eq!(proxy.read_stream("nohup"), (200, "late".to_owned(), Some("true".to_owned())));
+}
+
+#[test]
+fn lose_no_signal_while_an_append_command_installs_its_handlers() {
+    if !Command::new("strace")
+        .args(["-qq", "-o/dev/null", "true"])
+        .status()
+        .is_ok_and(|status| status.success())
+    {
+        return eprintln!("skipped: strace is absent or may not trace");
+    }
+    let proxy = RecordingProxy::start();
+    let delay_handlers = "set -- strace -Dqq -o/dev/null -einject=rt_sigaction:delay_exit=100000 \"$@\";";
+    let mut child = start_append_command(&proxy, "early-signal", delay_handlers);
+    let is_signal_caught = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:\t")).unwrap();
+        u64::from_str_radix(mask, 16).unwrap() >> (Signal::TERM.as_raw() - 1) & 1 == 1
+    };
+    let deadline = Instant::now() + APPEND_TIMEOUT;
+    while !is_signal_caught() {
+        assert!(Instant::now() < deadline, "the command has no handler for SIGTERM");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    assert_eq!(child.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+    assert_eq!(proxy.read_stream("early-signal").2, None);
 }

@@ -5,17 +5,22 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::task::Poll;
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tokio::sync::Notify;
 
+/// The last signal, or 0. Its handler sets it, so it precedes an end of input that the same Ctrl-C causes.
+static LAST_SIGNAL: AtomicI32 = AtomicI32::new(0);
+
+extern "C" fn record_signal(signal: c_int) {
+    LAST_SIGNAL.store(signal, Ordering::SeqCst);
+}
+
 /// Records SIGHUP, SIGINT and SIGTERM until the process exits.
 pub struct DeferredSignals {
-    /// The last signal, or 0. Its handler sets it, so it precedes an end of input that the same Ctrl-C causes.
-    signal: Arc<AtomicUsize>,
     notification: Arc<Notify>,
 }
 
@@ -30,11 +35,17 @@ fn is_ignored(signal: c_int) -> bool {
 
 impl DeferredSignals {
     pub fn install_handlers() -> io::Result<Self> {
-        let deferred = Self { signal: Arc::default(), notification: Arc::default() };
+        let deferred = Self { notification: Arc::default() };
         let signals: Vec<_> =
             [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal)).collect();
         for &signal in &signals {
-            signal_hook::flag::register_usize(signal, deferred.signal.clone(), signal as usize)?;
+            // `signal_hook` calls this handler from its own, also before it has published its actions.
+            // SAFETY: the handler only stores to an atomic integer.
+            if unsafe { libc::signal(signal, record_signal as *const () as libc::sighandler_t) }
+                == libc::SIG_ERR
+            {
+                return Err(io::Error::last_os_error());
+            }
         }
         let (mut signals, notification) = (Signals::new(signals)?, deferred.notification.clone());
         std::thread::spawn(move || signals.forever().for_each(|_| notification.notify_one()));
@@ -42,7 +53,7 @@ impl DeferredSignals {
     }
 
     fn get_signal(&self) -> Option<c_int> {
-        Some(self.signal.load(Ordering::SeqCst) as c_int).filter(|&signal| signal != 0)
+        Some(LAST_SIGNAL.load(Ordering::SeqCst)).filter(|&signal| signal != 0)
     }
 
     /// Returns the output of `operation`, or `None` after a signal, from which on it is not polled.
