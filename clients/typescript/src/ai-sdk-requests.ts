@@ -22,6 +22,17 @@ export class RequestHistory {
   #lastRequest: SentRequest | undefined;
   /** The requests that may have started a response whose name is unknown. */
   readonly #unansweredRequests = new Set<SentRequest>();
+  /** The last edited user message. Responses to its earlier content have the same `answeredId`. */
+  #editedMessageId: string | undefined;
+
+  /** Returns whether a request with `messages` and `messageId` may replace the content of a user message. */
+  recordEdit(messages: readonly UIMessage[], messageId: string | undefined): boolean {
+    const message = messages.at(-1);
+    if (message?.role !== "user" || message.id !== messageId) return false;
+    if (JSON.stringify(message) === this.#lastRequest?.lastMessageJson) return false;
+    this.#editedMessageId = messageId;
+    return true;
+  }
 
   addRequest(messages: readonly UIMessage[]): SentRequest {
     this.#lastRequest = {
@@ -59,6 +70,10 @@ export class RequestHistory {
     // All steps of a message have the same `answeredId`.
     if (!isAnswered && continuedMessage && JSON.stringify(continuedMessage) === lastRequest.lastMessageJson)
       return false;
+    const isEdited =
+      this.#editedMessageId !== undefined && this.#editedMessageId === lastRequest.lastMessageId;
+    if (isEdited && (answeredId === undefined ? !isAnswered : answeredId === this.#editedMessageId))
+      return true;
     const earlierRequests = [...this.#unansweredRequests].filter(
       ({ lastMessageJson }) => isAnswered || lastMessageJson !== lastRequest.lastMessageJson,
     );

@@ -38,7 +38,7 @@ interface ChatState {
   /** The last response that a route has named. */
   response?: ChatResponse | undefined;
   /** The last `response` that a send has named or `acceptResponse` has accepted. */
-  acceptedResponse?: ChatResponse;
+  acceptedResponse?: ChatResponse | undefined;
   readonly requests: RequestHistory;
   /** By stream name, the responses that may still run, but that a later request of this chat has superseded. */
   readonly supersededResponses: Map<string, ChatResponse>;
@@ -305,6 +305,9 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
 
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
     const continuedMessage = findContinuedMessage(options);
+    const isEdit =
+      options.trigger === "submit-message" && chat.requests.recordEdit(options.messages, options.messageId);
+    if (isEdit) chat.acceptedResponse = undefined;
     const request = chat.requests.addRequest(options.messages);
     Object.assign(chat, { sendOptions: options, isSendUnanswered: true, isResponseUnknown: true });
     if (chat.response?.isClosed === false)

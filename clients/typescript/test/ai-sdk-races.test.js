@@ -313,6 +313,24 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       assert.equal(await resumeTexts(chat), "b");
     });
 
+    for (const isReloaded of [false, true]) {
+      const parameters = `includesMessage = ${includesMessage}, isReloaded = ${isReloaded}`;
+      await context.test(
+        `a resumption shows no answer from before a failed edit, ${parameters}`,
+        async () => {
+          const routes = createEchoRoutes([200, 429, 200], includesMessage);
+          let chat = routes.createChat();
+          await chat.sendMessage({ text: "a" });
+          if (isReloaded) chat = routes.createChat(chat.messages);
+          await chat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+          assert.equal(await resumeTexts(chat), "b");
+          await chat.regenerate();
+          routes.resumedIndex = 1;
+          assert.equal(await resumeTexts(chat), "b,Re: b");
+        },
+      );
+    }
+
     await context.test(
       `a refused chat follows another device, includesMessage = ${includesMessage}`,
       async () => {
