@@ -81,16 +81,23 @@ impl RetentionAgreement {
 
     /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
     /// longest that the others have, once a majority of the live members has answered. One of those must have a
-    /// value, because after an upgrade only the silent member may have the intended setting.
+    /// value, because after an upgrade only the silent member may have the intended setting. A drained member
+    /// is no reason to wait for a first value: it may stay stopped, and its setting applied to no stream.
     async fn find_longest_retention(&self) -> Option<u64> {
         let request = ControlRequest::GetRetention(self.cluster.descriptor.cluster_id);
         let (map, own_id) = (self.cluster.get_map(), self.node.config.node_id);
-        let addresses: Vec<_> = (map.iter_members().filter(|&(node, _)| node != own_id))
-            .map(|(node, member)| {
+        let peers: Vec<_> = map.iter_members().filter(|&(node, _)| node != own_id).collect();
+        let addresses: Vec<_> = (peers.iter())
+            .map(|&(node, member)| {
                 self.node.addresses.find_address(node).unwrap_or_else(|| member.address.clone())
             })
             .collect();
         let results = self.node.call_nodes::<Option<RetentionReport>>(&addresses, &request).await;
+        let used_nodes = map.list_used_nodes();
+        let lacks_only_drained_members = peers.iter().zip(&results).all(|((node, member), result)| {
+            matches!(result, Ok(Some(_)))
+                || (member.state == MemberState::Draining && !used_nodes.contains(node))
+        });
         let reports: Vec<RetentionReport> = results.into_iter().filter_map(|result| result.ok()?).collect();
         if reports.len() == addresses.len() {
             return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
@@ -98,8 +105,8 @@ impl RetentionAgreement {
         let live_count = map.iter_members().filter(|(_, member)| member.state != MemberState::Dead).count();
         let values = reports.iter().map(|report| report.effective_ms.unwrap_or(report.configured_ms));
         let has_value = reports.iter().any(|report| report.effective_ms.is_some());
-        (self.effective_ms.lock().is_none() && 2 * (reports.len() + 1) > live_count && has_value)
-            .then(|| values.fold(0, u64::max))
+        let is_sufficient = lacks_only_drained_members || (2 * (reports.len() + 1) > live_count && has_value);
+        (self.effective_ms.lock().is_none() && is_sufficient).then(|| values.fold(0, u64::max))
     }
 
     async fn set_effective_ms(&self, retention_ms: u64) {

@@ -273,12 +273,13 @@ impl StatusCollector {
                  `tailwater cluster claim-bucket --accept-loss`."
             )
         }));
-        let dead_members = map.iter_members().filter(|(_, member)| member.state == MemberState::Dead);
-        let dead_ids: Vec<_> = dead_members.map(|(node, _)| node.0).collect();
-        if !dead_ids.is_empty() && reports.values().any(|report| report.usage.awaits_retention) {
+        // An active member that stays unreachable becomes dead.
+        let stopped_nodes = nodes.iter().filter(|node| !node.is_reachable && node.state != NodeState::Active);
+        let stopped_ids: Vec<_> = stopped_nodes.map(|node| node.id).collect();
+        if !stopped_ids.is_empty() && reports.values().any(|report| report.usage.awaits_retention) {
             remedies.push(format!(
-                "The configured streams.retention is not in effect, because the dead nodes {dead_ids:?} may have a \
-                 longer one. Start, replace or remove them."
+                "The configured streams.retention is not in effect, because the unreachable nodes {stopped_ids:?} may \
+                 have a longer one. Start, replace or remove them."
             ));
         }
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tailwater_node::MemberChange;
+use tailwater_node::{MemberChange, NodeState};
 use tailwater_placement::MemberState;
 use tailwater_storage::Disk;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
-use crate::cluster::{Machine, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::membership::grow_cluster;
 use crate::restore::check_streams_absent;
 use crate::{check_streams, create_streams};
@@ -87,5 +87,41 @@ fn expire_streams_after_upgrade_only_once_dead_member_is_removed() {
         sleep(4 * SHORT_RETENTION).await;
         check_streams_absent(&processes[0], 40).await;
         assert_eq!(node.get_cluster_status().await.remedies, [""; 0]);
+    });
+}
+
+/// Returns nodes 1 to 3, restarted with a shorter retention after node 4 was drained and stopped.
+async fn shorten_retention_beside_drained_member(launcher: &mut Launcher, is_upgrade: bool) -> [Process; 3] {
+    let (machines, processes) = grow_cluster(launcher, 4).await;
+    let node = &processes[&1].node;
+    node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+    wait_until(async || node.get_cluster_status().await.nodes[3].state == NodeState::Drained).await;
+    sleep(Duration::from_secs(5)).await;
+    drop(processes);
+    if is_upgrade {
+        machines.iter().for_each(|machine| machine.disk.remove_file("retention").unwrap());
+    }
+    launcher.lifecycle.retention = SHORT_RETENTION;
+    let processes = [1, 2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+    sleep(6 * SHORT_RETENTION).await;
+    processes
+}
+
+#[test]
+fn expire_streams_after_upgrade_beside_stopped_drained_member() {
+    run_test(async |mut launcher| {
+        let processes = shorten_retention_beside_drained_member(&mut launcher, true).await;
+        check_streams_absent(&processes[0], 40).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.remedies, [""; 0]);
+    });
+}
+
+#[test]
+fn name_stopped_drained_member_that_delays_a_shorter_retention() {
+    run_test(async |mut launcher| {
+        let processes = shorten_retention_beside_drained_member(&mut launcher, false).await;
+        check_streams(&processes[0], 40).await;
+        let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("streams.retention") && remedies.contains("[4]"), "{remedies}");
     });
 }
