@@ -19,10 +19,11 @@ pub(crate) struct UploadedObject<'a> {
     _live_key: LiveKey<'a>,
 }
 
+/// An object that must pass [`TieringContext::verify_upload`] before its commit.
+pub(crate) struct UnverifiedObject<'a>(UploadedObject<'a>);
+
 impl TieringContext {
     /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_cancelled` holds.
-    ///
-    /// Fails if the bucket is rolled back, because the object would vanish with the return of its latest state.
     pub(crate) async fn upload_object(
         &self,
         host: &impl TieringHost,
@@ -30,7 +31,7 @@ impl TieringContext {
         identity: SegmentIdentity,
         segment: &EncodedSegment,
         is_cancelled: impl Fn() -> bool,
-    ) -> Result<UploadedObject<'_>, RequestError> {
+    ) -> Result<UnverifiedObject<'_>, RequestError> {
         let LedGroup { group, term, status } = led_group;
         let mut attempt = 1;
         let live_key = loop {
@@ -60,6 +61,17 @@ impl TieringContext {
             sleep(self.backoff.draw_delay(attempt)).await;
             attempt += 1;
         };
+        let descriptor = describe_object(live_key.key, identity, segment);
+        Ok(UnverifiedObject(UploadedObject { descriptor, _live_key: live_key }))
+    }
+
+    /// Fails if the bucket is rolled back, because the object would vanish with the return of its latest state.
+    pub(crate) async fn verify_upload<'a>(
+        &self,
+        host: &impl TieringHost,
+        group: GroupId,
+        UnverifiedObject(object): UnverifiedObject<'a>,
+    ) -> Result<UploadedObject<'a>, RequestError> {
         retry_with_limit(|| host.verify_access(WriteAccess::Upload))
             .await
             .and_then(|is_current| is_current.then_some(()).ok_or(RequestError::RolledBack))
@@ -70,9 +82,8 @@ impl TieringContext {
                 }
             })?;
         self.metrics.uploads.add(1);
-        self.metrics.uploaded_bytes.add(segment.byte_count);
-        let descriptor = describe_object(live_key.key, identity, segment);
-        Ok(UploadedObject { descriptor, _live_key: live_key })
+        self.metrics.uploaded_bytes.add(object.descriptor.byte_count);
+        Ok(object)
     }
 
     /// Returns whether to log a failure. During an outage, thousands of groups fail together.

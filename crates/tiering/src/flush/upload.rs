@@ -81,7 +81,11 @@ impl Uploader {
                 let EncodedObject { identity, segment } = &upload.object;
                 // A second copy with a key above a reference list's fence could hold erased bytes.
                 let is_cancelled = || is_committed(context, led_group.group, identity.first_segment);
-                context.upload_object(host, led_group, *identity, segment, is_cancelled).await.ok()
+                let object =
+                    context.upload_object(host, led_group, *identity, segment, is_cancelled).await.ok()?;
+                // Permits that were held for a second round trip would halve the rate at which a backlog drains.
+                drop(upload);
+                context.verify_upload(host, led_group.group, object).await.ok()
             });
             let mut uploads = pin!(uploads.buffered(MAX_UPLOADS_PER_GROUP));
             while let Some(result) = uploads.next().await {

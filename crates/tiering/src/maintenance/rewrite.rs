@@ -168,7 +168,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         identity: SegmentIdentity,
         segment: &EncodedSegment,
     ) -> Result<UploadedObject<'_>> {
-        Ok(self.context.upload_object(self.host, self.led_group, identity, segment, || false).await?)
+        let object =
+            self.context.upload_object(self.host, self.led_group, identity, segment, || false).await?;
+        Ok(self.context.verify_upload(self.host, self.led_group.group, object).await?)
     }
 
     /// Returns the whole object, verified against `object`.

@@ -35,6 +35,8 @@ pub struct Shard {
     pub commit_delay: Cell<Duration>,
     /// Expiries apply after this delay.
     pub expiry_delay: Cell<Duration>,
+    /// Each check of the bucket's heartbeat takes this long.
+    pub verification_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
     /// How far the upper time bound is ahead.
     pub clock_error_ms: Cell<u64>,
@@ -152,6 +154,14 @@ impl TieringHost for Host {
         self.0.write_access.get()
     }
 
+    async fn verify_access(&self, _: WriteAccess) -> Result<bool, RequestError> {
+        let delay = self.0.verification_delay.get();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(true)
+    }
+
     fn get_time(&self) -> QuorumTime {
         self.0.get_time()
     }
@@ -235,6 +245,7 @@ impl TestNode {
             lost_reply_count: RefCell::new(0),
             commit_delay: Cell::default(),
             expiry_delay: Cell::default(),
+            verification_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
             clock_error_ms: Cell::new(0),
             write_access: Cell::new(WriteAccess::Delete),

@@ -60,6 +60,18 @@ async fn use_new_key_after_ambiguous_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn start_next_upload_while_the_bucket_is_verified() {
+    let mut node = TestNode::start(4, TieringConfig { max_concurrent_uploads: 1, ..build_config() });
+    node.shard.verification_delay.set(Duration::from_secs(60));
+    node.append_bytes(100);
+    node.run_for(30_000).await;
+    assert_eq!((node.store.state.lock().puts.len(), node.get_metrics().commits.get_value()), (4, 0));
+    node.run_for(60_000).await;
+    assert_eq!(node.get_metrics().commits.get_value(), 4);
+    node.verify_streams().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn upload_to_store_that_refuses_create_only_puts() {
     let mut node = TestNode::start(1, build_config());
     node.store.state.lock().refuses_put_mode = true;
