@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tailwater_streams::Command;
 use tailwater_types::*;
 
 use crate::commands::*;
@@ -89,4 +90,24 @@ fn bind_no_append_to_a_hidden_fork() {
     );
     assert_eq!(find_binding(&mut replica, IncarnationCondition::Equals(StreamId(1))), (None, None));
     assert_eq!(find_binding(&mut replica, IncarnationCondition::Equals(fork_id)), (Some(fork_id), Some(0)));
+}
+
+/// A router starts a fork again after `Exists`, so its own repeated step must not get that answer.
+#[test]
+fn answer_repeated_publication_as_created_also_after_a_deletion() {
+    let mut replica = Replica::new(0);
+    let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..0)));
+    let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+    let step = ForkStep::Publish { fork_id, begin: build_begin(0..0), data: Bytes::new(), close: None };
+    let publish = Command::Stream(StreamCommand {
+        name: parse_name("fork"),
+        session: Some(SessionTag { session_id: 1, sequence: 0, low_water: 0, known_index: LogIndex::ZERO }),
+        condition: None,
+        operation: Operation::Fork(Box::new(step)),
+    });
+    let result = replica.execute_command(publish.clone());
+    assert!(matches!(result, ApplyResult::Outcome(Outcome::Created(_))), "{result:?}");
+    assert_eq!(replica.execute_command(publish.clone()), result);
+    replica.execute_command(build_command("fork", None, Operation::Delete));
+    assert_eq!(replica.execute_command(publish), result);
 }
