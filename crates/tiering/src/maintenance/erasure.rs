@@ -34,6 +34,14 @@ const KEYS_PER_PURGE: usize = 512;
 impl<Host: TieringHost> ManifestEditor<'_, Host> {
     /// Starts a round if one is due, and advances it as far as is possible without waiting for DELETEs.
     pub async fn erase_garbage(&mut self) -> Result<()> {
+        let result = self.advance_round().await;
+        if matches!(result, Err(MaintenanceError::DiskFull(_))) {
+            self.erase_fitting_objects().await?;
+        }
+        result
+    }
+
+    async fn advance_round(&mut self) -> Result<()> {
         let header = self.load_header().await;
         let is_running = !header.erasure.segments.is_empty();
         if !is_running && header.removed_bytes == header.erasure.erased_bytes {
@@ -128,6 +136,34 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             }
         }
         Ok(progress)
+    }
+
+    /// Removes the content of all uploaded tombstones from each object whose rewrite fits on the disk, while the
+    /// round waits for one that does not. The markers and the round's progress stay, so the order does not matter.
+    async fn erase_fitting_objects(&mut self) -> Result<()> {
+        let (task, header) = (self.task, self.load_header().await);
+        // The round must have its turn with the space of the queued objects.
+        if !header.delete_queue.is_empty() {
+            return Ok(());
+        }
+        let ErasureProgress { segments, phase, .. } = header.erasure;
+        let first_segment = if phase == ErasurePhase::Content { segments.start } else { segments.end };
+        let segments = first_segment..header.first_uncommitted_segment;
+        let progress = ErasureProgress { segments, ..ErasureProgress::default() };
+        let planner = Planner { task, progress, manifest_version: self.get_manifest_version() };
+        let mut plans = pin!(planner.stream_plans(Some(SegmentId(0))));
+        while let Some(ReservedPlan { mut plan, reservation: _reservation }) = plans.try_next().await? {
+            let erasures = Arc::new(plan.take_erasures());
+            for object in plan.objects.into_values() {
+                let rewrite = match task.prepare_erasure(&[object], erasures.clone()).await {
+                    Err(MaintenanceError::DiskFull(_)) => continue,
+                    result => result?,
+                };
+                let is_erased = self.commit_rewrite(&[object], rewrite, self.erasure.clone()).await?;
+                task.context.metrics.erased_objects.add(u64::from(is_erased));
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the round's tombstones, and the page and producer rows of its deleted streams.
