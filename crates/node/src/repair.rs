@@ -80,7 +80,12 @@ impl DiskMonitor {
     }
 
     fn request_repair(&self, group: GroupId) {
-        self.node.workers.send_to_owner(group, WorkerRequest::RepairReplica(group));
+        let request = if self.shared.store.has_proven_corruption(group) {
+            WorkerRequest::RepairReplica(group)
+        } else {
+            WorkerRequest::RepairUnreadableReplica(group)
+        };
+        self.node.workers.send_to_owner(group, request);
     }
 
     pub(crate) async fn watch_disk(&self) -> Result<(), NodeError> {

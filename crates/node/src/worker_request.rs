@@ -34,6 +34,7 @@ pub enum WorkerRequest {
     FinishCheckpoint(Sender<()>),
 
     RepairReplica(GroupId),
+    RepairUnreadableReplica(GroupId),
     FenceReplica { group: GroupId, epoch: u32 },
     ForceRecovery { planned: GroupRecovery, epoch: u32 },
     ListReplicaReports(Sender<Vec<ReplicaReport>>),
@@ -80,6 +81,7 @@ impl WorkerRequest {
             }
 
             Self::RepairReplica(group) => shard.repair_replica(group),
+            Self::RepairUnreadableReplica(group) => shard.repair_unreadable_replica(group),
             Self::FenceReplica { group, epoch } => shard.fence_replica(group, epoch),
             Self::ForceRecovery { planned, epoch } => {
                 shard.force_recovery(planned.group, epoch, planned.last_entry, planned.committed_index);

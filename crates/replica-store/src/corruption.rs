@@ -19,8 +19,16 @@ use crate::{ReplicaStore, StoreError};
 /// Each fragment counts as at least this many bytes in [`ReplicaStore::scrub_fragments`].
 const MIN_SCRUB_ITEM_BYTES: usize = 4096;
 
-/// For each generation with an unreadable fragment, the highest segment that has one.
-pub(crate) type CorruptSegments = Mutex<BTreeMap<Generation, SegmentId>>;
+/// Has each generation with an unreadable fragment.
+pub(crate) type CorruptSegments = Mutex<BTreeMap<Generation, ReadFailures>>;
+
+#[derive(Default)]
+pub(crate) struct ReadFailures {
+    /// The highest segment with an unreadable fragment.
+    last_segment: Option<SegmentId>,
+    /// The highest segment with a fragment whose bytes are wrong or missing. An I/O error does not show that.
+    last_proven_segment: Option<SegmentId>,
+}
 
 /// Where a scrub continues. The default value starts a pass.
 #[derive(Debug, Clone, Default)]
@@ -53,17 +61,22 @@ impl HotFiles {
             });
         if let Err(error) = &result {
             let mut corrupt_segments = self.corrupt_segments.lock();
-            if corrupt_segments.get(&generation) < Some(&segment_id) {
+            let failures = corrupt_segments.entry(generation).or_default();
+            if failures.last_segment < Some(segment_id) {
                 tracing::error!(%error, "found a damaged fragment");
-                corrupt_segments.insert(generation, segment_id);
+                failures.last_segment = Some(segment_id);
+            }
+            if error.is_corruption() {
+                failures.last_proven_segment = failures.last_proven_segment.max(Some(segment_id));
             }
         }
         result
     }
 }
 
-fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<Generation, SegmentId>) -> bool {
-    corrupt_segments.get(&machine.generation) >= Some(&machine.header.first_uncommitted_segment)
+fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<Generation, ReadFailures>) -> bool {
+    let last_segment = corrupt_segments.get(&machine.generation).and_then(|failures| failures.last_segment);
+    last_segment >= Some(machine.header.first_uncommitted_segment)
 }
 
 impl ReplicaStore {
@@ -82,6 +95,15 @@ impl ReplicaStore {
             corrupt_segments.clear();
         }
         corrupt_machines.into_iter().map(|(group, _)| group).collect()
+    }
+
+    /// Returns whether a fragment of `group` that is in no object has wrong or missing bytes. Does not block.
+    pub fn has_proven_corruption(&self, group: GroupId) -> bool {
+        let view = self.open_view(group);
+        let Some(machine) = view.get_machine() else { return false };
+        let corrupt_segments = self.hot_files.corrupt_segments.lock();
+        corrupt_segments.get(&machine.generation).and_then(|failures| failures.last_proven_segment)
+            >= Some(machine.header.first_uncommitted_segment)
     }
 
     /// Verifies about `byte_count` bytes of the fragments that are in no object, and records the

@@ -109,7 +109,10 @@ impl Group {
         }
         match &mut message.body {
             RaftBody::Repaired => return self.handle_peer_repair(from),
-            RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, context),
+            RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, false, context),
+            RaftBody::Unreadable { index } => {
+                return self.handle_peer_corruption(from, *index, true, context);
+            }
             RaftBody::Append { entries, commit_index, .. } if is_current => {
                 self.cancel_stalled_fetch(from, context);
                 if self.lacks_space_for_entries(context) {

@@ -219,7 +219,9 @@ impl Shard {
                     .for_each(|read| group.queue_read(read, context));
             }
             (Err(_), Some(group)) if group.can_redirect_request(context) => group.build_not_leader_reply(),
-            (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Unavailability::StorageCorrupt),
+            (Err(StoredReadFailure::Corrupt), Some(group)) => {
+                Reply::Refused(group.classify_corruption(context.now))
+            }
             (Err(_), _) => Reply::Refused(Unavailability::StorageUnavailable),
         };
         context.send_reply(read.requester, reply);

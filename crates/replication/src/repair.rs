@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 use tailwater_raft::{SavedReplica, get_members, has_quorum};
-use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage, Term};
+use tailwater_types::{
+    GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage, Term, Unavailability,
+};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -36,8 +38,15 @@ pub(crate) struct Repair {
     next_attempt_at: Duration,
     attempt_count: u32,
     next_skip_at: Duration,
-    /// The peers that have reported corruption, and when each report expires.
-    corrupt_peers: SmallVec<[(NodeId, Duration); 2]>,
+    corrupt_peers: SmallVec<[CorruptPeer; 2]>,
+}
+
+/// A peer's last [`RaftBody::Corrupt`] or [`RaftBody::Unreadable`].
+#[derive(Debug)]
+struct CorruptPeer {
+    node: NodeId,
+    expires_at: Duration,
+    is_unreadable: bool,
 }
 
 impl Group {
@@ -46,7 +55,7 @@ impl Group {
     }
 
     pub(crate) fn is_peer_corrupt(&self, node: NodeId, now: Duration) -> bool {
-        let is_reported = |&(peer, expires_at): &(NodeId, Duration)| peer == node && now < expires_at;
+        let is_reported = |peer: &CorruptPeer| peer.node == node && now < peer.expires_at;
         self.repair.as_ref().is_some_and(|repair| repair.corrupt_peers.iter().any(is_reported))
     }
 
@@ -63,10 +72,31 @@ impl Group {
         self.replica.get_log().get_membership().voters.iter().any(is_intact_peer)
     }
 
-    pub(crate) fn handle_peer_corruption(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
+    /// Returns the refusal of a request that has found corruption. Clients retry it if a peer may have the bytes.
+    pub(crate) fn classify_corruption(&self, now: Duration) -> Unavailability {
+        let is_unreadable = |peer: &CorruptPeer| peer.is_unreadable && now < peer.expires_at;
+        match &self.repair {
+            Some(repair) if self.is_corrupt(now) && repair.corrupt_peers.iter().any(is_unreadable) => {
+                Unavailability::StorageUnavailable
+            }
+            _ => Unavailability::StorageCorrupt,
+        }
+    }
+
+    pub(crate) fn handle_peer_corruption(
+        &mut self,
+        node: NodeId,
+        index: LogIndex,
+        is_unreadable: bool,
+        context: &mut Context,
+    ) {
         let corrupt_peers = &mut self.repair.get_or_insert_default().corrupt_peers;
-        corrupt_peers.retain(|(peer, expires_at)| *peer != node && context.now < *expires_at);
-        corrupt_peers.push((node, context.now + PEER_CORRUPTION_TIMEOUT));
+        corrupt_peers.retain(|peer| peer.node != node && context.now < peer.expires_at);
+        corrupt_peers.push(CorruptPeer {
+            node,
+            expires_at: context.now + PEER_CORRUPTION_TIMEOUT,
+            is_unreadable,
+        });
         if self.checkpoint.get_index() < index {
             context.request_checkpoint();
         }
@@ -74,7 +104,7 @@ impl Group {
 
     pub(crate) fn handle_peer_repair(&mut self, node: NodeId) {
         if let Some(repair) = &mut self.repair {
-            repair.corrupt_peers.retain(|(peer, _)| *peer != node);
+            repair.corrupt_peers.retain(|peer| peer.node != node);
         }
     }
 
@@ -117,7 +147,7 @@ impl Group {
         *sources.choose(&mut context.random).expect("the leader is a source")
     }
 
-    fn attempt_repair(&mut self, context: &mut Context) {
+    fn attempt_repair(&mut self, is_unreadable: bool, context: &mut Context) {
         let (now, log) = (context.now, self.replica.get_log());
         let repair = self.repair.get_or_insert_default();
         if now >= repair.corrupt_until {
@@ -131,7 +161,9 @@ impl Group {
         repair.attempt_count += 1;
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
-        self.notify_members(RaftBody::Corrupt { index: log.get_base().index }, context);
+        let index = log.get_base().index;
+        let report = if is_unreadable { RaftBody::Unreadable { index } } else { RaftBody::Corrupt { index } };
+        self.notify_members(report, context);
         self.schedule_leader_tasks_now(now);
         // The first attempt only lets the peers write the checkpoint that later attempts fetch.
         let mut sources = self.list_intact_peers(context);
@@ -185,8 +217,17 @@ impl Group {
 impl Shard {
     /// Reports that the checkpoint of `group` is corrupt. Call it every [`REPAIR_INTERVAL`] while it is.
     pub fn repair_replica(&mut self, group: GroupId) {
+        self.attempt_repair(group, false);
+    }
+
+    /// Like [`Self::repair_replica`], if reads of the checkpoint have only failed with I/O errors.
+    pub fn repair_unreadable_replica(&mut self, group: GroupId) {
+        self.attempt_repair(group, true);
+    }
+
+    fn attempt_repair(&mut self, group: GroupId, is_unreadable: bool) {
         if let Some(group) = self.groups.mark_ready(group).filter(|group| !group.is_frozen()) {
-            group.attempt_repair(&mut self.context);
+            group.attempt_repair(is_unreadable, &mut self.context);
         }
     }
 }

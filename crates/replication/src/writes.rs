@@ -182,7 +182,10 @@ impl Shard {
             {
                 Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() }
             }
-            Err(StoredReadFailure::Corrupt) => Reply::Refused(Unavailability::StorageCorrupt),
+            Err(StoredReadFailure::Corrupt) => {
+                let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
+                Reply::Refused(group.classify_corruption(self.context.now))
+            }
             Err(StoredReadFailure::Overloaded) => Reply::Refused(Unavailability::GroupOverloaded),
             Err(StoredReadFailure::Unavailable) => Reply::Refused(Unavailability::StorageUnavailable),
             Err(StoredReadFailure::Replan) => {

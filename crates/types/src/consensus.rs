@@ -250,7 +250,7 @@ pub enum RaftBody {
         /// The sender can use a snapshot that includes this index.
         index: LogIndex,
     },
-    /// Withdraws [`RaftBody::Corrupt`]. Its term is always zero.
+    /// Withdraws [`RaftBody::Corrupt`] or [`RaftBody::Unreadable`]. Its term is always zero.
     Repaired,
     /// Refuses a response, because the sender's log names another generation of the receiver's node.
     Superseded {
@@ -260,6 +260,11 @@ pub enum RaftBody {
         run_id: Option<RunId>,
         /// Whether a later generation is confirmed.
         is_lost: bool,
+    },
+    /// Like [`RaftBody::Corrupt`], but the sender's reads have only failed, so its bytes may be intact.
+    Unreadable {
+        /// The sender can use a snapshot that includes this index.
+        index: LogIndex,
     },
 }
 

@@ -60,7 +60,8 @@ fn is_raft_message_valid(message: &RaftMessage) -> bool {
             RaftBody::Verify { index, .. }
             | RaftBody::SnapshotRequired { index }
             | RaftBody::Removed { index }
-            | RaftBody::Corrupt { index } => is_counter(index.0),
+            | RaftBody::Corrupt { index }
+            | RaftBody::Unreadable { index } => is_counter(index.0),
             _ => true,
         }
 }

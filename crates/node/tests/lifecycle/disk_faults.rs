@@ -118,6 +118,26 @@ fn report_corruption_and_keep_data_when_every_copy_is_corrupt() {
     });
 }
 
+/// Clients do not retry `Corrupt`, and a disk that fails reads may still have the bytes.
+#[test]
+fn report_no_corruption_while_the_intact_copies_are_unreadable() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
+        corrupt_hot_files(&machines[0]);
+        machines[1..].iter().for_each(|machine| machine.disk.inject_error(DiskOperation::Read, 0));
+        let router = processes[0].wait_for_router().await;
+        for name in (0..STREAM_COUNT).map(build_name) {
+            let start = ReadStart::Beginning;
+            let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+            let result = router.submit_read(request).await;
+            assert!(matches!(result, Err(RouteError::Unavailable(_))), "{result:?}");
+        }
+        machines.iter().for_each(|machine| machine.disk.clear_errors());
+        wait_until(async || processes[0].node.get_stats().await.corrupt_replica_count == 0).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
 #[test]
 fn recover_from_flipped_bit_truncation_or_removal_of_any_file() {
     let faults: [fn(&Machine, &str, u64); 4] = [
@@ -305,9 +325,7 @@ fn erase_mostly_deleted_object_on_nearly_full_disk_that_holds_the_bucket() {
     });
 }
 
-/// Expected to fail: see journal/bugs/erasure-waits-for-disk-space.md.
 #[test]
-#[should_panic(expected = "a deleted object waits behind a rewrite that does not fit")]
 fn erase_deleted_object_behind_mostly_live_one_on_nearly_full_disk() {
     run_test(async |mut launcher| {
         crate::restore::enable_frequent_erasure(&mut launcher);
@@ -336,6 +354,44 @@ fn erase_deleted_object_behind_mostly_live_one_on_nearly_full_disk() {
         machine.disk.set_capacity(u64::MAX);
         wait_until(async || get_bucket_bytes().await < 200_000).await;
         assert!(was_erased, "a deleted object waits behind a rewrite that does not fit");
+    });
+}
+
+/// The round that cannot finish does not cover the later deletion.
+#[test]
+fn erase_later_deletion_while_a_round_waits_for_disk_space() {
+    run_test(async |mut launcher| {
+        crate::restore::enable_frequent_erasure(&mut launcher);
+        (launcher.store_url, launcher.seed_count) = ("file:///bucket", 1);
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        process.node.initialize_cluster(1, Some(1)).await.unwrap();
+        let (router, mut generator) = (process.wait_for_router().await, StdRng::seed_from_u64(1));
+        let get_bucket_bytes =
+            async || copy_objects(&launcher, 0).await.values().map(Bytes::len).sum::<usize>();
+        // The third object holds stream 2 beside the live stream 3. No object is small enough for a merge.
+        for (indexes, byte_count) in [(0..1, 50_000), (1..2, 200_000), (2..4, 700_000)] {
+            let (name, mut data) = (build_name(indexes.end - 1), vec![0; byte_count]);
+            generator.fill_bytes(&mut data);
+            create_streams(&process, indexes).await;
+            router.submit_write(name, build_append(data)).await.unwrap();
+            wait_until(async || get_bucket_bytes().await > byte_count).await;
+        }
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + (8 << 20));
+        sleep(Duration::from_secs(1)).await;
+        let delete_stream = async |index| router.submit_write(build_name(index), Operation::Delete).await;
+        futures::try_join!(delete_stream(0), delete_stream(2)).unwrap();
+        wait_until(async || get_bucket_bytes().await < 925_000).await;
+        delete_stream(1).await.unwrap();
+        wait_until(async || get_bucket_bytes().await < 725_000).await;
+
+        machine.disk.set_capacity(u64::MAX);
+        wait_until(async || {
+            let header = process.node.open_view(GroupId(0)).unwrap().get_header().cloned().unwrap();
+            header.erasure.segments.is_empty() && header.erasure.erased_bytes == header.removed_bytes
+        })
+        .await;
+        assert!(get_bucket_bytes().await > 700_000, "the live stream is erased");
     });
 }
 
