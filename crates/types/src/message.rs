@@ -1,12 +1,12 @@
 //! Messages between workers, on the same node or on different nodes.
 //!
 //! Messages from one worker to one worker arrive in order, with two exceptions. [`Message::DelayedRequests`] overtakes
-//! all others. And a large Raft message, write, push, reply or snapshot message can be overtaken, except by a Raft
-//! message of its group, a write to its stream, a push or [`Message::SubscriptionsLost`] of its group, a reply to its
-//! attempt, or a snapshot message, respectively.
+//! all others, and so do relayed pings and pongs. And a large Raft message, write, push, reply or snapshot message can be
+//! overtaken, except by a Raft message of its group, a write to its stream, a push or [`Message::SubscriptionsLost`] of
+//! its group, a reply to its attempt, or a snapshot message, respectively.
 //!
 //! Whenever some may have been lost, the transport reports a link reset for the sending node to every worker of the
-//! receiving node.
+//! receiving node. A relay can lose the messages of the first exception without one.
 
 use std::num::NonZeroU64;
 

@@ -5,7 +5,7 @@
 //! unanswered while a relayed one returns, all its messages take that relay until the path recovers.
 //!
 //! The transport's contract holds end to end: relayed messages are numbered, and a gap or a change
-//! of path is reported as a link reset.
+//! of path is reported as a link reset. Only the messages of a [`Body::Report`] have no number.
 
 mod path;
 
@@ -53,7 +53,7 @@ enum Body {
     },
     /// The receiver's bytes are arriving at the sender, ahead of its probes.
     Backlog,
-    /// An encoded [`Message::DelayedRequests`], which must not wait behind those requests.
+    /// An encoded [`Message::DelayedRequests`], ping or pong. Each is repeated, and must not wait behind large messages.
     Report(Bytes),
 }
 
@@ -335,7 +335,7 @@ impl<S: PeerSender> RelayingSender<S> {
 
 impl<S: PeerSender> Outbox for RelayingSender<S> {
     fn send(&mut self, destination: NodeId, message: Message) {
-        if matches!(message, Message::DelayedRequests { .. })
+        if matches!(message, Message::DelayedRequests { .. } | Message::Ping { .. } | Message::Pong { .. })
             && let Some(session) = self.paths.get(&destination).and_then(|path| path.session)
         {
             let body = Body::Report(codec::encode(&message).into());
@@ -400,12 +400,12 @@ mod tests {
         }
     }
 
-    #[test]
-    fn deliver_report_of_delays_ahead_of_earlier_relayed_messages() {
+    /// Asserts that `report` and an earlier numbered message are both delivered if `report` arrives first.
+    fn assert_overtaking(report: Message) {
         let (mut sender, mut receiver, relay) = (create_sender(), create_sender(), NodeId(3));
-        let report = Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() };
+        let earlier_message = Message::SubscriptionsLost { group: GroupId(0) };
         sender.paths.entry(NodeId(2)).or_default().start_session(relay, 1, Duration::ZERO);
-        sender.send(NodeId(2), Message::Ping { worker: 0 });
+        sender.send(NodeId(2), earlier_message.clone());
         sender.send(NodeId(2), report.clone());
         for (_, message) in sender.transport.drain(..).rev() {
             let Message::Relay { payload, .. } = message else { panic!("{message:?} is not relayed") };
@@ -421,7 +421,18 @@ mod tests {
             Event::Message(_, message) => Some(message),
             _ => None,
         });
-        assert!(messages.eq([report, Message::Ping { worker: 0 }]));
+        assert!(messages.eq([report, earlier_message]));
+    }
+
+    #[test]
+    fn deliver_report_of_delays_ahead_of_earlier_relayed_messages() {
+        assert_overtaking(Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() });
+    }
+
+    #[test]
+    fn deliver_pings_and_pongs_ahead_of_earlier_relayed_messages() {
+        assert_overtaking(Message::Ping { worker: 0 });
+        assert_overtaking(Message::Pong { worker: 0, run_id: RunId(1) });
     }
 
     #[test]
