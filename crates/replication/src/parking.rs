@@ -41,17 +41,21 @@ const GAP_BYTES_PER_TICK: usize = 8 << 10;
 pub(crate) struct ParkingBudget {
     parked_bytes: usize,
     /// Recent log entries that only confirm a sequence gap. During overload, they would displace appends.
-    gap_bytes: usize,
+    /// Small and large entries count separately, because one large entry exceeds the burst.
+    gap_bytes: [usize; 2],
 }
 
 impl ParkingBudget {
     pub(crate) fn handle_tick(&mut self) {
-        self.gap_bytes = self.gap_bytes.saturating_sub(GAP_BYTES_PER_TICK);
+        // Without a parked append, no gap needs an entry before `PARK_TIMEOUT` has passed.
+        let regained_bytes = if self.parked_bytes == 0 { usize::MAX } else { GAP_BYTES_PER_TICK };
+        self.gap_bytes = self.gap_bytes.map(|byte_count| byte_count.saturating_sub(regained_bytes));
     }
 
     fn try_reserve_gap_bytes(&mut self, byte_count: usize) -> bool {
-        let is_available = self.gap_bytes < MAX_GAP_BURST_BYTES;
-        self.gap_bytes += if is_available { byte_count } else { 0 };
+        let gap_bytes = &mut self.gap_bytes[usize::from(byte_count > SMALL_BODY_BYTES)];
+        let is_available = *gap_bytes < MAX_GAP_BURST_BYTES;
+        *gap_bytes += if is_available { byte_count } else { 0 };
         is_available
     }
 }

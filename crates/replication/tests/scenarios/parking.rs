@@ -56,3 +56,30 @@ fn release_parked_appends_within_the_limit_of_pending_bytes() {
     cluster.wait_until(|cluster| request_ids.iter().all(|&id| is_appended(cluster.find_reply(id))));
     assert!(cluster[1].get_max_batch_bytes() < 32 << 20, "{} bytes", cluster[1].get_max_batch_bytes());
 }
+
+fn assert_gap(cluster: &TestCluster, request_id: u64) {
+    let gap = Outcome::Rejected(StreamError::SequenceGap { expected_sequence: 0 });
+    let reply = cluster.find_reply(request_id);
+    assert!(matches!(reply, Some(Reply::Applied { outcome, .. }) if *outcome == gap), "{reply:?}");
+}
+
+#[test]
+fn confirm_each_of_consecutive_large_gaps() {
+    let mut cluster = TestCluster::create();
+    for _ in 0..2 {
+        let request_id = cluster.send_request(1, 1, build_append(1, 4 << 20));
+        cluster.advance_time(Duration::from_millis(1200));
+        assert_gap(&cluster, request_id);
+    }
+}
+
+#[test]
+fn confirm_small_gap_while_large_gaps_are_refused() {
+    let mut cluster = TestCluster::create();
+    let request_ids = [(1, 4 << 20), (2, 4 << 20), (3, 1)]
+        .map(|(sequence, byte_count)| cluster.send_request(1, 1, build_append(sequence, byte_count)));
+    cluster.advance_time(Duration::from_secs(3));
+    assert_gap(&cluster, request_ids[0]);
+    assert_eq!(cluster.find_reply(request_ids[1]), Some(&Reply::Refused(Unavailability::GroupOverloaded)));
+    assert_gap(&cluster, request_ids[2]);
+}
