@@ -3,7 +3,7 @@
 use tailwater_types::Unavailability;
 
 use crate::client::{CLOSED, Client, Headers, JSON, Reply, TEXT};
-use crate::server::run_test;
+use crate::server::{TestServer, run_test};
 
 async fn send_as_producer(client: &Client, epoch: &str, sequence: &str, body: &str) -> Reply {
     let headers = [TEXT, ("producer-id", "p"), ("producer-epoch", epoch), ("producer-seq", sequence)];
@@ -181,5 +181,45 @@ fn let_new_epoch_retry_appends_that_overtook_its_first_one() {
         // The retry of a stored append is fenced too.
         send_append("0", "0", "a").await.assert_problem(403, "stale_epoch").await;
         assert_eq!(client.send_get("s").await.read_body().await, "abc");
+    });
+}
+
+/// Creates `fork` after the second message of `s`, and trims the first message of each of `trimmed_names`.
+/// Returns the statuses of the same `PUT` with the sub-offsets 2, 1 and 3.
+async fn repeat_json_fork_after_trim(server: &TestServer, trimmed_names: &[&str]) -> Vec<u16> {
+    let client = server.create_http1_client();
+    let build_headers = |sub_offset| {
+        [
+            ("stream-forked-from", "/v1/stream/s"),
+            ("stream-fork-offset", "0"),
+            ("stream-fork-sub-offset", sub_offset),
+        ]
+    };
+    client.create_stream("s", &[JSON], "[1,2,3]").await;
+    client.create_stream("fork", &build_headers("2"), "").await;
+    client.append_bytes("fork", &[JSON], "3").await;
+    for name in trimmed_names {
+        assert!(client.send("POST", &format!("/v1/trim/{name}?offset=2"), &[], "").await.get_status() < 300);
+    }
+    client.send("PUT", "new", &build_headers("2"), "").await.assert_problem(410, "offset_trimmed").await;
+    let mut statuses = Vec::new();
+    for sub_offset in ["2", "1", "3"] {
+        statuses.push(client.send("PUT", "fork", &build_headers(sub_offset), "").await.get_status());
+    }
+    statuses
+}
+
+#[test]
+fn confirm_equal_json_fork_whose_source_is_trimmed() {
+    run_test(async |server| assert_eq!(repeat_json_fork_after_trim(&server, &["s"]).await, [200, 409, 409]));
+}
+
+/// See `journal/bugs/repeated-json-fork-refused.md`.
+#[test]
+#[should_panic(expected = "the equal PUT got 410")]
+fn confirm_equal_json_fork_that_is_trimmed_like_its_source() {
+    run_test(async |server| {
+        let status = repeat_json_fork_after_trim(&server, &["s", "fork"]).await[0];
+        assert_eq!(status, 200, "the equal PUT got {status}");
     });
 }

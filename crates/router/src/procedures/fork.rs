@@ -170,9 +170,11 @@ impl Attempt<'_> {
             .or_else(|| is_trimmed.then(|| StreamError::OffsetTrimmed(info.build_token(info.start_offset))));
         let fork_offset = match &refusal {
             Some(_) if is_trimmed && request.sub_offset == 0 => anchor,
-            // The messages that the sub-offset counts are gone.
             Some(refusal) if is_trimmed && MediaType::Json.matches_content_type(&info.content_type) => {
-                return Err(refusal.clone().into());
+                match self.count_messages_in_fork(anchor).await {
+                    Err(ProcedureError::Rejected(_)) => return Err(refusal.clone().into()),
+                    result => result?,
+                }
             }
             _ => self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?,
         };
@@ -193,6 +195,18 @@ impl Attempt<'_> {
             (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
             (result, _) => Ok((begin, result.map_err(clear_ambiguity)?)),
         }
+    }
+
+    /// Returns the position `sub_offset` messages after `anchor` in an existing fork, whose source has lost them.
+    /// Up to its fork offset it has the source's bytes, so an equal request gets that offset.
+    async fn count_messages_in_fork(&self, anchor: StreamOffset) -> Result<StreamOffset> {
+        let ForkRequest { name, sub_offset, .. } = self.request;
+        let fork = self.router.describe_source(name, None).await?.info;
+        let is_inherited = fork.accepts_token(self.source.info.build_token(anchor));
+        if !is_inherited || !(fork.start_offset..=fork.tail_offset).contains(&anchor) {
+            return Err(StreamError::NotFound.into());
+        }
+        self.router.advance_position(name, &fork, anchor, *sub_offset).await
     }
 
     /// Returns the progress of the pinned fork, or `None` if the request must start again.
