@@ -51,6 +51,7 @@ These are single runs.
 
 - **Confirming every gap.** A parked append that expires needs a log entry for its 409. At twice the capacity there were 15 for
   every 100 appends. They now have a budget of 400 KiB/s, and the rest get 503, which left under 1.
+  Large entries [have since got their own](bugs/large-gap-refuses-other-gaps.md).
 - **The age of the queue's head as the signal.** It keeps growing after refusals begin. In the router's test, shedding swung until
   no stream was refused. Length divided by drain rate holds it between a quarter and three quarters. On the real cluster, one
   pair of runs with immediate retries favoured the old signal (81,000/s against 69,000), at about the size of the noise.

@@ -624,3 +624,10 @@ Not yet checked by somebody else.
 
 In f067613, `release_waiting_readers_on_deletion_soft_deletion_and_expiry` expects [410 instead of 404](bugs/long-poll-misses-soft-deletion.md) for the stream with a fork.
 The simulator's tail workload checks the new `SoftDeleted` item as it checks `Deleted`.
+
+## Reports on a relayed path
+
+Not yet checked by somebody else.
+
+`deliver_report_of_delays_ahead_of_earlier_relayed_messages` used a ping as its numbered message. Since 7fe256e [pings have no number](bugs/large-append-fails-on-relayed-path.md),
+so it uses `SubscriptionsLost`, with the same assertion.

@@ -33,7 +33,7 @@ At 50 Mbit/s, appends to other groups took at most 0.4 s, and those to the same 
 consecutive large appends. Both longer timeouts are still needed, because the large message itself is no faster, and its group's heartbeats follow it.
 
 **Open.** A log commits in order, and two copies of 8 MiB take 2.8 s at that rate. Sending them one after the other would halve that, and was not tried. On a relayed path all messages
-are numbered, so six concurrent large appends still delayed small ones for 20 s.
+are numbered, so six concurrent large appends still delayed small ones for 20 s in one run. [A later script](large-append-fails-on-relayed-path.md) measures 3 s.
 
 **Tests.** `report_backlog_while_a_frame_is_incomplete`, `keep_leaders_and_paths_while_a_large_message_arrives` and
 `find_node_slow_unless_its_own_large_message_is_the_cause` fail with their part of the fix disabled. So do `give_first_attempt_of_large_write_time_for_its_transfer`
