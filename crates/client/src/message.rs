@@ -32,6 +32,8 @@ pub(crate) struct Request {
     pub is_append: bool,
     /// Whether it names an incarnation or has a creation token, so that a late attempt is harmless.
     pub is_conditional: bool,
+    /// Whether `hot_budget_exhausted` is a final response.
+    pub stops_at_hot_budget: bool,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
     /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
@@ -48,6 +50,7 @@ impl Request {
             stream: None,
             is_append: false,
             is_conditional: false,
+            stops_at_hot_budget: false,
             effective_attempt_count: Arc::default(),
             may_have_accepted_copy: Arc::default(),
         }

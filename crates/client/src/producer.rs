@@ -115,6 +115,10 @@ impl AppendSender {
         self.progress.subscribe().wait_for(is_reached).await.expect("self has the sender").clone()
     }
 
+    fn record_stored_append(&self, sequence: u64) {
+        self.progress.send_modify(|progress| progress.stored_count = progress.stored_count.max(sequence + 1));
+    }
+
     /// Calls must not overlap.
     async fn bind_incarnation(&self) -> Result<Incarnation, ClientError> {
         let Progress { incarnation, cancellation_count, .. } = self.progress.borrow().clone();
@@ -151,9 +155,7 @@ impl AppendSender {
                 result => {
                     let response = result?;
                     let end = response.get_next_offset()?;
-                    self.progress.send_modify(|progress| {
-                        progress.stored_count = progress.stored_count.max(sequence + 1);
-                    });
+                    self.record_stored_append(sequence);
                     if request.headers.contains_key("stream-closed") && !response.has_flag("stream-closed") {
                         let detail =
                             "the closure duplicates an earlier producer's append; use a higher epoch";
@@ -264,7 +266,8 @@ impl Producer {
     pub async fn submit_bytes(&mut self, data: impl Into<Bytes>) -> Result<(), ClientError> {
         self.check_pending_appends()?;
         self.acknowledge_while(|pending| {
-            pending[0].has_finished_task()
+            pending[0].task.is_none()
+                || pending[0].has_finished_task()
                 || pending.len() >= MAX_PENDING_COUNT
                 || pending.iter().map(|append| append.request.body.len()).sum::<usize>() >= MAX_PENDING_BYTES
         })
@@ -302,7 +305,7 @@ impl Producer {
         &mut self,
         needs_acknowledgement: fn(&VecDeque<PendingAppend>) -> bool,
     ) -> Result<(), ClientError> {
-        self.withdraw_refused_append().await.map_err(ClientError::clear_unknown_outcome)?;
+        self.refused_append.take().inspect(|append| append.withdraw_for_retry());
         let mut guard = SettlementGuard { producer: self, has_succeeded: false };
         let producer = &mut *guard.producer;
         while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
@@ -324,12 +327,16 @@ impl Producer {
             None => None,
         };
         append.task = None;
-        self.last_end = Some(match result {
+        let mut result = match result {
             None | Some(Err(ClientError::Rejected { .. })) => {
-                self.sender.send_append(append.sequence, &append.request).await?
+                self.sender.send_append(append.sequence, &append.request).await
             }
-            Some(result) => result?,
-        });
+            Some(result) => result,
+        };
+        if self.has_random_id && result.as_ref().is_err_and(|error| error.has_code("stale_epoch")) {
+            result = self.continue_after_fence().await;
+        }
+        self.last_end = Some(result?);
         self.pending.pop_front();
         Ok(())
     }
@@ -357,7 +364,10 @@ impl Producer {
                 let may_follow = *index > 0 && request.may_have_accepted_copy.load(Ordering::SeqCst);
                 task.is_some() || request.may_have_executed() || may_follow
             })
-            .map(|(_, append)| append.request.add_condition(INCARNATION_HEADER, &condition))
+            .map(|(_, append)| Request {
+                stops_at_hot_budget: self.has_random_id,
+                ..append.request.add_condition(INCARNATION_HEADER, &condition)
+            })
             .collect();
         if appends.is_empty() {
             return None;
@@ -376,9 +386,7 @@ impl Producer {
             // This body is valid for every content type.
             let probe = Request { body: "0".into(), ..request.clone_unsent() }
                 .add_condition(INCARNATION_HEADER, &condition);
-            // With another ID, a pending append that is already stored would be stored again.
-            let can_change_id = self.has_random_id && index == 0;
-            self.refused_append = Some(RefusedAppend::register_append(settlement, probe, can_change_id));
+            self.refused_append = Some(RefusedAppend::register_append(settlement, probe));
         }
         Some(())
     }
@@ -390,24 +398,23 @@ impl Producer {
         Some(Settlement { refused_append: Some(refused_append), ..self.build_fence_settlement()? })
     }
 
-    /// Precedes a retry. If another producer has fenced a random ID, the pending appends move to a new one.
-    async fn withdraw_refused_append(&mut self) -> Result<(), ClientError> {
-        let Some(refused_append) = &self.refused_append else { return Ok(()) };
-        let stream = self.sender.stream.clone();
-        if !refused_append.withdraw_for_retry()
-            && refused_append.can_change_id
-            && !refused_append.fence_and_probe(&stream).await?
-        {
-            let incarnation = self.sender.progress.borrow().incarnation.clone();
-            self.sender = AppendSender::new(stream, generate_producer_id(), incarnation);
-            self.next_sequence = 0;
-            for mut append in std::mem::take(&mut self.pending) {
-                append.abort_task();
-                self.push_request(append.request.clone_unsent())?;
-            }
+    /// For a random ID, which only this process can have fenced. Returns the end of the oldest append. If that
+    /// is not stored, neither are its successors, and all move to a new ID.
+    async fn continue_after_fence(&mut self) -> Result<OffsetToken, ClientError> {
+        let (stream, incarnation) = (self.sender.stream.clone(), self.sender.bind_incarnation().await?);
+        let PendingAppend { sequence, request, .. } = &self.pending[0];
+        let probe = request.add_condition(INCARNATION_HEADER, &incarnation.0);
+        if let Some(end) = stream.probe_fenced_append(&probe).await? {
+            self.sender.record_stored_append(*sequence);
+            return Ok(end);
         }
-        self.refused_append = None;
-        Ok(())
+        self.sender = AppendSender::new(stream, generate_producer_id(), Some(incarnation));
+        self.next_sequence = 0;
+        for mut append in std::mem::take(&mut self.pending) {
+            append.abort_task();
+            self.push_request(append.request.clone_unsent())?;
+        }
+        self.sender.send_append(0, &self.pending[0].request).await
     }
 
     fn build_fence_settlement(&self) -> Option<Settlement> {

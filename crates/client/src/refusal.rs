@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tailwater_types::StreamName;
+use tailwater_types::{OffsetToken, StreamName};
 
 use crate::error::ClientError;
 use crate::message::Request;
@@ -25,30 +25,23 @@ pub(crate) struct RefusedAppend {
     settlement: Settlement,
     /// Has the append's producer headers. After the fence, its refusal has an offset if the append is stored.
     probe: Request,
-    /// Whether the producer can continue with another ID after a fence. Otherwise its retry is refused.
-    pub can_change_id: bool,
     precedes_read: AtomicBool,
     is_fence_started: AtomicBool,
 }
 
 impl RefusedAppend {
-    pub fn register_append(settlement: Settlement, probe: Request, can_change_id: bool) -> Arc<Self> {
-        let append = Arc::new(Self {
-            settlement,
-            probe,
-            can_change_id,
-            precedes_read: false.into(),
-            is_fence_started: false.into(),
-        });
+    pub fn register_append(settlement: Settlement, probe: Request) -> Arc<Self> {
+        let append =
+            Arc::new(Self { settlement, probe, precedes_read: false.into(), is_fence_started: false.into() });
         REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
         append
     }
 
-    /// Returns false, and keeps the append registered, if `is_needed` is set.
-    fn remove_unless(&self, is_needed: &AtomicBool) -> bool {
+    /// Keeps the append registered if `is_needed` is set.
+    fn remove_unless(&self, is_needed: &AtomicBool) {
         let (mut appends_by_name, name) = (REFUSED_APPENDS.lock(), &self.settlement.stream.name);
         if is_needed.load(Ordering::SeqCst) {
-            return false;
+            return;
         }
         if let Some(appends) = appends_by_name.get_mut(name) {
             appends.retain(|other| !std::ptr::eq(&**other, self));
@@ -56,7 +49,6 @@ impl RefusedAppend {
                 appends_by_name.remove(name);
             }
         }
-        true
     }
 
     /// Records a completed fence of the dropped producer.
@@ -64,29 +56,37 @@ impl RefusedAppend {
         self.remove_unless(&self.precedes_read);
     }
 
-    /// Returns whether the producer can send the append again. If so, no other producer fences it.
-    pub fn withdraw_for_retry(&self) -> bool {
-        self.remove_unless(&self.is_fence_started)
+    /// Keeps other producers from fencing the append, unless one has started to.
+    pub fn withdraw_for_retry(&self) {
+        self.remove_unless(&self.is_fence_started);
     }
 
     /// Fences the producer through the client of `stream`, and returns whether the append is stored.
-    pub async fn fence_and_probe(&self, stream: &Stream) -> Result<bool, ClientError> {
+    async fn fence_and_probe(&self, stream: &Stream) -> Result<bool, ClientError> {
         match stream.send_request(&self.settlement.fence).await {
             Ok(response) => response.require_no_content()?,
             Err(error) if error.is_final_refusal() => return Ok(false),
             Err(error) => return Err(error),
         }
-        let response = stream.client.send_request(&self.probe).await?;
-        let has_offset = response.get_next_offset().is_ok();
-        match response.require_success() {
-            Ok(response) => response.get_next_offset().map(|_| true),
-            Err(error) if error.is_final_refusal() => Ok(has_offset && error.has_code("stale_epoch")),
-            Err(error) => Err(error),
-        }
+        Ok(stream.probe_fenced_append(&self.probe).await?.is_some())
     }
 }
 
 impl Stream {
+    /// Sends an append of a fenced epoch, which stores nothing. Returns its end if it was stored earlier.
+    pub(crate) async fn probe_fenced_append(
+        &self,
+        probe: &Request,
+    ) -> Result<Option<OffsetToken>, ClientError> {
+        let response = self.client.send_request(probe).await?;
+        let end = response.get_next_offset();
+        match response.require_success() {
+            Ok(_) => end.map(Some),
+            Err(error) if error.is_final_refusal() => Ok(end.ok().filter(|_| error.has_code("stale_epoch"))),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Records that a read follows the refused appends of this name.
     pub(crate) fn record_unsettled_read(&self) {
         for append in REFUSED_APPENDS.lock().get(&self.name).into_iter().flatten() {

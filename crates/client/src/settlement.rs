@@ -2,7 +2,8 @@
 //!
 //! A node may store such an append at any later time, so that a caller who continues from a read would store
 //! it twice. A dropped producer is fenced. One that still exists may call `retry_append`, which a fence would
-//! refuse, so its appends are sent again instead. All clients of the process share the pending settlements,
+//! refuse, so its appends are sent again instead. If the hot budget refuses them, a random ID is fenced too,
+//! and the producer continues with another. All clients of the process share the pending settlements,
 //! because an application may replace its client after a failure.
 
 use std::collections::BTreeMap;
@@ -91,6 +92,10 @@ impl Settlement {
                 Err(ClientError::Rejected { status: 401, .. }) => return Ok(false),
                 // Every other attempt is refused too, and so are those of the later appends.
                 Err(error) if error.is_final_refusal() => break,
+                Err(error) if request.stops_at_hot_budget && error.has_code("hot_budget_exhausted") => {
+                    client.send_request(&self.fence).await?.require_success()?.require_no_content()?;
+                    break;
+                }
                 Err(error) => return Err(error),
             }
         }

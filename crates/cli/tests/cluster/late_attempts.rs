@@ -289,6 +289,7 @@ const GATEWAY_TIMEOUT: &str = "HTTP/1.1 504 Status\r\nconnection: close\r\nconte
 const NO_LEADER: &str =
     "HTTP/1.1 503 Status\r\nconnection: close\r\nstream-error-code: no_leader\r\ncontent-length: 0\r\n\r\n";
 const HOST_NOT_ALLOWED: &str = "HTTP/1.1 403 Status\r\nconnection: close\r\nstream-error-code: host_not_allowed\r\ncontent-length: 0\r\n\r\n";
+const HOT_BUDGET_EXHAUSTED: &str = "HTTP/1.1 503 Status\r\nconnection: close\r\nstream-error-code: hot_budget_exhausted\r\ncontent-length: 0\r\n\r\n";
 const TOKEN_EXPIRED: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-error-code: token_expired\r\ncontent-length: 0\r\n\r\n";
 /// Only detects a hang.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -419,6 +420,45 @@ fn store_no_submitted_append_after_an_invalid_one_and_a_read() {
         late_append.recv().unwrap().1.send_to_node();
         assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
     });
+}
+
+fn read_at_the_hot_budget(has_random_id: bool) {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for is_stored in [false, true] {
+            let name = format!("budget-{is_stored}");
+            let stream = open_stream(&proxy.url, &name);
+            create_stream(&stream, "one ").await;
+            let mut producer =
+                if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
+            let late_append = proxy.intercept_append(GATEWAY_TIMEOUT);
+            producer.submit_bytes("two ").await.unwrap();
+            producer.append_bytes("three ").await.unwrap_err();
+            let late_append = late_append.recv().unwrap().1;
+            if is_stored {
+                late_append.send_to_node();
+            }
+            let _refused_append = proxy.intercept_append(HOT_BUDGET_EXHAUSTED);
+            let tail = stream.get_metadata().await.expect("the read waits for the hot budget").tail;
+            late_append.send_to_node();
+            assert_eq!(tail.offset.0, proxy.read_stream(&name).1.len() as u64);
+            assert_eq!(producer.retry_append().await.unwrap().offset.0, 14);
+            producer.append_bytes("four").await.unwrap();
+            assert_eq!(proxy.read_stream(&name).1, "one two three four", "{name}");
+        }
+    });
+}
+
+#[test]
+fn read_beside_a_failed_random_id_at_the_hot_budget() {
+    read_at_the_hot_budget(true);
+}
+
+/// See journal/bugs/rust-settlement-blocks-hot-reads.md.
+#[test]
+#[should_panic(expected = "the read waits for the hot budget")]
+fn read_beside_a_failed_explicit_id_at_the_hot_budget() {
+    read_at_the_hot_budget(false);
 }
 
 #[test]
