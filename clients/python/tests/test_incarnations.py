@@ -8,7 +8,14 @@ import httpx
 import pytest
 from support import HttpProxy, collect_text, get_urls, run_cluster
 
-from tailwater import AsyncClient, ProducerIdentity, RetryPolicy, RetryTimeoutError, TailwaterError
+from tailwater import (
+    AsyncClient,
+    ProducerIdentity,
+    ResponseError,
+    RetryPolicy,
+    RetryTimeoutError,
+    TailwaterError,
+)
 from tailwater._fences import get_fences
 
 pytestmark = pytest.mark.anyio
@@ -255,6 +262,19 @@ async def test_repeat_no_copy_after_read_without_write_token(endpoints, transpor
         await other_stream.create_producer().append(" three")
         await transport.deliver_first_request()
         assert await read_state(stream) == ("old text one two three", None)
+
+
+async def test_refuse_producer_after_skipped_fence_that_proxy_refuses(endpoints, transport, handles):
+    stream = handles[0]
+    transport.refusal = (401, "token_expired")
+    async with fail_write(endpoints, transport, stream.name):
+        await read_state(stream)
+        # The refusal of the fence alone must keep the append from being sent.
+        transport.refusal = (403, "http_error")
+        transport.delayed_requests.clear()
+        with pytest.raises(ResponseError):
+            await stream.create_producer().append(" two")
+        assert all("producer-fence" in request.headers for request in transport.delayed_requests)
 
 
 async def test_fence_failed_producer_before_listing(endpoints, transport, handles):

@@ -1,5 +1,5 @@
 import type { HttpResponse } from "./http.js";
-import { Abortable } from "./signals.js";
+import { Abortable, MAX_TIMER_DELAY_MS } from "./signals.js";
 
 export class IdleTimeoutError extends Error {
   override name = "IdleTimeoutError";
@@ -23,15 +23,13 @@ export class Attempt extends Abortable {
 
   /** The timer runs only during this call, so a slow consumer does not cause a timeout. */
   async waitFor<T>(operation: T | Promise<T>): Promise<T> {
-    const deadline = performance.now() + this.idleTimeoutMs;
+    const timeoutMs = Math.min(this.idleTimeoutMs, MAX_TIMER_DELAY_MS);
+    const deadline = performance.now() + timeoutMs;
     const abortIdle = () => this.abort(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
     let timer = setTimeout(() => {
       // A late timer means that this process has stalled, and may not have read the bytes that arrived.
-      timer = setTimeout(
-        abortIdle,
-        Math.min(Math.max(1, 4 * (performance.now() - deadline)), this.idleTimeoutMs),
-      );
-    }, this.idleTimeoutMs);
+      timer = setTimeout(abortIdle, Math.min(Math.max(1, 4 * (performance.now() - deadline)), timeoutMs));
+    }, timeoutMs);
     try {
       return await new Promise<T>((resolve, reject) => {
         this.#rejectWait = reject;

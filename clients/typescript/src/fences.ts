@@ -10,12 +10,10 @@ import { fetchNameState, parseIncarnation } from "./incarnation.js";
 import { buildStreamPath, getAddressableName, getStoredName, parseOffset } from "./protocol.js";
 import { parseRetryAfterMs, RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
-import { startBackgroundTimer } from "./signals.js";
+import { MAX_TIMER_DELAY_MS, startBackgroundTimer } from "./signals.js";
 import type { HttpRequest, Transport } from "./transport.js";
 
 const BACKGROUND_RETRY_INTERVAL_MS = 1000;
-/** `setTimeout` replaces a longer delay with 1 ms. */
-const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 interface Fence {
   /** The failed producer's connection. */
@@ -100,8 +98,10 @@ async function tryOptionalFence(fence: Fence, connection: Connection, signal?: A
 export async function rejectStaleRead(connection: Connection, signal?: AbortSignal): Promise<void> {
   const storedName = getStoredName(connection.name);
   for (const fence of skippedFences.getValues(storedName)) {
-    if (fencesByName.getValues(storedName).has(fence) || !(await isSameCluster(fence, connection, signal)))
-      continue;
+    if (!(await isSameCluster(fence, connection, signal))) continue;
+    // Unlike a read, a producer must not proceed without the fence.
+    if (fencesByName.getValues(storedName).has(fence))
+      await sendFence(fence, connection, new RetryState(connection, signal), signal);
     const isStored = await probeFencedAppend(fence, connection, signal);
     skippedFences.deleteValue(storedName, fence);
     const detail =

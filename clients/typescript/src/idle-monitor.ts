@@ -3,6 +3,7 @@
 import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
 import { isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
+import { hasPendingFences } from "./fences.js";
 import { parseIncarnation } from "./incarnation.js";
 import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
 import { Abortable, startBackgroundTimer } from "./signals.js";
@@ -35,7 +36,8 @@ function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): vo
 function rejectReplacement(source: AppendSource, headers: ResultHeaders): void {
   const incarnation = parseIncarnation(headers);
   if (!incarnation) return;
-  source.setIncarnation(incarnation);
+  // Otherwise the producer's binding must complete the fences first.
+  if (!hasPendingFences(source.name)) source.setIncarnation(incarnation);
   if (source.incarnation && source.incarnation !== incarnation)
     throw new ResponseError(
       "stream_recreated",

@@ -1,5 +1,8 @@
 /** Waits that an `AbortSignal` can end. */
 
+/** `setTimeout` replaces a longer delay with 1 ms. */
+export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+
 export function raceWithSignal<T>(operation: T | Promise<T>, signal: AbortSignal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
     const rejectAborted = () => reject(signal?.reason);

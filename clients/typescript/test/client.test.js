@@ -269,6 +269,12 @@ test("client", TEST_OPTIONS, async (context) => {
     });
   }
 
+  await context.test("waits for a token if idleTimeoutMs is infinite", async () => {
+    const token = () => new Promise((resolve) => setTimeout(resolve, 50, "token"));
+    const options = { endpoints, token, idleTimeoutMs: Number.POSITIVE_INFINITY, retryTimeoutMs: 0 };
+    assert.deepEqual(await collectChunks(new Client(options).listStreams({ prefix: "absent/" })), []);
+  });
+
   await context.test("repeats no fence before its Retry-After", async ({ mock }) => {
     const refuseWrites = async (url, request) =>
       request.method === "POST"

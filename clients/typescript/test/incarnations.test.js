@@ -226,6 +226,37 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     });
   }
 
+  await testStream(
+    "no producer follows a skipped fence that a proxy refuses",
+    async ({ network, stream }) => {
+      await failAppend(network, stream.name, [401, "token_expired"]);
+      await readState(stream);
+      const refuseFence = async (url, request) =>
+        request.headers["Producer-Fence"] ? new Response(null, { status: 403 }) : fetch(url, request);
+      const producer = new Client({ endpoints, fetch: refuseFence }).getStream(stream.name).createProducer();
+      await assert.rejects(producer.append(" two"), { status: 403 });
+    },
+  );
+
+  await testStream("a probe binds no producer before its stale_read", async ({ network, stream }) => {
+    await failAppend(network, stream.name, [401, "token_expired"]);
+    await readState(stream);
+    await network.deliverFirstRequest();
+    const [probeGate, fenceGate] = [createGate(), createGate()];
+    let probeCount = 0;
+    const delayFence = async (url, request) => {
+      if (request.method === "HEAD" && !url.includes("?") && ++probeCount === 2) probeGate.resolve();
+      if (request.headers["Producer-Fence"]) await fenceGate;
+      return fetch(url, request);
+    };
+    const producer = new Client({ endpoints, fetch: delayFence }).getStream(stream.name).createProducer();
+    assert.equal(producer.signal.aborted, false);
+    await probeGate;
+    const continuation = producer.append(" two");
+    fenceGate.resolve();
+    await assert.rejects(continuation, { code: "stale_read" });
+  });
+
   await testStream("a listing fences a producer", async ({ network, stream }) => {
     await failAppend(network, stream.name);
     const listStreams = () =>

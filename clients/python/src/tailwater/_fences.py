@@ -182,8 +182,10 @@ async def reject_stale_read(connection: Connection) -> None:
     may be about to repeat that value.
     """
     for fence in skipped_fences_by_name.get(get_stored_name(connection.name), ()):
-        if fence in get_fences(fence.stored_name) or not await is_same_cluster(fence, connection):
+        if not await is_same_cluster(fence, connection):
             continue
+        # Unlike a read, a producer must not proceed without the fence.
+        await send_fence(fence, connection)
         is_stored = await probe_fenced_append(fence, connection)
         remove_fence(skipped_fences_by_name, fence)
         if is_stored:
