@@ -89,7 +89,7 @@ pub(crate) struct ClusterView {
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
     /// The last WAL position that each node has sent to this one, with the sender's admission version.
-    witnessed_positions: Mutex<BTreeMap<NodeId, (MapVersion, WalPosition)>>,
+    witnessed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<WalPosition>)>>,
 }
 
 pub(crate) async fn run_cluster_service(

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{MapVersion, MemberState};
 use tailwater_storage::WalPosition;
-use tailwater_types::{NodeId, RunId};
+use tailwater_types::{NodeId, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ClusterMessage, ClusterView};
@@ -26,6 +26,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(100);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the timeout of the control call of `cluster trust-disk`, which includes the query.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_WITNESSED_RUN_COUNT: usize = 16;
+const TRUST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Presence {
@@ -33,6 +35,8 @@ pub(super) struct Presence {
     admission_version: MapVersion,
     /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
     position: Option<WalPosition>,
+    /// False while a replica is unverified. Until then, an earlier run's position may show that it is a copy.
+    replaces_earlier_runs: bool,
     replaces_heartbeat: bool,
 }
 
@@ -66,7 +70,16 @@ impl ClusterView {
             incumbents.record_heartbeat(source, presence.run_id);
         }
         if let Some(position) = presence.position {
-            self.witnessed_positions.lock().insert(source, (presence.admission_version, position));
+            let mut witnessed_positions = self.witnessed_positions.lock();
+            let (version, positions) = witnessed_positions.entry(source).or_default();
+            if std::mem::replace(version, presence.admission_version) != presence.admission_version
+                || presence.replaces_earlier_runs
+            {
+                positions.clear();
+            }
+            positions.retain(|earlier| earlier.run_id != position.run_id);
+            positions.truncate(MAX_WITNESSED_RUN_COUNT - 1);
+            positions.push(position);
         }
     }
 
@@ -75,9 +88,9 @@ impl ClusterView {
         &self,
         node: NodeId,
         admission_version: MapVersion,
-    ) -> Option<WalPosition> {
-        let (sender_version, position) = *self.witnessed_positions.lock().get(&node)?;
-        (sender_version >= admission_version).then_some(position)
+    ) -> Option<Vec<WalPosition>> {
+        let (sender_version, positions) = self.witnessed_positions.lock().get(&node)?.clone();
+        (sender_version >= admission_version).then_some(positions)
     }
 
     /// Returns a position of this node that a reachable witness knows, and that `history` lacks.
@@ -89,9 +102,9 @@ impl ClusterView {
         };
         let addresses = self.list_witness_addresses();
         let calls = addresses.iter().map(|address| {
-            timeout(QUERY_TIMEOUT, self.node.call_node::<Option<WalPosition>>(address, &request))
+            timeout(QUERY_TIMEOUT, self.node.call_node::<Option<Vec<WalPosition>>>(address, &request))
         });
-        let mut positions = join_all(calls).await.into_iter().flatten().flatten().flatten();
+        let mut positions = join_all(calls).await.into_iter().flatten().flatten().flatten().flatten();
         positions.find(|&position| history.lacks_position(self.node.environment.run_id, position))
     }
 }
@@ -99,15 +112,20 @@ impl ClusterView {
 pub(super) async fn send_presence(running: &RunningNode) {
     let RunningNode { node, cluster, shared, .. } = running;
     let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
-    let has_voted = AtomicBool::new(false);
+    let (has_voted, is_verified) = (AtomicBool::new(false), AtomicBool::new(false));
     let wait_for_vote = async {
         running.directory_check.wait_until_unrefuted().await;
         running.position_publisher.wait_until_voting().await;
         has_voted.store(true, Ordering::Relaxed);
+        while node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Unverified)
+        {
+            sleep(TRUST_POLL_INTERVAL).await;
+        }
+        is_verified.store(true, Ordering::Relaxed);
     };
     let send_messages = async {
         let (mut map_version, mut witnesses, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
-        let (mut sent_position, mut sent_time) = (None, Instant::now());
+        let (mut sent_state, mut sent_time) = ((None, false), Instant::now());
         loop {
             let current_version = cluster.get_map().version;
             if std::mem::replace(&mut map_version, current_version) != current_version {
@@ -115,15 +133,18 @@ pub(super) async fn send_presence(running: &RunningNode) {
                 replaces_heartbeat = cluster.collect_replication_peers().is_empty();
             }
             let position = has_voted.load(Ordering::Relaxed).then(|| shared.wal.get_synced_position(run_id));
-            if replaces_heartbeat || position != sent_position || sent_time.elapsed() >= REPEAT_INTERVAL {
+            let replaces_earlier_runs = is_verified.load(Ordering::Relaxed);
+            let state = (position, replaces_earlier_runs);
+            if replaces_heartbeat || state != sent_state || sent_time.elapsed() >= REPEAT_INTERVAL {
                 let message = ClusterMessage::Presence(Presence {
                     run_id,
                     admission_version,
                     position,
+                    replaces_earlier_runs,
                     replaces_heartbeat,
                 });
                 witnesses.iter().for_each(|&witness| cluster.send_cluster_message(witness, &message));
-                (sent_position, sent_time) = (position, Instant::now());
+                (sent_state, sent_time) = (state, Instant::now());
             }
             sleep(SEND_INTERVAL).await;
         }

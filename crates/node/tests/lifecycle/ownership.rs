@@ -6,6 +6,7 @@ mod positions;
 mod reachable;
 mod rollback;
 mod undetected;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
