@@ -97,6 +97,12 @@ impl Incumbents {
         self.find_incumbent(node)
     }
 
+    /// Returns whether the heartbeats of `node` come from another run than `run_id`.
+    pub fn has_other_incumbent(&self, node: NodeId, run_id: RunId) -> bool {
+        self.find_incumbent(node)
+            .is_some_and(|incumbent| incumbent.run_id != run_id && incumbent.is_connected)
+    }
+
     fn has_recent_heartbeat(&self) -> bool {
         self.0.lock().values().any(|(_, received_at)| received_at.elapsed() < INCUMBENT_TIMEOUT)
     }

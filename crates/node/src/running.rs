@@ -50,8 +50,7 @@ impl RunningNode {
         let retention = Arc::new(RetentionAgreement::new(joined));
         let reporter =
             Arc::new(Reporter::new(joined, &shared, &health, &directory_check, &retention, rejoin_progress));
-        let ownership_service =
-            Arc::new(OwnershipService::new(joined, &health, &directory_check, &shared.tiering));
+        let ownership_service = Arc::new(OwnershipService::new(joined, &health, &directory_check, &shared));
         Arc::new(Self {
             coordinator: CoordinatorService::new(joined, &routes),
             agent: ClusterAgent::new(joined, &routes, &health, &reporter, &ownership_service),

@@ -10,10 +10,7 @@ use tailwater_types::{Bytes, NodeId, codec};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
 
-use super::{
-    BucketOwnership, CachedMap, ClusterMessage, ClusterView, MapUpdate, OwnershipService, Reporter,
-    RoutePublisher,
-};
+use super::{CachedMap, ClusterMessage, ClusterView, MapUpdate, OwnershipService, Reporter, RoutePublisher};
 use crate::JoinedNode;
 use crate::control::ControlRequest;
 use crate::duplicates::Incumbents;
@@ -39,7 +36,6 @@ pub(super) fn get_silence_timeout(map: &ClusterMap) -> Duration {
 pub(crate) struct ClusterAgent {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
-    ownership: Arc<BucketOwnership>,
     routes: Arc<RoutePublisher>,
     health: Arc<HealthMonitor>,
     reporter: Arc<Reporter>,
@@ -57,7 +53,6 @@ impl ClusterAgent {
         Self {
             node: joined.node.clone(),
             cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
             routes: routes.clone(),
             health: health.clone(),
             reporter: reporter.clone(),
@@ -110,7 +105,7 @@ impl ClusterAgent {
                 version = 0;
             }
             if !report.usage.is_ready {
-                self.ownership.share_running_session(source);
+                self.ownership_service.share_running_session(source, report.run_id);
             }
             coordination.add_report(source, report, cached.map.version);
         }

@@ -23,6 +23,8 @@ const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A peer in the session withholds its permit for up to a second after it has heard this node's previous run.
+const MAX_QUERY_COUNT: usize = 4;
 /// An older claim is ignored, because its command is about to fail.
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
 /// A node repeats its report after each announcement.
@@ -131,9 +133,19 @@ impl OwnershipService {
 
     async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
         let session_id = lineage.get_last_heartbeat().session_id;
-        if self.get_continuity(lineage) != Continuity::Running && session_id != OwnerSessionId::default() {
-            self.ownership.broadcast_ownership_message(OwnershipMessage::Query(session_id));
+        for _ in 0..MAX_QUERY_COUNT {
+            if self.get_continuity(lineage) == Continuity::Running || session_id == OwnerSessionId::default()
+            {
+                break;
+            }
+            let query = OwnershipMessage::Query(session_id, self.node.environment.run_id);
+            self.ownership.broadcast_ownership_message(query);
             sleep(QUERY_TIMEOUT).await;
+            let knowledge = self.ownership.knowledge.lock();
+            if knowledge.permit != ServingPermit::Pending || !knowledge.running_sessions.contains(&session_id)
+            {
+                break;
+            }
         }
         self.get_continuity(lineage)
     }
@@ -310,7 +322,9 @@ impl Arbitration<'_> {
             && self.service.ownership.fences.is_record_applied()
             && self.arbiter.is_only_writer(lineage, listing)
         {
-            self.service.ownership.broadcast_ownership_message(self.service.ownership.build_permit_message());
+            self.service
+                .ownership
+                .broadcast_ownership_message(self.service.ownership.build_permit_message(None));
         }
     }
 

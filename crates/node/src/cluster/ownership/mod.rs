@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{BranchId, Heartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, RunId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -30,6 +30,7 @@ use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 use crate::run_history::PositionRecords;
+use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 
 /// A node deletes nothing once the last announcement is this old.
@@ -59,17 +60,18 @@ pub(super) enum OwnershipMessage {
     /// To the coordinator: the sender's bucket lacks the announced heartbeat.
     HeartbeatMissing,
     /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
-    Query(OwnerSessionId),
+    /// It is also a `PermitRequest`.
+    Query(OwnerSessionId, RunId),
     /// The sender is part of the session. The coordinator also sends it after a commit.
     Running(OwnerSessionId),
     /// To the coordinator, for `cluster claim-bucket`.
     Claim,
     /// From the coordinator, after that command has succeeded.
     Claimed,
-    /// A node whose [`ServingPermit`] is granted answers `Permit`.
-    PermitRequest,
-    /// With the sender's [`RecoveryFences`].
-    Permit(GroupEpochMap),
+    /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
+    PermitRequest(RunId),
+    /// With the sender's [`RecoveryFences`]. An answer applies only to the run that has asked, not to a copy of it.
+    Permit(GroupEpochMap, Option<RunId>),
     /// From a node that hears no coordinator: the last heartbeat that one has announced to it.
     LastHeartbeat(Heartbeat),
 }
@@ -246,20 +248,21 @@ impl BucketOwnership {
         })
     }
 
-    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
-    pub(super) fn share_running_session(&self, destination: NodeId) {
-        self.share_permit(destination);
-        let knowledge = self.knowledge.lock();
-        if let Some(&session_id) = knowledge.running_sessions.front() {
-            self.send_ownership_message(destination, OwnershipMessage::Running(session_id));
-        }
-    }
-
     fn join_session(&self, session_id: OwnerSessionId) {
         let mut knowledge = self.knowledge.lock();
         add_session(&mut knowledge.running_sessions, session_id);
         if add_session(&mut knowledge.local.sessions, session_id) {
             self.local_session_changed.notify_one();
+        }
+    }
+
+    /// A node without a permit may be a copy that hears its original. As coordinator it must still challenge that
+    /// original, so the session becomes a local one only with the permit.
+    fn join_peer_session(&self, session_id: OwnerSessionId) {
+        if self.knowledge.lock().local.has_permit {
+            self.join_session(session_id);
+        } else {
+            add_session(&mut self.knowledge.lock().running_sessions, session_id);
         }
     }
 
@@ -285,6 +288,7 @@ pub(crate) struct OwnershipService {
     directory_check: Arc<DirectoryCheck>,
     position_records: Arc<PositionRecords>,
     tiering: Arc<TieringContext>,
+    shared: Arc<Shared>,
 }
 
 impl OwnershipService {
@@ -292,7 +296,7 @@ impl OwnershipService {
         joined: &JoinedNode,
         health: &Arc<HealthMonitor>,
         directory_check: &Arc<DirectoryCheck>,
-        tiering: &Arc<TieringContext>,
+        shared: &Arc<Shared>,
     ) -> Self {
         Self {
             node: joined.node.clone(),
@@ -302,7 +306,8 @@ impl OwnershipService {
             health: health.clone(),
             directory_check: directory_check.clone(),
             position_records: joined.position_records.clone(),
-            tiering: tiering.clone(),
+            tiering: shared.tiering.clone(),
+            shared: shared.clone(),
         }
     }
 
@@ -318,6 +323,15 @@ impl OwnershipService {
         );
     }
 
+    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
+    pub(super) fn share_running_session(&self, destination: NodeId, run_id: RunId) {
+        self.share_permit(destination, run_id);
+        let knowledge = self.ownership.knowledge.lock();
+        if let Some(&session_id) = knowledge.running_sessions.front() {
+            self.ownership.send_ownership_message(destination, OwnershipMessage::Running(session_id));
+        }
+    }
+
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
         let knowledge = &self.ownership.knowledge;
         match message {
@@ -327,19 +341,21 @@ impl OwnershipService {
             OwnershipMessage::HeartbeatMissing => {
                 knowledge.lock().missing_heartbeat_time = Some(Instant::now())
             }
-            OwnershipMessage::Query(session_id) => {
-                self.ownership.share_permit(source);
+            OwnershipMessage::Query(session_id, run_id) => {
+                self.share_permit(source, run_id);
                 if knowledge.lock().running_sessions.contains(&session_id) {
                     self.ownership.send_ownership_message(source, OwnershipMessage::Running(session_id));
                 }
             }
-            OwnershipMessage::Running(session_id) => self.ownership.join_session(session_id),
+            OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
             OwnershipMessage::Claimed => knowledge.lock().has_discarded_copies = true,
-            OwnershipMessage::PermitRequest => self.ownership.share_permit(source),
-            OwnershipMessage::Permit(group_epochs) => {
+            OwnershipMessage::PermitRequest(run_id) => self.share_permit(source, run_id),
+            OwnershipMessage::Permit(group_epochs, run_id) => {
                 self.ownership.fences.fence_replicas(&group_epochs);
-                self.ownership.grant_permit();
+                if run_id.is_none_or(|run_id| run_id == self.node.environment.run_id) {
+                    self.ownership.grant_permit();
+                }
             }
             OwnershipMessage::LastHeartbeat(heartbeat) => self.record_peer_heartbeat(heartbeat),
         }
@@ -370,7 +386,7 @@ impl OwnershipService {
         }
         self.ownership.set_permit_denied(ownership == Ownership::Superseded);
         if ownership.get_write_access() != WriteAccess::None {
-            self.ownership.join_session(heartbeat.session_id);
+            self.ownership.join_peer_session(heartbeat.session_id);
             let mut knowledge = state.knowledge.lock();
             knowledge.announced_heartbeat = Some((source, heartbeat, branch_id));
             knowledge.peer_heartbeat = None;

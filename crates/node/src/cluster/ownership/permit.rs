@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `cluster init` | | No |
 //! | `cluster resume` | The bucket shows no other copy, or does not answer | No |
-//! | A running peer | It has a permit | No |
+//! | A running peer | It has a permit, and hears no other process with the ID of this node | No |
 //! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session and no rollback | Yes |
 //! | The coordinator | A listing after its own heartbeat shows no foreign one, so of two copies at most one succeeds | Yes |
 
@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use tailwater_placement::MemberState;
 use tailwater_tiering::{Arbiter, Heartbeat, OwnerListing, OwnerRecords, OwnerSessionId, get_answer_delay};
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, RunId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{BucketOwnership, OwnershipMessage, OwnershipService};
+use super::{BucketOwnership, OwnershipMessage, OwnershipService, add_session};
 use crate::Impairment;
 
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -83,23 +83,31 @@ impl BucketOwnership {
             knowledge.is_directory_outdated = Some(false);
         }
         if std::mem::replace(&mut knowledge.local.has_permit, has_permit) != has_permit {
+            for session_id in knowledge.running_sessions.clone().into_iter().rev().filter(|_| has_permit) {
+                add_session(&mut knowledge.local.sessions, session_id);
+            }
             self.local_session_changed.notify_one();
         }
         true
     }
 
-    pub(super) fn share_permit(&self, destination: NodeId) {
-        if self.get_serving_permit() == ServingPermit::Granted {
-            self.send_ownership_message(destination, self.build_permit_message());
-        }
-    }
-
-    pub(super) fn build_permit_message(&self) -> OwnershipMessage {
-        OwnershipMessage::Permit(self.fences.get_group_epochs())
+    /// Without `run_id`, the permit applies to any run.
+    pub(super) fn build_permit_message(&self, run_id: Option<RunId>) -> OwnershipMessage {
+        OwnershipMessage::Permit(self.fences.get_group_epochs(), run_id)
     }
 }
 
 impl OwnershipService {
+    /// A second process of `destination` would pass the permit to the other copies of the cluster's nodes.
+    pub(super) fn share_permit(&self, destination: NodeId, run_id: RunId) {
+        if self.ownership.get_serving_permit() == ServingPermit::Granted
+            && !self.shared.incumbents.has_other_incumbent(destination, run_id)
+        {
+            self.ownership
+                .send_ownership_message(destination, self.ownership.build_permit_message(Some(run_id)));
+        }
+    }
+
     /// Grants the permit for `cluster resume`. Returns false if the bucket shows another copy of the cluster or an
     /// outdated directory, or if it answers here while a directory check is still pending.
     pub(crate) async fn resume_serving(&self) -> bool {
@@ -162,7 +170,10 @@ impl OwnershipService {
                     (self.cluster.collect_replication_peers(), self.node.addresses.list_nodes());
                 peers.insert(members[self.node.generate_random_number() as usize % members.len()]);
                 peers.into_iter().for_each(|peer| {
-                    self.ownership.send_ownership_message(peer, OwnershipMessage::PermitRequest)
+                    self.ownership.send_ownership_message(
+                        peer,
+                        OwnershipMessage::PermitRequest(self.node.environment.run_id),
+                    )
                 });
             }
             sleep(RETRY_INTERVAL).await;

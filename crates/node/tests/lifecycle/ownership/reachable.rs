@@ -1,4 +1,4 @@
-//! Copies that have received the announcements of their running original, and then split off.
+//! Copies that have been in contact with their running original, and then split off.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,18 +9,30 @@ use tailwater_tiering::{Ownership, format_object_path};
 use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
+use super::undetected::append_text;
 use super::{STREAM_COUNT, copy_machines, wait_for_ownership};
 use crate::cluster::{Launcher, Process, run_test};
 use crate::create_streams;
 use crate::restore::copy_objects;
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Contact {
+    /// Two copies in turn receive the messages for their originals.
+    Announcements,
+    /// The copy of node 3 exchanges messages with the original of node 1.
+    BesideRunningNode,
+    /// The same, after the original of node 3 has stopped.
+    ReplacesStoppedNode,
+}
+
 /// Returns the originals, their view of the store, and copies whose links are still cut.
-pub async fn start_copies_that_hear_originals(
+pub async fn start_copies_with_contact(
     launcher: &mut Launcher,
+    contact: Contact,
 ) -> (Vec<Process>, Arc<FaultyStore>, Vec<Process>) {
     let store = connect_faulty_store(launcher);
-    let (machines, originals) = launcher.create_cluster().await;
+    let (machines, mut originals) = launcher.create_cluster().await;
     create_streams(&originals[0], 0..STREAM_COUNT).await;
     wait_until_trimmed(&originals).await;
     sleep(Duration::from_secs(6)).await;
@@ -32,31 +44,69 @@ pub async fn start_copies_that_hear_originals(
     let links = (1..=3).flat_map(|source| (1..=3).map(move |destination| (source, destination)));
     launcher.add_faults(|faults| faults.cut_links.extend(links));
     let copies = launcher.start_nodes(&copy_machines(&machines));
-    for index in (0..3).filter(|&index| Some(index as u32 + 1) != status.coordinator) {
-        original_network.route_address(&copies[index]);
-        wait_for_ownership(&copies[index..=index], Ownership::Owner).await;
-        originals[index].claim_address();
-        sleep(Duration::from_secs(3)).await;
+    if contact == Contact::Announcements {
+        for index in (0..3).filter(|&index| Some(index as u32 + 1) != status.coordinator) {
+            original_network.route_address(&copies[index]);
+            wait_for_ownership(&copies[index..=index], Ownership::Owner).await;
+            originals[index].claim_address();
+            sleep(Duration::from_secs(3)).await;
+        }
+        return (originals, store, copies);
+    }
+    if contact == Contact::ReplacesStoppedNode {
+        originals.pop();
+    }
+    sleep(Duration::from_secs(2)).await;
+    launcher.network.route_address(&originals[0]);
+    launcher.add_faults(|faults| faults.cut_links.retain(|&link| link != (3, 1)));
+    original_network.route_address(&copies[2]);
+    sleep(Duration::from_secs(1)).await;
+    copies[0].claim_address();
+    originals.iter().for_each(Process::claim_address);
+    if contact == Contact::ReplacesStoppedNode {
+        let copy_network = std::mem::replace(&mut launcher.network, original_network);
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3)]));
+        launcher.network = copy_network;
     }
     (originals, store, copies)
 }
 
 #[test]
 fn delete_nothing_in_copy_that_has_heard_its_original() {
-    run_test(async |mut launcher| {
-        let (originals, store, copies) = start_copies_that_hear_originals(&mut launcher).await;
-        // These stand for uploads of the original that no heartbeat reports yet.
-        let cluster_id = originals[0].node.get_descriptor().unwrap().cluster_id;
-        for group in (0..8).map(GroupId) {
-            let path =
-                format_object_path(cluster_id, group, ObjectKey { epoch: 0, term: Term(1), attempt: 0 });
-            launcher.object_store.put(&path, "".into()).await.unwrap();
-        }
-        let objects = copy_objects(&launcher, 0).await;
-        store.state.lock().list_latency = Duration::from_millis(900);
-        launcher.clear_faults();
-        wait_for_ownership(&copies, Ownership::Contested).await;
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(Vec::from_iter(copy_objects(&launcher, 0).await.keys()), Vec::from_iter(objects.keys()));
-    });
+    for (contact, expected) in [
+        (Contact::Announcements, Ownership::Superseded),
+        (Contact::ReplacesStoppedNode, Ownership::Contested),
+    ] {
+        run_test(async |mut launcher| {
+            let (originals, store, copies) = start_copies_with_contact(&mut launcher, contact).await;
+            // These stand for uploads of the original that no heartbeat reports yet.
+            let cluster_id = originals[0].node.get_descriptor().unwrap().cluster_id;
+            for group in (0..8).map(GroupId) {
+                let path =
+                    format_object_path(cluster_id, group, ObjectKey { epoch: 0, term: Term(1), attempt: 0 });
+                launcher.object_store.put(&path, "".into()).await.unwrap();
+            }
+            let objects = copy_objects(&launcher, 0).await;
+            store.state.lock().list_latency = Duration::from_millis(900);
+            launcher.clear_faults();
+            wait_for_ownership(&copies, expected).await;
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(
+                Vec::from_iter(copy_objects(&launcher, 0).await.keys()),
+                Vec::from_iter(objects.keys())
+            );
+        });
+    }
+}
+
+#[test]
+fn refuse_appends_on_copy_that_has_heard_its_original() {
+    for contact in [Contact::Announcements, Contact::BesideRunningNode] {
+        run_test(async |mut launcher| {
+            let (originals, _, copies) = start_copies_with_contact(&mut launcher, contact).await;
+            append_text(&originals[0], "new").await.unwrap();
+            launcher.clear_faults();
+            assert_eq!(append_text(&copies[0], "old").await, None, "{contact:?}");
+        });
+    }
 }

@@ -7,7 +7,7 @@ use tailwater_types::{OffsetToken, Operation, Outcome, ReadRequest, ReadStart};
 use tokio::time::{sleep, timeout};
 
 use super::memory_snapshots::{SHORT_GC_INTERVAL, resume_memory_snapshot};
-use super::reachable::start_copies_that_hear_originals;
+use super::reachable::{Contact, start_copies_with_contact};
 use super::{
     STREAM_COUNT, copy_machines, create_cluster_without_heartbeats, create_tiered_cluster, wait_for_ownership,
 };
@@ -20,7 +20,7 @@ use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
 /// Returns the end of the append if it is acknowledged.
-async fn append_text(process: &Process, text: &'static str) -> Option<OffsetToken> {
+pub async fn append_text(process: &Process, text: &'static str) -> Option<OffsetToken> {
     match process.wait_for_router().await.submit_write(build_name(0), build_append(text)).await {
         Ok(Outcome::Appended(acknowledgement)) => Some(acknowledgement.end),
         _ => None,
@@ -57,9 +57,10 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
 
 #[test]
 #[should_panic(expected = "an offset has two values")]
-fn refuse_appends_on_copy_that_has_heard_its_original() {
+fn refuse_appends_on_copy_that_has_replaced_stopped_node_of_original() {
     run_test(async |mut launcher| {
-        let (originals, _, copies) = start_copies_that_hear_originals(&mut launcher).await;
+        let (originals, _, copies) =
+            start_copies_with_contact(&mut launcher, Contact::ReplacesStoppedNode).await;
         let end = append_text(&originals[0], "new").await.unwrap();
         launcher.clear_faults();
         assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
