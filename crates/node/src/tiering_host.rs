@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{
-    GroupEpochs, LedGroup, Ownership, ProposalResult, RequestError, TieringHost, WriteAccess,
+    BranchId, GroupEpochs, LedGroup, Ownership, ProposalResult, RequestError, TieringHost, WriteAccess,
 };
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
@@ -133,6 +133,10 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     async fn verify_access(&self, access: WriteAccess) -> Result<bool, RequestError> {
         self.ownership_service.verify_access(access).await
+    }
+
+    fn get_branch_id(&self) -> Option<BranchId> {
+        self.ownership.get_branch_id()
     }
 
     fn is_bucket_suspected(&self) -> bool {

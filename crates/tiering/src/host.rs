@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailwater_streams::{Command, GroupTime, TieringStatus};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term};
 
-use crate::{GroupEpochs, RequestError};
+use crate::{BranchId, GroupEpochs, RequestError};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -56,6 +56,11 @@ pub trait TieringHost {
     /// Returns whether the bucket's heartbeats still allow `access`, according to a request that starts now.
     fn verify_access(&self, _access: WriteAccess) -> impl Future<Output = Result<bool, RequestError>> {
         async { Ok(true) }
+    }
+
+    /// Returns the branch that the coordinator has announced last.
+    fn get_branch_id(&self) -> Option<BranchId> {
+        None
     }
 
     /// Returns whether the bucket may be rolled back, so that its objects can vanish with the return of its latest state.

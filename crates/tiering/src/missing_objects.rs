@@ -213,6 +213,11 @@ async fn repair_object(
         // The lost voters' reference list calls the object an orphan. The sweep's pass replaces that list.
         context.request_sweep();
     }
+    if let Some(branch_id) = host.get_branch_id()
+        && context.restore_run_record(object.key, branch_id).await.is_err()
+    {
+        return Some(ObjectState::Missing);
+    }
     context.bucket.put_metadata(&path, bytes.into()).await.is_err().then_some(ObjectState::Missing)
 }
 

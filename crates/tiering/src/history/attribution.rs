@@ -21,6 +21,11 @@ fn build_record_path(cluster_id: ClusterId, first_attempt: u64, branch_id: Branc
     build_prefix(cluster_id).join(format!("{first_attempt:016x}-{branch_id}"))
 }
 
+/// Replaces the unknown first attempt of the run of `key`. It is lower, so the run's own record takes precedence.
+fn get_substitute_attempt(key: ObjectKey) -> u64 {
+    key.attempt - key.attempt % MAX_ATTEMPTS_PER_RUN
+}
+
 /// Returns the first attempt number and the branch of each run record.
 pub(super) async fn list_run_records(bucket: &Bucket) -> Result<Vec<(u64, BranchId)>, RequestError> {
     let parse_path = |path: &Path| {
@@ -35,6 +40,28 @@ impl TieringContext {
     /// Records that this process run, with all its past and future uploads, is part of `branch_id`.
     pub async fn put_run_record(&self, branch_id: BranchId) -> Result<(), RequestError> {
         let path = build_record_path(self.bucket.cluster_id, self.bucket.first_attempt, branch_id);
+        self.bucket.put_metadata(&path, Vec::new()).await
+    }
+
+    /// Returns whether the bucket has the result of [`Self::put_run_record`], which a rollback can remove.
+    pub async fn has_run_record(&self, branch_id: BranchId) -> Result<bool, RequestError> {
+        self.bucket
+            .has_path(&build_record_path(self.bucket.cluster_id, self.bucket.first_attempt, branch_id))
+            .await
+    }
+
+    /// Attributes the committed `key` to `branch_id` if the bucket has lost the record of its run.
+    pub(crate) async fn restore_run_record(
+        &self,
+        key: ObjectKey,
+        branch_id: BranchId,
+    ) -> Result<(), RequestError> {
+        let first_attempts = list_run_records(&self.bucket).await?.into_iter().map(|(attempt, _)| attempt);
+        let mut distances = first_attempts.chain([0]).filter_map(|attempt| key.attempt.checked_sub(attempt));
+        if distances.any(|distance| distance < MAX_ATTEMPTS_PER_RUN) {
+            return Ok(());
+        }
+        let path = build_record_path(self.bucket.cluster_id, get_substitute_attempt(key), branch_id);
         self.bucket.put_metadata(&path, Vec::new()).await
     }
 }
@@ -142,7 +169,7 @@ impl Attribution {
     pub fn build_missing_record_path(&self, key: ObjectKey) -> Path {
         let first_attempt = match self.origins.range(..=key.attempt).next_back() {
             Some((&first_attempt, _)) if key.attempt - first_attempt < MAX_ATTEMPTS_PER_RUN => first_attempt,
-            _ => key.attempt - key.attempt % MAX_ATTEMPTS_PER_RUN,
+            _ => get_substitute_attempt(key),
         };
         let branch_id = self.branch.as_ref().map(|branch| branch.get_id()).unwrap_or_default();
         build_record_path(self.cluster_id, first_attempt, branch_id)

@@ -14,6 +14,7 @@ impl OwnershipService {
         let records = OwnerRecords::new(tiering);
         let mut found_heartbeats = Vec::<Heartbeat>::new();
         let (mut recorded_branch_id, mut saved_heartbeat) = (None, None);
+        let mut checked_heartbeat = None;
         loop {
             state.heartbeat_announced.notified().await;
             let Some((coordinator, heartbeat, branch_id)) = state.knowledge.lock().announced_heartbeat else {
@@ -25,6 +26,17 @@ impl OwnershipService {
             });
             if is_confirmed && saved_heartbeat.replace(heartbeat) != Some(heartbeat) {
                 self.binding.save_heartbeat(heartbeat).await;
+            }
+            // A rollback that has been accepted, or that no heartbeat shows, can have removed the record.
+            if let Some(recorded) = recorded_branch_id.filter(|_| checked_heartbeat != Some(heartbeat)) {
+                match tiering.has_run_record(recorded).await {
+                    Ok(true) => checked_heartbeat = Some(heartbeat),
+                    Ok(false) => {
+                        recorded_branch_id = None;
+                        found_heartbeats.clear();
+                    }
+                    Err(_) => {}
+                }
             }
             found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);
             if found_heartbeats.len() == CHECKS_PER_SESSION

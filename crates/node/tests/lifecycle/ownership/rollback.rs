@@ -14,8 +14,8 @@ use tokio::time::sleep;
 use super::{STREAM_COUNT, assert_no_answer, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::membership::grow_cluster;
-use crate::restore::{copy_objects, enable_frequent_erasure};
-use crate::restore_branches::append_and_upload;
+use crate::restore::{UPLOAD_DELAY, copy_objects, enable_frequent_erasure};
+use crate::restore_branches::{append_and_upload, run_restore};
 use crate::store_binding::{connect_faulty_store, copy_bucket, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
@@ -200,6 +200,47 @@ fn upload_to_rolled_back_bucket_after_operator_accepts_loss() {
             wait_for_ownership(&processes, Ownership::Owner).await;
             create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
             wait_until_trimmed(&processes).await;
+        });
+    }
+}
+
+/// Returns `earlier_state` to the bucket, accepts that, and waits for the uploads of `indexes`.
+async fn accept_rollback(
+    launcher: &Launcher,
+    processes: &[Process],
+    earlier_state: &InMemory,
+    indexes: std::ops::Range<usize>,
+) {
+    replace_bucket(launcher, earlier_state).await;
+    wait_for_ownership(processes, Ownership::RolledBack).await;
+    assert!(processes[0].node.claim_bucket());
+    wait_for_ownership(processes, Ownership::Owner).await;
+    create_streams(&processes[0], indexes).await;
+    sleep(2 * UPLOAD_DELAY).await;
+}
+
+/// The bucket loses the records of the current runs, and of ended ones whose objects the leaders upload again.
+#[test]
+fn restore_uploads_of_runs_whose_records_were_rolled_back() {
+    for old_stream_count in [0, STREAM_COUNT] {
+        run_test(async |mut launcher| {
+            launcher.hot_retention = Duration::from_secs(600);
+            let (machines, mut processes) = launcher.create_cluster().await;
+            let earlier_state = launcher.object_store.fork();
+            for indexes in [0..old_stream_count, 0..0] {
+                for (id, machine) in (1..).zip(&machines) {
+                    processes.remove(0);
+                    processes.push(launcher.start_node(id, machine).unwrap());
+                    sleep(Duration::from_secs(3)).await;
+                }
+                create_streams(&processes[0], indexes).await;
+                sleep(UPLOAD_DELAY).await;
+            }
+            accept_rollback(&launcher, &processes, &earlier_state, old_stream_count..2 * STREAM_COUNT).await;
+            drop(processes);
+            let restored = run_restore(&mut launcher, Default::default()).await.unwrap();
+            assert_eq!(restored[0].node.get_cluster_status().await.restore_errors, Default::default());
+            check_streams(&restored[0], 2 * STREAM_COUNT).await;
         });
     }
 }
