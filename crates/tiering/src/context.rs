@@ -116,6 +116,8 @@ pub struct TieringContext {
     pub(crate) missing_objects: MissingObjects,
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
+    /// The calls of [`Self::record_rollback`].
+    pub(crate) rollback_count: AtomicU32,
     pub(crate) next_warning: Mutex<Option<Instant>>,
     pub(crate) upload_window: UploadWindow,
     pub(crate) is_disk_full: AtomicBool,
@@ -149,6 +151,7 @@ impl TieringContext {
             missing_objects: MissingObjects::default(),
             peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,
+            rollback_count: AtomicU32::new(0),
             next_warning,
             accepted_epoch: AtomicU32::new(0),
         })
@@ -214,6 +217,11 @@ impl TieringContext {
     /// Makes the idle led groups sweep their whole prefix now.
     pub fn request_sweep(&self) {
         self.sweep_requested.notify_waiters();
+    }
+
+    /// Makes the led groups read their reference lists again, because the bucket may have lost them.
+    pub fn record_rollback(&self) {
+        self.rollback_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns the epochs of the clusters that this one was restored from. An operator sees each epoch of this

@@ -7,6 +7,7 @@
 //! The list also tells the gaps that erasure leaves from missing objects.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,8 @@ impl ReferenceList {
 pub(super) struct GapCursor {
     manifest_version: Option<u64>,
     published_gaps: Option<Vec<Range<SegmentId>>>,
+    /// The other fields are outdated once the node's count differs.
+    rollback_count: u32,
 }
 
 fn build_prefix(bucket: &Bucket, group: GroupId) -> Path {
@@ -115,6 +118,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     /// Publishes a list unless the last one has the checkpoint's gaps. Must precede the deletion of queued objects.
     pub(super) async fn publish_gaps(&self, cursor: &mut GapCursor) -> Result<()> {
+        let rollback_count = self.context.rollback_count.load(Ordering::Relaxed);
+        if cursor.rollback_count != rollback_count {
+            *cursor = GapCursor { rollback_count, ..GapCursor::default() };
+        }
         let manifest_version = Some(self.wait_for_inherited_manifest().await.manifest_version);
         let is_unused = self.context.replicas.open_view(self.led_group.group).get_header().is_none();
         if is_unused || cursor.manifest_version == manifest_version || self.get_header().restore.is_partial()
@@ -138,7 +145,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if cursor.published_gaps.as_ref().is_some_and(|published_gaps| *published_gaps != gaps) {
             self.publish_references(WriteAccess::Delete).await?;
         }
-        *cursor = GapCursor { manifest_version, published_gaps: Some(gaps) };
+        *cursor = GapCursor { manifest_version, published_gaps: Some(gaps), rollback_count };
         Ok(())
     }
 

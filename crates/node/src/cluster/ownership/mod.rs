@@ -349,7 +349,11 @@ impl OwnershipService {
             }
             OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
-            OwnershipMessage::Claimed => knowledge.lock().has_discarded_copies = true,
+            OwnershipMessage::Claimed => {
+                knowledge.lock().has_discarded_copies = true;
+                // This node may have missed the announcement of a rollback.
+                self.tiering.record_rollback();
+            }
             OwnershipMessage::PermitRequest(run_id) => self.share_permit(source, run_id),
             OwnershipMessage::Permit(group_epochs, run_id) => {
                 self.ownership.fences.fence_replicas(&group_epochs);
@@ -378,6 +382,9 @@ impl OwnershipService {
             match ownership.describe_restriction() {
                 Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
                 None => tracing::info!("the cluster owns its prefix in the bucket"),
+            }
+            if previous.is_some_and(|(previous, _)| previous.ownership == Ownership::RolledBack) {
+                self.tiering.record_rollback();
             }
             // The objects of a discarded copy can hold erased bytes.
             if previous.is_some() && ownership == Ownership::Owner {

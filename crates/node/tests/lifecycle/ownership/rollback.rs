@@ -11,10 +11,12 @@ use tailwater_tiering::Ownership;
 use tailwater_types::{ReadRequest, ReadStart};
 use tokio::time::sleep;
 
-use super::{STREAM_COUNT, assert_no_answer, wait_for_ownership};
+use super::{STREAM_COUNT, assert_no_answer, create_tiered_cluster, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::membership::grow_cluster;
-use crate::restore::{UPLOAD_DELAY, copy_objects, enable_frequent_erasure};
+use crate::restore::{
+    UPLOAD_DELAY, check_streams_absent, copy_objects, enable_frequent_erasure, erase_streams,
+};
 use crate::restore_branches::{append_and_upload, run_restore};
 use crate::store_binding::{connect_faulty_store, copy_bucket, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
@@ -243,6 +245,20 @@ fn restore_uploads_of_runs_whose_records_were_rolled_back() {
             check_streams(&restored[0], 2 * STREAM_COUNT).await;
         });
     }
+}
+
+#[test]
+fn restore_erased_group_whose_reference_list_was_rolled_back() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = create_tiered_cluster(&mut launcher).await;
+        let earlier_state = launcher.object_store.fork();
+        erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        accept_rollback(&launcher, &processes, &earlier_state, STREAM_COUNT..2 * STREAM_COUNT).await;
+        drop(processes);
+        let restored = run_restore(&mut launcher, Default::default()).await.unwrap();
+        assert_eq!(restored[0].node.get_cluster_status().await.restore_errors, Default::default());
+        check_streams_absent(&restored[0], STREAM_COUNT).await;
+    });
 }
 
 /// No heartbeat reports a merge, so only the missing object shows this rollback.
