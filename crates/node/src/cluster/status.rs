@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
-use tailwater_tiering::Ownership;
+use tailwater_tiering::{Heartbeat, Ownership};
 use tailwater_types::{ClusterId, GroupId, NodeId};
 
 use super::ownership::PENDING_PERMIT_REMEDY;
@@ -87,6 +87,9 @@ pub struct ClusterStatus {
     pub unknown_group_ids: Vec<u32>,
     /// The cluster's relation to its prefix in the bucket. Absent until a coordinator has checked it.
     pub bucket_ownership: Option<Ownership>,
+    /// Identifies the last `cluster claim-bucket` that has succeeded since the answering node started.
+    #[serde(default)]
+    pub last_claim: Option<String>,
     /// Committed objects that the bucket is known to lack. There may be more.
     #[serde(default)]
     pub missing_objects: usize,
@@ -316,6 +319,7 @@ impl StatusCollector {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
+            last_claim: self.ownership.get_last_claim().map(Heartbeat::format_name),
             remedies,
             nodes,
         }

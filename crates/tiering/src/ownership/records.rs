@@ -30,7 +30,8 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    fn format_name(self) -> String {
+    /// Returns the last part of the object's key.
+    pub fn format_name(self) -> String {
         format!("{:08x}-{:016x}-{:016x}", self.epoch, self.sequence, self.session_id.0)
     }
 

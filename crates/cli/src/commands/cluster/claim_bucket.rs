@@ -13,14 +13,21 @@ use crate::progress::Progress;
 /// Covers the challenge of the other copy, which a slow store extends.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A cluster that was the owner at the time of `earlier` stays so during the claim.
+fn has_claim_succeeded(earlier: &ClusterStatus, status: &ClusterStatus) -> bool {
+    status.bucket_ownership == Some(Ownership::Owner)
+        && (earlier.bucket_ownership.is_some_and(|ownership| ownership != Ownership::Owner)
+            || (status.last_claim.is_some() && status.last_claim != earlier.last_claim))
+}
+
 impl ClusterClient {
     pub(super) fn claim_bucket(&self, accepts_loss: bool) -> anyhow::Result<ClusterStatus> {
         let url = format!("{}/claim-bucket", self.base_url);
         let (mut start_time, mut progress, mut coordinator) = (Instant::now(), Progress::start(), None);
-        let mut last_result = Ok(());
+        let (mut last_result, mut status_at_claim) = (Ok(()), None);
         while start_time.elapsed() < CLAIM_TIMEOUT {
             let status = self.get_status()?;
-            if status.bucket_ownership == Some(Ownership::Owner) {
+            if status_at_claim.as_ref().is_some_and(|earlier| has_claim_succeeded(earlier, &status)) {
                 return Ok(status);
             }
             // Only the coordinator's memory holds a claim.
@@ -37,6 +44,7 @@ impl ClusterClient {
                 match last_result {
                     Ok(()) => {
                         coordinator = status.coordinator;
+                        status_at_claim.get_or_insert(status);
                         // The claim starts after the listing of the objects.
                         start_time += request_time.elapsed();
                     }

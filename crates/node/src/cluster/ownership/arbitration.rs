@@ -285,7 +285,7 @@ impl Arbitration<'_> {
                 self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
                 self.announce_ownership(build_result(ownership), &lineage);
                 if is_claiming && ownership != Ownership::Contested {
-                    service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed);
+                    service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed(heartbeat));
                 }
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&lineage, &self.records.list_records().await?);

@@ -66,8 +66,8 @@ pub(super) enum OwnershipMessage {
     Running(OwnerSessionId),
     /// To the coordinator, for `cluster claim-bucket`.
     Claim,
-    /// From the coordinator, after that command has succeeded.
-    Claimed,
+    /// From the coordinator, after that command has succeeded with this heartbeat.
+    Claimed(Heartbeat),
     /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
     PermitRequest(RunId),
     /// With the sender's [`RecoveryFences`]. An answer applies only to the run that has asked, not to a copy of it.
@@ -98,8 +98,8 @@ struct OwnershipKnowledge {
     permit: ServingPermit,
     /// When the claim arrived that the next check handles.
     claim_time: Option<Instant>,
-    /// Whether a claim has succeeded during this run.
-    has_discarded_copies: bool,
+    /// The heartbeat of the last claim that has succeeded during this run.
+    last_claim: Option<Heartbeat>,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
     /// Absent until this run has had a permit, or an answer of the bucket.
@@ -186,7 +186,12 @@ impl BucketOwnership {
 
     /// Returns whether `cluster claim-bucket` has succeeded during this run.
     pub(crate) fn has_discarded_copies(&self) -> bool {
-        self.knowledge.lock().has_discarded_copies
+        self.get_last_claim().is_some()
+    }
+
+    /// Returns the heartbeat with which it has last succeeded.
+    pub(crate) fn get_last_claim(&self) -> Option<Heartbeat> {
+        self.knowledge.lock().last_claim
     }
 
     /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
@@ -349,8 +354,8 @@ impl OwnershipService {
             }
             OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
-            OwnershipMessage::Claimed => {
-                knowledge.lock().has_discarded_copies = true;
+            OwnershipMessage::Claimed(heartbeat) => {
+                knowledge.lock().last_claim = Some(heartbeat);
                 // This node may have missed the announcement of a rollback.
                 self.tiering.record_rollback();
             }
