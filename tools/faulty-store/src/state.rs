@@ -34,6 +34,8 @@ pub struct StoreState {
     pub max_get_bytes: Option<u64>,
     /// A GET whose path contains this text fails.
     pub unreadable_path: Option<&'static str>,
+    /// A HEAD whose path contains this text fails.
+    pub failed_head_path: Option<&'static str>,
     /// The GETs that `max_get_bytes` and `unreadable_path` select never finish, instead of failing.
     pub stalls_unreadable_gets: bool,
     /// The rate of a link that concurrent PUTs share equally.

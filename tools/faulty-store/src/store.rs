@@ -122,8 +122,9 @@ impl ObjectStore for FaultyStore {
         self.state.lock().get_count += usize::from(!options.head);
         self.observer.as_ref().inspect(|observer| observer.record_get(path));
         let (path, is_head) = (path.clone(), options.head);
-        let is_unreadable =
-            !is_head && self.state.lock().unreadable_path.is_some_and(|text| path.as_ref().contains(text));
+        let failed_path =
+            if is_head { self.state.lock().failed_head_path } else { self.state.lock().unreadable_path };
+        let is_unreadable = failed_path.is_some_and(|text| path.as_ref().contains(text));
         let get = |store: Self| async move { store.objects.get_opts(&path, options).await };
         let mut result = self.send_request(RequestKind::Get, get).await?;
         let max_bytes = self.state.lock().max_get_bytes.filter(|_| !is_head);

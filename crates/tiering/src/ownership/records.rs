@@ -122,7 +122,8 @@ impl<'a> OwnerRecords<'a> {
 
     /// Returns `expected` if the bucket has it, and otherwise its last heartbeat.
     pub async fn find_heartbeat(&self, expected: Heartbeat) -> Result<Option<Heartbeat>, RequestError> {
-        if self.0.has_path(&self.build_heartbeat_path(expected)).await? {
+        // The name suffices, so an unreadable object is left to the listing.
+        if matches!(self.0.has_path(&self.build_heartbeat_path(expected)).await, Ok(true)) {
             return Ok(Some(expected));
         }
         let list_last = async || Ok(self.list_records().await?.heartbeats.into_iter().max());

@@ -261,6 +261,17 @@ fn restore_erased_group_whose_reference_list_was_rolled_back() {
     });
 }
 
+#[test]
+fn upload_while_heartbeat_is_unreadable() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = create_tiered_cluster(&mut launcher).await;
+        store.state.lock().failed_head_path = Some("/owners/");
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        tokio::time::timeout(Duration::from_secs(20), wait_until_trimmed(&processes)).await.unwrap();
+    });
+}
+
 /// No heartbeat reports a merge, so only the missing object shows this rollback.
 #[test]
 fn keep_inputs_of_merge_that_running_cluster_has_lost() {
