@@ -406,10 +406,10 @@ impl PositionPublisher {
         loop {
             sleep(POLL_INTERVAL).await;
             let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
-            let is_voting = (position.sequence > published.0
-                || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
+            let is_idle = published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL;
+            let is_voting = (position.sequence > published.0 || is_idle)
                 && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
-                && self.is_voting().await;
+                && (self.is_voting().await || (is_idle && self.is_unused_member().await));
             if !std::mem::replace(&mut was_voting, is_voting) || !is_voting {
                 continue;
             }
@@ -459,6 +459,15 @@ impl PositionPublisher {
                 tracing::warn!("cannot publish the last WAL position");
             }
         }
+    }
+
+    /// Returns whether this node is active and has no replica. Without a coordinator, its map may be a backup's.
+    async fn is_unused_member(&self) -> bool {
+        let (cluster, node) = (&self.position_records.cluster, self.node.config.node_id);
+        self.node.workers.list_group_statuses().await.is_empty()
+            && cluster.find_coordinator().is_some()
+            && cluster.get_map().get_member_state(node) == MemberState::Active
+            && !cluster.get_map().list_used_nodes().contains(&node)
     }
 
     /// A drained node counts too, so that its position reveals the copies that still have replicas.

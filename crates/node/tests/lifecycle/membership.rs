@@ -243,6 +243,24 @@ fn delete_leftover_position_of_drained_node() {
     });
 }
 
+#[test]
+fn replace_leftover_positions_of_active_node_without_replicas() {
+    run_test(async |mut launcher| {
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0].node.initialize_cluster(1, Some(1)).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let used_nodes = processes[0].node.get_cluster_map().unwrap().list_used_nodes();
+        let node = (1..=3).map(NodeId).find(|node| !used_nodes.contains(node)).unwrap();
+        let prefix = format!("{}/positions/{node}", processes[0].node.get_descriptor().unwrap().cluster_id);
+        for run_id in [98, 99] {
+            let path = format!("{prefix}/{run_id:016x}-{:016x}-0-0", 0);
+            launcher.object_store.put(&path.into(), "".into()).await.unwrap();
+        }
+        wait_until(async || launcher.object_store.list(Some(&prefix.as_str().into())).count().await == 1)
+            .await;
+    });
+}
+
 /// Removes node 4 of four. Its process keeps running.
 async fn remove_node_4(launcher: &mut Launcher) -> (Machine, BTreeMap<u32, Process>) {
     let (machines, processes) = grow_cluster(launcher, 4).await;
