@@ -113,12 +113,25 @@ pub(crate) fn open_object_store(
     Ok(build_store_with_resolver(&config, Arc::new(crate::transport::StoreResolver))?)
 }
 
-/// Returns whether `store_url` names a directory on another device than `data_directory`.
+/// Returns whether `store_url` names a directory that does not use the free space of `data_directory`.
 pub(crate) fn is_on_other_file_system(store_url: &str, data_directory: &Path) -> bool {
-    let find_device = |path: &Path| Some(std::os::unix::fs::MetadataExt::dev(&path.metadata().ok()?));
     let url = url::Url::parse(store_url).ok().filter(|url| url.scheme() == "file");
-    let store_device = url.and_then(|url| find_device(&url.to_file_path().ok()?));
-    store_device.zip(find_device(data_directory)).is_some_and(|(store_device, device)| store_device != device)
+    let store_directory = url.and_then(|url| url.to_file_path().ok());
+    store_directory.is_some_and(|directory| matches!(has_shared_space(&directory, data_directory), Ok(false)))
+}
+
+/// Overlay mounts, subvolumes and datasets have devices of their own, but report the free space of their pool.
+fn has_shared_space(left: &Path, right: &Path) -> rustix::io::Result<bool> {
+    /// A write between the two measurements of a sample makes them differ.
+    const SAMPLE_COUNT: usize = 100;
+    let measure_space =
+        |path| rustix::fs::statvfs(path).map(|usage| usage.f_bavail.saturating_mul(usage.f_frsize));
+    for _ in 0..SAMPLE_COUNT {
+        if measure_space(left)? == measure_space(right)? {
+            return Ok(true);
+        }
+    }
+    Ok(rustix::fs::stat(left)?.st_dev == rustix::fs::stat(right)?.st_dev)
 }
 
 fn read_wall_clock() -> UnixMillis {
@@ -136,5 +149,12 @@ mod tests {
         for (store_url, expected) in [("file:///dev", true), (own_url.as_str(), false), ("", false)] {
             assert_eq!(is_on_other_file_system(store_url, directory.path()), expected, "{store_url}");
         }
+    }
+
+    /// These two devices always report the same free space, as the subvolumes of one pool do.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn detect_shared_space_of_two_devices() {
+        assert!(!is_on_other_file_system("file:///proc", Path::new("/sys")));
     }
 }
