@@ -631,3 +631,10 @@ Not yet checked by somebody else.
 
 `deliver_report_of_delays_ahead_of_earlier_relayed_messages` used a ping as its numbered message. Since 7fe256e [pings have no number](bugs/large-append-fails-on-relayed-path.md),
 so it uses `SubscriptionsLost`, with the same assertion.
+
+## Copies that have heard their original
+
+Not yet checked by somebody else.
+
+The copies in `delete_nothing_in_copy_that_has_heard_its_original` [no longer get a permit](bugs/copy-gets-permit-beside-original.md), so they become `superseded` instead of `contested`. The test keeps that case and its
+comparison of the objects. A second case, in which a copy replaces a stopped node, still gets the permit and must become `contested`. It has also become the expected failure, and the old one is a regression test.
