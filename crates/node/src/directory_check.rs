@@ -4,6 +4,7 @@
 //! or are old copies themselves, only the bucket can. [`DirectoryState`] and [`VoteRestriction`] list the consequences.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,6 +72,24 @@ struct Comparison {
     has_own_record: bool,
 }
 
+/// The directory as this run found it.
+struct InitialDirectory {
+    generations: ReplicaGenerations,
+    /// Whether an earlier run has found it outdated, and not all replicas have rejoined since.
+    is_outdated: bool,
+}
+
+impl InitialDirectory {
+    /// Adds the replicas that `published` omits, unless this directory is the later one. Their groups have left the
+    /// node, and the later directory has no tombstone of them if it started empty.
+    fn add_omitted_replicas(&self, published: ReplicaGenerations) -> ReplicaGenerations {
+        let own = &self.generations;
+        let is_later = !self.is_outdated
+            && published.iter().any(|(group, generation)| own.get(group) > Some(generation));
+        if is_later { published } else { own.clone().into_iter().chain(published).collect() }
+    }
+}
+
 impl DirectoryCheck {
     pub(crate) fn new(
         joined: &JoinedNode,
@@ -98,8 +117,10 @@ impl DirectoryCheck {
     /// Returns once the directory is current, or no replica depends on that.
     pub(crate) async fn check_directory(&self) {
         let (mut state, mut restriction) = (DirectoryState::Unchecked, VoteRestriction::All);
+        let generations = self.position_records.list_own_generations().await;
+        let initial = InitialDirectory { generations, is_outdated: self.is_outdated() };
         // A check continues across polls, so that a slow store only delays it.
-        let mut check = pin!(self.run_check(Duration::ZERO));
+        let mut check = pin!(self.run_check(Duration::ZERO, &initial));
         let mut branch_ids = None;
         while let Some(groups) = self.set_state(state, &restriction).await {
             *self.suspected_replicas.lock() =
@@ -112,7 +133,7 @@ impl DirectoryCheck {
             };
             if let Ok(result) = timeout(max_duration, &mut check).await {
                 (state, restriction, branch_ids) = (result.0, result.1, Some(result.2));
-                check.set(self.run_check(POLL_INTERVAL));
+                check.set(self.run_check(POLL_INTERVAL, &initial));
             } else if state == DirectoryState::Unchecked {
                 state = if self.is_outdated() { DirectoryState::Outdated } else { DirectoryState::Unknown };
             }
@@ -136,18 +157,28 @@ impl DirectoryCheck {
     }
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
-    /// For sole voters, the first check also asks the node's witnesses.
-    async fn run_check(&self, delay: Duration) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
+    /// For sole voters and unverified replicas, the first check also asks the node's witnesses.
+    async fn run_check(
+        &self,
+        delay: Duration,
+        initial: &InitialDirectory,
+    ) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
         if self.node.is_initial_voter_of(&self.cluster.descriptor) {
             return (DirectoryState::Current, VoteRestriction::None, Vec::new());
         }
         let has_suspended_voter = self.progress.lock().1;
+        let asks_witnesses = has_suspended_voter
+            || !(self.is_outdated() || self.are_dependents_verified.load(Ordering::Relaxed));
         if !delay.is_zero() {
             sleep(delay).await;
-        } else if has_suspended_voter && self.check_witnesses().await {
+        } else if asks_witnesses && self.check_witnesses().await {
             self.run_history.save_outdated(&self.node, true).await;
         }
-        let Comparison { state, lacked_records: records, has_own_record } = self.find_state().await;
+        let Comparison { state, lacked_records: records, has_own_record } = tokio::select! {
+            biased;
+            comparison = self.find_state() => comparison,
+            never = self.poll_witnesses() => match never {},
+        };
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let restriction = match generations.ok().flatten() {
@@ -159,18 +190,19 @@ impl DirectoryCheck {
             Some(generations) if records.is_empty() || has_own_record => {
                 VoteRestriction::UpTo(generations.into())
             }
-            Some(generations) => VoteRestriction::UpTo(self.add_omitted_replicas(generations).await.into()),
+            Some(generations) => VoteRestriction::UpTo(initial.add_omitted_replicas(generations).into()),
             None => VoteRestriction::All,
         };
         (state, restriction, records.iter().map(|record| record.branch_id).collect())
     }
 
-    /// Adds the replicas that `published` omits, unless this directory has rejoined a group since. Their groups have
-    /// left the node, and the later directory has no tombstone of them if it started empty.
-    async fn add_omitted_replicas(&self, published: ReplicaGenerations) -> ReplicaGenerations {
-        let own = self.position_records.list_own_generations().await;
-        let has_rejoined = published.iter().any(|(group, generation)| own.get(group) > Some(generation));
-        if has_rejoined { published } else { own.into_iter().chain(published).collect() }
+    /// Collects the evidence against `cluster resume` while the bucket's first answer is outstanding.
+    async fn poll_witnesses(&self) -> Infallible {
+        while self.suspected_replicas.lock().is_none() {
+            sleep(POLL_INTERVAL).await;
+            self.check_witnesses().await;
+        }
+        std::future::pending().await
     }
 
     /// Returns [`SuspectedReplicas::groups`], or `None` if `state` applies to no replica.
@@ -179,7 +211,7 @@ impl DirectoryCheck {
         state: DirectoryState,
         restriction: &VoteRestriction,
     ) -> Option<BTreeSet<GroupId>> {
-        let is_waived = state == DirectoryState::Unknown && self.is_check_waived.load(Ordering::Relaxed);
+        let is_waived = state == DirectoryState::Unknown && self.is_waived();
         let restriction = if self.is_claimed() || is_waived { &VoteRestriction::None } else { restriction };
         let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
         let counts = self.node.workers.call_all(build_request).await;
@@ -232,6 +264,15 @@ impl DirectoryCheck {
     /// Returns whether a witness has shown that a later directory has voted in this cluster.
     pub(crate) fn is_refuted_by_witness(&self) -> bool {
         self.is_refuted_by_witness.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a witness refutes the directory, and a replica still waits for the bucket's first answer.
+    pub(crate) fn is_refuted_without_bucket(&self) -> bool {
+        self.is_refuted_by_witness() && self.suspected_replicas.lock().is_none()
+    }
+
+    fn is_waived(&self) -> bool {
+        self.is_check_waived.load(Ordering::Relaxed) && !self.is_refuted_by_witness()
     }
 
     /// Returns whether a heartbeat has superseded the cluster in this run, and it serves now because of a claim.
@@ -307,7 +348,7 @@ impl DirectoryCheck {
 
     pub(crate) async fn waive_check(&self) {
         self.is_check_waived.store(true, Ordering::Relaxed);
-        if self.progress.lock().0 == DirectoryState::Unknown {
+        if self.progress.lock().0 == DirectoryState::Unknown && self.is_waived() {
             self.set_state(DirectoryState::Unknown, &VoteRestriction::None).await;
         }
     }
@@ -326,6 +367,10 @@ impl DirectoryCheck {
             (DirectoryState::Outdated, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."
+            )),
+            (DirectoryState::Unknown, _) if self.is_refuted_by_witness() => Some(format!(
+                "A peer has heard node {id} on a later data directory, so `tailwater cluster resume` is refused. Start \
+                 it on its latest data, or wait for the object store."
             )),
             (DirectoryState::Unknown, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and only the bucket can show whether its directory is \

@@ -136,7 +136,8 @@ impl DiskTrust {
         }));
         if self.run_history.is_outdated() {
             causes.push(
-                "a start has found that another process claimed its clean stop or published a later position"
+                "a start has found that another process claimed its clean stop, or that the bucket or a peer has \
+                 heard of a later position"
                     .into(),
             );
         }

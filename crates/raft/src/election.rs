@@ -30,8 +30,10 @@ impl Election {
     }
 
     /// Counts only one suspected vote, which keeps a group available after one crash during an outage of the store.
-    fn has_trusted_quorum(&self, membership: &Membership) -> bool {
-        let suspected_voter = self.grants.iter().find(|grant| grant.is_suspected).map(|grant| grant.voter);
+    /// A candidate that has not known a leader since its own start may have missed the move of that voter.
+    fn has_trusted_quorum(&self, membership: &Membership, has_known_leader: bool) -> bool {
+        let suspected_grant = self.grants.iter().find(|grant| grant.is_suspected && has_known_leader);
+        let suspected_voter = suspected_grant.map(|grant| grant.voter);
         let is_counted = |grant: &Grant| {
             grant.rejoin.is_none_or(|rejoin| rejoin.is_trusted)
                 && (!grant.is_suspected || Some(grant.voter) == suspected_voter)
@@ -163,7 +165,8 @@ impl Replica {
         election.grants.push(grant);
         let membership = self.log.get_membership();
         let is_unanimous = election.is_won_unanimously(membership);
-        let is_won = is_unanimous || (is_counted && election.has_trusted_quorum(membership));
+        let is_won = is_unanimous
+            || (is_counted && election.has_trusted_quorum(membership, environment.has_known_leader()));
         if !is_won || election.get_grant(self.node).is_none() {
             return;
         }

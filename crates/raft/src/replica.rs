@@ -35,6 +35,11 @@ pub trait Environment {
         false
     }
 
+    /// Returns whether this replica has known a leader in this run. If not, its quorums count no suspected vote.
+    fn has_known_leader(&self) -> bool {
+        true
+    }
+
     /// Returns the size up to which an append holds more than one entry.
     fn get_max_append_bytes(&self) -> usize {
         DEFAULT_MAX_APPEND_BYTES

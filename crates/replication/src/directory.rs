@@ -3,7 +3,8 @@
 //! Those are the unverified ones, each *sole voter*, which is a quorum by itself, and the verified ones until they
 //! hear a leader. A freshness marker also verifies the old machine of a moved node, and a majority of those would
 //! elect a leader. So such a replica campaigns only on a current directory. It still votes while the bucket is silent,
-//! because a verified candidate's log shows whether it is superseded. That vote is marked as suspected.
+//! because a verified candidate's log shows whether it is superseded. That vote is marked as suspected, and counts
+//! only for a candidate that has known a leader in its own run.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

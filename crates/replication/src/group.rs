@@ -113,6 +113,7 @@ impl Context {
 pub(crate) struct ReplicaEnvironment<'a> {
     group: GroupId,
     is_leader_alive: bool,
+    has_known_leader: bool,
     context: &'a mut Context,
 }
 
@@ -134,6 +135,10 @@ impl Environment for ReplicaEnvironment<'_> {
         self.context.is_vote_suspected(self.group, hard_state)
     }
 
+    fn has_known_leader(&self) -> bool {
+        self.has_known_leader
+    }
+
     fn get_max_append_bytes(&self) -> usize {
         self.context.config.max_raft_append_bytes.unwrap_or(DEFAULT_MAX_APPEND_BYTES)
     }
@@ -152,6 +157,8 @@ pub(crate) struct Group {
     pub(crate) log_share: LogShare,
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) repair: Option<Box<Repair>>,
+    /// Whether the replica has led or followed in this run.
+    has_known_leader: bool,
 }
 
 impl Group {
@@ -169,6 +176,7 @@ impl Group {
             log_share: LogShare::default(),
             snapshot_fetch: SnapshotFetch::default(),
             repair: None,
+            has_known_leader: false,
         }
     }
 
@@ -179,8 +187,12 @@ impl Group {
         call: impl FnOnce(&mut Replica, &mut ReplicaEnvironment<'_>) -> T,
     ) -> T {
         let is_leader_alive = self.is_leader_alive(context.now);
-        let result =
-            call(&mut self.replica, &mut ReplicaEnvironment { group: self.id, is_leader_alive, context });
+        self.has_known_leader |= self.replica.get_leader().is_some();
+        let (group, has_known_leader) = (self.id, self.has_known_leader);
+        let result = call(
+            &mut self.replica,
+            &mut ReplicaEnvironment { group, is_leader_alive, has_known_leader, context },
+        );
         self.update_led_term(context);
         result
     }

@@ -197,9 +197,9 @@ async fn resume_cluster(server: &Server) -> AdminResponse {
         tracing::warn!("an operator has stated that the cluster is not an outdated copy");
         build_json(&json!({}))
     } else {
-        let message = "the bucket shows another copy of this cluster or an outdated data directory (see `tailwater \
-            cluster status`), or it answers this node while another one still waits for it; in that case, retry or \
-            send the command to that node";
+        let message = "the bucket shows another copy of this cluster, it or a peer shows an outdated data directory (see \
+            `tailwater cluster status`), or it answers this node while another one still waits for it; in that case, \
+            retry or send the command to that node";
         build_problem(409, "bucket_in_use", message)
     }
 }

@@ -401,7 +401,7 @@ fn elect_leaders_with_old_machine_of_one_moved_node() {
 }
 
 /// Node 4 leaves a group while node 2 is down, and then runs on an empty disk, whose position does not list that group.
-fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool) {
+fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool, keeps_other_nodes: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes) = grow_cluster(&mut launcher, 6).await;
         let node = processes[&1].node.clone();
@@ -414,7 +414,8 @@ fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool) {
         processes.insert(4, launcher.start_node(4, &Machine::default()).unwrap());
         if is_undrained {
             // With more nodes, node 4 gets only some of its groups back.
-            processes.extend((7..=9).map(|id| (id, launcher.start_node(id, &Machine::default()).unwrap())));
+            let ids = 7..=9 + u32::from(keeps_other_nodes);
+            processes.extend(ids.map(|id| (id, launcher.start_node(id, &Machine::default()).unwrap())));
             sleep(Duration::from_secs(10)).await;
             node.change_members(MemberChange::Undrain(vec![NodeId(4)])).await.unwrap();
         }
@@ -427,7 +428,15 @@ fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool) {
             .find(|(_, placement)| [2, 4].iter().all(|&id| placement.voters.contains(&NodeId(id))))
             .unwrap();
         let third_id = placement.voters.iter().find(|node| ![2, 4].contains(&node.0)).unwrap().0;
-        drop(processes);
+        // Node 4 can rejoin this group, none of whose voters can remove the old replicas of `group`.
+        let is_rejoinable = |voters: &[NodeId]| {
+            let is_disjoint = voters.iter().all(|node| !map.get_group(group).voters.contains(node));
+            voters.contains(&NodeId(4)) && !voters.contains(&NodeId(third_id)) && is_disjoint
+        };
+        let rejoinable = map.iter_groups().find(|(_, placement)| is_rejoinable(&placement.voters));
+        processes.retain(|&id, _| {
+            keeps_other_nodes && id != 4 && rejoinable.unwrap().1.voters.contains(&NodeId(id))
+        });
 
         let machines = [(third_id, &Machine::default()), (2, &machines[1]), (4, &backup)];
         let processes = machines.map(|(id, machine)| launcher.start_node(id, machine).unwrap());
@@ -444,12 +453,17 @@ fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool) {
 
 #[test]
 fn elect_no_leader_with_backup_of_node_that_was_drained_and_emptied() {
-    check_backup_of_replica_that_empty_disk_omits(false);
+    check_backup_of_replica_that_empty_disk_omits(false, false);
 }
 
 #[test]
 fn elect_no_leader_with_backup_of_replica_that_later_disk_never_had() {
-    check_backup_of_replica_that_empty_disk_omits(true);
+    check_backup_of_replica_that_empty_disk_omits(true, false);
+}
+
+#[test]
+fn elect_no_leader_with_omitted_replica_after_rejoin_of_another() {
+    check_backup_of_replica_that_empty_disk_omits(true, true);
 }
 
 /// The bucket still has the position of node 1's replaced disk when node 1 crashes beside the dead node 3.
@@ -476,5 +490,57 @@ fn vote_on_rebuilt_directory_after_failed_read_of_generations() {
         store.state.lock().unreadable_path = None;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
+/// No timeout tells a slow store from a failed one, but node 1 has heard the later positions of the nodes 2 and 3.
+#[test]
+fn refuse_resume_without_bucket_beside_backups_that_peer_refutes() {
+    for is_latest in [false, true] {
+        run_test(async |mut launcher| {
+            let store = crate::store_binding::connect_faulty_store(&mut launcher);
+            let (machines, mut processes) = launcher.create_cluster().await;
+            sleep(Duration::from_secs(5)).await;
+            let backups = copy_machines(&machines);
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_secs(1)).await;
+            processes.truncate(1);
+            store.state.lock().is_down = true;
+            let copies = if is_latest { copy_machines(&machines) } else { backups };
+            processes.extend([2, 3].map(|id| launcher.start_node(id, &copies[id as usize - 1]).unwrap()));
+            sleep(Duration::from_secs(3)).await;
+            assert_eq!(processes[0].node.resume_serving().await, is_latest);
+            sleep(Duration::from_secs(5)).await;
+            let status = processes[0].node.get_cluster_status().await;
+            assert_eq!(status.groups_available, if is_latest { 8 } else { 0 });
+            assert!(!status.remedies.concat().contains("run `tailwater cluster resume`"), "{status:?}");
+        });
+    }
+}
+
+/// All voters of a group start on copies that have their published positions. The other two nodes keep running.
+#[test]
+fn elect_no_leader_on_copies_of_all_voters_that_peers_refute() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        let map = processes[&1].node.get_cluster_map().unwrap();
+        let get_voters = |index| &map.get_group(build_name(index).get_group(8)).voters;
+        let index = (40..140).find(|&index| get_voters(index).contains(&NodeId(5))).unwrap();
+        let voter_ids: Vec<_> = get_voters(index).iter().map(|node| node.0).collect();
+        let copy_voters = || -> Vec<_> {
+            voter_ids.iter().map(|&id| (id, copy_to_new_machine(&machines[id as usize - 1]))).collect()
+        };
+        let copies = copy_voters();
+        create_streams(&processes[&5], index..index + 1).await;
+        sleep(Duration::from_millis(200)).await;
+        let latest = copy_voters();
+        for (disks, is_available) in [(copies, false), (latest, true)] {
+            processes.retain(|id, _| !voter_ids.contains(id));
+            processes.extend(disks.iter().map(|(id, disk)| (*id, launcher.start_node(*id, disk).unwrap())));
+            sleep(Duration::from_secs(15)).await;
+            let status = processes[&5].node.get_cluster_status().await;
+            let group = build_name(index).get_group(8);
+            assert_eq!(!status.unavailable_group_ids.contains(&group.0), is_available, "{status:?}");
+        }
     });
 }

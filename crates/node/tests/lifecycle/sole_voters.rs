@@ -527,6 +527,26 @@ fn lead_on_latest_disk_of_coordinator_after_start_on_backup() {
     });
 }
 
+/// Only the metadata group leads on the backup, so it must not tell the restarted witnesses its position.
+#[test]
+fn lead_on_latest_disk_of_coordinator_after_start_on_backup_without_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, processes, other_index) = create_unreplicated_cluster(&mut launcher).await;
+        let index = (other_index + 2) % 3;
+        let mut disks = machines.clone();
+        disks[index] = copy_to_new_machine(&machines[index]);
+        drop(processes);
+        let store = disconnect_store(&mut launcher);
+        launcher.node_stores = [(index as u32 + 1, store as _)].into();
+        let mut processes = launcher.start_nodes(&disks);
+        sleep(Duration::from_secs(10)).await;
+        launcher.node_stores.clear();
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
 #[test]
 fn refuse_recovery_through_removed_node() {
     run_test(async |mut launcher| {

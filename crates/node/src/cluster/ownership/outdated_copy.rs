@@ -32,7 +32,8 @@ impl OwnershipService {
     pub(crate) fn build_directory_report(&self) -> DirectoryReport {
         DirectoryReport {
             is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
-                || self.directory_check.is_outdated(),
+                || self.directory_check.is_outdated()
+                || self.directory_check.is_refuted_without_bucket(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
             group_epochs: self.ownership.fences.get_group_epochs(),
         }
