@@ -10,7 +10,7 @@ with the old membership.
 **Fix** (f9bdcb9). A disk without replicas publishes an empty object, which counts against every replica. A directory that has none of the published positions, and has rejoined no listed group, also
 suspects the replicas that they omit.
 
-**What remains,** by reading. A backup that has rejoined another group in an earlier run is taken for the later disk, as is one that has replaced the positions. That still needs a lost disk
+**What remains,** by reading. A backup that has rejoined [another group](rejoin-releases-omitted-replicas.md) before the bucket ever answered it, and has restarted since, is taken for the later disk. That still needs a lost disk
 and a lagging voter in the old membership.
 
 **Tests.** `elect_no_leader_with_backup_of_node_that_was_drained_and_emptied` and `elect_no_leader_with_backup_of_replica_that_later_disk_never_had` in

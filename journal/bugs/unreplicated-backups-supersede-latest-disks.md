@@ -12,4 +12,4 @@ metadata group also let it publish a position.
 **Cost.** The other nodes' groups refuse requests while the coordinator runs on a backup. They already did if a heartbeat had followed that backup.
 
 **Tests.** `own_bucket_on_latest_disks_after_start_on_backups` and `recover_unreplicated_cluster_on_backups_of_all_nodes` in `crates/node/tests/lifecycle/sole_voters.rs` fail without the fix.
-`lead_on_latest_disk_of_coordinator_after_start_on_backup` covers one backup beside running nodes. The tester's script passes.
+`lead_on_latest_disk_of_coordinator_after_start_on_backup` covers one backup beside running nodes, and `lead_on_latest_disk_of_coordinator_after_start_on_backup_without_bucket` fails if the metadata group alone counts as voting. The tester's script passes.
