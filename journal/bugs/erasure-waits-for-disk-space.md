@@ -1,16 +1,22 @@
-# On a nearly full disk that holds the bucket, one rewrite holds up its group's erasure (open)
+# On a nearly full disk that holds the bucket, one rewrite held up its group's erasure
 
 **Found by** a developer (a model), as the remainder of [an earlier fix](erasure-fills-local-disk.md), and reproduced on simulated time.
 
-**How it shows.** With 8 MiB free, a group erased nothing of a wholly deleted object in 30 s, because an earlier, mostly live object also had a deleted stream. It finished once space was freed.
+**How it showed.** With 8 MiB free, a group erased nothing of a wholly deleted object in 30 s, because an earlier, mostly live object also had a deleted stream. It finished once space was freed.
 Objects have at most 32 MiB, so this needs less than 104 MiB of free space. The node refuses appends long before that.
 
 **Cause.** An object is copied before its input is deleted, and a round's progress is one position, so its objects commit in order.
 
-**Not fixed.** An object whose live bytes do not fit cannot be erased at all. The others could pass it, but in the round's last phase that means starting a second round before the first has ended.
-The order of the phases is what keeps a restore from reviving a deleted stream, so that was not built for a delay.
+**Fix** (eb19993). When a round fails for space, a separate pass removes the content of all uploaded tombstones from each object whose rewrite fits, also for deletions after the round's start.
+It keeps the deletion markers and the round's progress, so the order of the phases, which keeps a restore from reviving a stream, is unchanged. It runs only with an empty delete queue, so that it
+cannot keep taking the space that the round needs.
 
-**Test.** `erase_deleted_object_behind_mostly_live_one_on_nearly_full_disk` in `crates/node/tests/lifecycle/disk_faults.rs` is expected to fail.
+**Cost.** While the disk stays full, each such pass again reads and encodes the objects that do not fit, within `tiering.compaction_rate`.
+
+**What no fix can change.** Objects are immutable, so removed bytes beside live ones that do not fit on the disk wait for space. The group's deletion markers wait with them.
+
+**Tests.** `erase_deleted_object_behind_mostly_live_one_on_nearly_full_disk` and `erase_later_deletion_while_a_round_waits_for_disk_space` in `crates/node/tests/lifecycle/disk_faults.rs`
+fail without it. It was not run on real processes.
 
 **Two related leads are no bugs.**
 

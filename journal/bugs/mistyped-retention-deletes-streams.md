@@ -24,4 +24,4 @@ without that.
 **A typo on all nodes but a dead one still applied.** Since fa9f819, every member must answer, and `cluster status` names the dead ones that expiry waits for.
 `expire_streams_after_upgrade_only_once_dead_member_is_removed` replaces the test of 5c622fc.
 
-**Open.** An independent tester (a model) showed on real processes that a stopped drained member also suspends expiry, and that `cluster status` is then silent, because it lists only dead members. That has no test yet.
+That test fails with `NotFound` without the change. It caused [another regression](drained-member-suspends-retention.md).

@@ -7,7 +7,20 @@ for [long names](long-names-exceed-memory.md). Such a node logs a warning at its
 
 **Cause.** Each of a worker's queues must hold two largest messages, so their shares stop shrinking with the budget. The process had 79-85 MiB within 5 s of the load.
 
-**Not fixed.** Smaller queues would refuse appends of 8 MiB for good. Refusing to start would stop nodes that run with a documented setting today, and within their budget under a light load.
-Neither was built.
+**An attempt failed.** The log and the unsaved changes admit one entry whatever their share, so their minimums were removed, also under memory pressure. Then the router's was too.
+These are the highest peaks of three nodes under the test's load, with a debug build, in one run each:
+
+| Budget and workers | Minimums | Peak |
+|---|---|---|
+| 96 MiB, 1 | Unchanged | 166 MiB |
+| 96 MiB, 1 | None for the log and unsaved changes | 152 MiB |
+| 96 MiB, 1 | None for the router either | 158 MiB |
+| 128 MiB, 1 | None for the log and unsaved changes | 195 MiB |
+| 256 MiB, 4 | None for the log and unsaved changes | 254 MiB; 297 MiB with an unchanged release build |
+
+So the minimums explain little on a node with one worker. An idle one with 48 groups already has 55-57 MiB in a release build, of which 21 MiB are mapped files. The owner of the rest
+was not identified, and the change was not kept.
+
+Refusing to start would stop nodes that run with a documented setting today, and within their budget under a light load.
 
 **Test.** `tests/known-bugs/small_node_exceeds_memory_budget.py` is expected to fail.
