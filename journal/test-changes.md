@@ -566,7 +566,7 @@ Three fixed bugs have only component tests. Their last scripts were taken from t
 ## Independent check of the changes after db49084
 
 An independent reviewer (a model) that wrote none of them read the changes to existing tests, mocks and test clusters up to a38d98b.
-The checkers, the fault harness and the simulator are unchanged. Verdicts come from reading, unless a row gives a result. Nobody else has checked the two restorations.
+The checkers, the fault harness and the simulator are unchanged. Verdicts come from reading, unless a row gives a result. The two restorations were [checked later](#independent-check-of-the-changes-after-a38d98b).
 
 | Weaker | Was the old test wrong? | Now |
 |---|---|---|
@@ -596,12 +596,12 @@ The first two are costs of fixes for reused offsets. The old text would be false
 
 ## Retention beside a dead member
 
-Not yet checked by somebody else. fa9f819 replaces `expire_streams_after_upgrade_beside_dead_member` by its opposite, `expire_streams_after_upgrade_only_once_dead_member_is_removed`.
+[Checked](#independent-check-of-the-changes-after-a38d98b). fa9f819 replaces `expire_streams_after_upgrade_beside_dead_member` by its opposite, `expire_streams_after_upgrade_only_once_dead_member_is_removed`.
 The old test required the expiry that [let a typo delete streams](bugs/mistyped-retention-deletes-streams.md). The new one requires no expiry, a remedy in the status, and expiry after the member's removal.
 
 ## Expected failures for refused copies
 
-Not yet checked by somebody else.
+[Checked, and found weaker](#independent-check-of-the-changes-after-a38d98b).
 
 4d36eac replaces "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` with [regression tests](bugs/refused-copy-skips-fence.md).
 The old tests required that no copy follows the read, which is still possible. The new ones require that the next producer does not store the value twice.
@@ -609,7 +609,7 @@ They include the assertions of "a refused append keeps no reader from its stream
 
 ## The unready cause of a node with an empty disk
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-a38d98b).
 
 `exclude_node_with_empty_disk_from_quorum` failed now and then, because it waited for `/readyz` to say "not verified". If the second node was the coordinator when it was killed, and its
 successor wrote a heartbeat before the other two were killed, the second node has missed a session. It then [inherits no permit](serving-permit.md), and `/readyz` names that cause instead. The system is right: the
@@ -620,21 +620,55 @@ leads a group. Its workload and limits are unchanged. With the same pause, it an
 
 ## A long-poll at a soft deletion
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-a38d98b).
 
 In f067613, `release_waiting_readers_on_deletion_soft_deletion_and_expiry` expects [410 instead of 404](bugs/long-poll-misses-soft-deletion.md) for the stream with a fork.
 The simulator's tail workload checks the new `SoftDeleted` item as it checks `Deleted`.
 
 ## Reports on a relayed path
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-a38d98b).
 
 `deliver_report_of_delays_ahead_of_earlier_relayed_messages` used a ping as its numbered message. Since 7fe256e [pings have no number](bugs/large-append-fails-on-relayed-path.md),
 so it uses `SubscriptionsLost`, with the same assertion.
 
 ## Copies that have heard their original
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-a38d98b).
 
 The copies in `delete_nothing_in_copy_that_has_heard_its_original` [no longer get a permit](bugs/copy-gets-permit-beside-original.md), so they become `superseded` instead of `contested`. The test keeps that case and its
 comparison of the objects. A second case, in which a copy replaces a stopped node, still gets the permit and must become `contested`. It has also become the expected failure, and the old one is a regression test.
+
+## Independent check of the changes after a38d98b
+
+An independent reviewer (a model) that wrote none of them read every change to existing tests, mocks and the simulator from a38d98b to 005963b.
+No checker or fault harness changed, nor did a seed or a time limit. All verdicts come from reading: no test was run.
+
+| Weaker | Was the old test wrong? | To restore (open at 005963b) |
+|---|---|---|
+| 4d36eac removes the expected failures "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` | No. The copy can still follow the read, although the clients promise that "no abandoned append is stored after the read". The new tests require only that a later producer of the same process does not repeat it | Both, beside the new tests, and their known issue |
+| fe81938: with an explicit ID, `retry_a_refused_append_after_a_read_and_another_producers_append` expects `stale_epoch` instead of a successful retry | No. `docs/clients.md` says that `retry_append` keeps working. The refusal prevents a repeated value, but also occurs without a proxy | The old case, at least as an expected failure, and a record of the cost |
+| a1156a3 splits a test of f3ccf6e. A failed lookup must now continue only the read of a send, not that of a resumption | It required a design with which [the tester's script still failed](bugs/failed-lookup-replays-stopped-response.md) | Nothing: the cost is recorded, and both new tests compare the exact text |
+
+| Other change | Verdict |
+|---|---|
+| d73eca6, be22f9f: `test_send_no_retry_before_retry_after` | The count of fences is restored, and must now pass |
+| d73eca6: `rebuild_two_disks_after_crash_and_resume_in_store_outage` | It has the workload, pauses and check from before 4325479. With `cluster resume`, it does not test the coordinator's permit; the changed test does |
+| fa9f819: retention beside a dead member | The earlier verdict stands: the old test was wrong, and the new one is as strict |
+| d1f6387: `check_node_with_lost_appends_cannot_vote` | The old wait was wrong, because either cause is correct. As strict: the other cause needs an unverified or lost replica, and no node may lead. Without a permit, only the count of leaders shows a wrong election |
+| f067613: 410 at a soft deletion, and `SoftDeleted` in the simulator | The old test was wrong: `docs/http-api.md` says 410. As strict |
+| 7fe256e: the relayed report | As strict, with another numbered message |
+| bd5e50a: copies that have heard their original | As strict: the objects are compared in both cases, and the former expected failure must now get no acknowledgement. Whether the test still fails without f0f1394 was not measured |
+| 4213dd4: the setup of a remote cancellation | Only the way of appending changed. As strict |
+| 1869f40, bd734d3, eb19993, b260f6d: four expected failures must now pass | Stricter. The workloads are the same, except that the resumption of a later response has two closures and an exact comparison |
+| bd734d3: `package.test.js` installs `ai` 6.0.0 and 7.0.0 again | Restored |
+| bd734d3 skips "a stopped read is not continued after a failed lookup" with `ai` 6.0.90 | As strict for the versions tested before. The skip hides a failure with a supported version, so it should be an expected failure |
+| 4d36eac: the tests of a read without a write token, and `fence_a_dropped_producer_whose_copy_was_refused` | Their assertions are kept |
+| 24b08ab: wire version 6 | As strict |
+| New options in the faulty store, the tiering host, the recording proxy, `startChat` and `check_backup_of_replica_that_empty_disk_omits` | As strict: they are off in earlier tests |
+
+`docs/guarantees.md` is unchanged. The clients' documents promise less in three places:
+
+- The TypeScript README lets queued tool calls start after another device's cancellation. Since 1869f40 that exception is outdated.
+- It requires messages to be saved with their IDs. An application that followed de4f570 and changes them [cannot resume after a reload](bugs/resumption-answers-unknown-message.md).
+- `docs/clients.md` admits that a proxy's copy can follow a read, and no longer names the remedy of dropping the producer first. Its statements on explicit IDs predate fe81938.
