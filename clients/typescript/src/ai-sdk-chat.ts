@@ -11,7 +11,7 @@ export interface Chat {
   readonly id: string;
   readonly messages: readonly UIMessage[];
   /** The SDK's private state of the last request. */
-  readonly activeResponse?: { state: { message: UIMessage }; abortController: AbortController };
+  activeResponse?: { state: { message: UIMessage }; abortController: AbortController } | undefined;
   setStatus(change: { status: string }): void;
 }
 

@@ -5,7 +5,7 @@ import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
 import {
   type ChatView,
   CONTINUATION_TYPE,
-  findAnsweredId,
+  type Continuation,
   type ResponseHistory,
   ResponseReplay,
 } from "./ai-sdk-replay.js";
@@ -15,6 +15,8 @@ import { createDeferred, raceWithSignal, sleep } from "./signals.js";
 import type { Stream } from "./stream.js";
 
 const METADATA_RETRY_DELAY_MS = 1000;
+/** An upper bound of the microtasks in which a read's error passes through the SDK's streams. */
+const ABORT_MICROTASK_COUNT = 1000;
 
 export interface ChatResponse extends ResponseHistory {
   readonly stream: Stream;
@@ -48,9 +50,8 @@ export interface ResponseReadOptions {
   /** Returns whether a resumption may show the response, before its first chunk. */
   acceptResponse: (
     response: ChatResponse,
-    answeredId: string | undefined,
+    continuation: Continuation,
     messages: readonly UIMessage[],
-    continuedMessage: unknown,
   ) => boolean;
 }
 
@@ -154,6 +155,11 @@ export class ResponseRead implements ChatView {
   }
 
   *startEmptyMessage(messageId: string, metadata: unknown): Generator<UIMessageChunk> {
+    const isEarlierMessage = this.getChatMessages()
+      .slice(0, -1)
+      .some(({ id }) => id === messageId);
+    // An older SDK replaces only the last message, and would add a copy of this one.
+    if (isEarlierMessage && !this.options.isReplaySupported()) throw buildAbortError();
     const isEmptiedBySdk = this.options.isReplaySupported() && messageId !== this.#previousMessageId;
     if (!isEmptiedBySdk && !this.#search?.chat) {
       this.#search?.endSearch();
@@ -220,6 +226,7 @@ export class ResponseRead implements ChatView {
         yield chunk;
         signal.throwIfAborted();
       }
+      await this.#endReplacedReadBeforeCompletion();
     } catch (error) {
       // The end of this read makes the chat `ready`, which it is not while the resumption continues.
       if (this.#replacement.signal.aborted) await raceWithSignal(this.#replacementEnd.promise, this.#signal);
@@ -249,14 +256,8 @@ export class ResponseRead implements ChatView {
     let isAccepted = !this.options.isResumption;
     for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
       if (!isAccepted && (data.length > 0 || closeReason)) {
-        const chunk = data.find(({ type }) => type === CONTINUATION_TYPE);
-        const continuedMessage = chunk && "data" in chunk ? chunk.data : undefined;
-        isAccepted = this.options.acceptResponse(
-          response,
-          findAnsweredId(data),
-          this.getChatMessages(),
-          continuedMessage,
-        );
+        const continuation = (data.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
+        isAccepted = this.options.acceptResponse(response, continuation, this.getChatMessages());
         if (!isAccepted) throw buildAbortError();
       }
       if (!response.isOriginKnown) {
@@ -309,6 +310,20 @@ export class ResponseRead implements ChatView {
     if (!initialRead?.userMessage || !this.getChatMessages().includes(initialRead.userMessage)) return;
     this.#replacedRead = initialRead.read;
     initialRead.read.#replacement.abort(buildAbortError());
+  }
+
+  /**
+   * In the other order, the end of the replaced read would make the chat `ready` during its automatic request.
+   * After a timer, a tool's output could find the chat `ready`, and be sent twice.
+   */
+  async #endReplacedReadBeforeCompletion(): Promise<void> {
+    if (!this.#replacedRead) return;
+    const chat = this.#search?.chat;
+    const activeResponse = chat?.activeResponse;
+    this.#replacedRead.#replacementEnd.resolve();
+    for (let index = 0; index < ABORT_MICROTASK_COUNT; index++) await undefined;
+    // An older SDK clears this at the end of any request.
+    if (chat) chat.activeResponse ??= activeResponse;
   }
 
   /** In the other order, the end of the replaced read would clear the chat's error. */

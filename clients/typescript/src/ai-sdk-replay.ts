@@ -19,10 +19,12 @@ type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
  */
 export const CONTINUATION_TYPE = "data-tailwater-continuation";
 
-/** Returns the ID of the message that the response answers, if `chunks` have it. */
-export function findAnsweredId(chunks: UIMessageChunk[]): string | undefined {
-  const chunk = chunks.find(({ type }) => type === CONTINUATION_TYPE);
-  return chunk && "id" in chunk ? chunk.id : undefined;
+/** The fields of the chunk with `CONTINUATION_TYPE`. All are absent if the stream has no such chunk. */
+export interface Continuation {
+  id?: string;
+  /** The `hashMessage` of the message with `id`, which an edit changes. */
+  hash?: number;
+  data?: unknown;
 }
 
 interface ToolCall {

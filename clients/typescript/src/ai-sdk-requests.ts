@@ -4,17 +4,28 @@
  */
 
 import type { UIMessage } from "ai";
+import type { Continuation } from "./ai-sdk-replay.js";
 
 /** A request for a response. The SDK may change its messages in place afterwards. */
 export interface SentRequest {
   readonly lastMessageId: string | undefined;
   /** An edit or a tool's output changes a message, but not its ID. */
   readonly lastMessageJson: string | undefined;
+  readonly lastMessageHash: number;
   readonly userMessageId: string | undefined;
 }
 
 export function findLastUserMessage(messages: readonly UIMessage[]): UIMessage | undefined {
   return messages.filter(({ role }) => role === "user").at(-1);
+}
+
+/** Returns the 32-bit FNV-1a hash of the parts of `message`. */
+export function hashMessage(message: UIMessage | undefined): number {
+  const json = JSON.stringify(message?.parts ?? []);
+  let hash = 0x811c9dc5;
+  for (let index = 0; index < json.length; index++)
+    hash = Math.imul(hash ^ json.charCodeAt(index), 0x01000193);
+  return hash;
 }
 
 /** The requests of one chat. */
@@ -38,6 +49,7 @@ export class RequestHistory {
     this.#lastRequest = {
       lastMessageId: messages.at(-1)?.id,
       lastMessageJson: JSON.stringify(messages.at(-1)),
+      lastMessageHash: hashMessage(messages.at(-1)),
       userMessageId: findLastUserMessage(messages)?.id,
     };
     this.#unansweredRequests.add(this.#lastRequest);
@@ -51,14 +63,10 @@ export class RequestHistory {
 
   /**
    * Whether a response would be, or may be, shown as the answer to a message that it does not answer.
-   * `answeredId` is the ID of the last message of its request, if its stream has that. `messages` are the chat's.
-   * `continuedMessage` is the stream's copy of the message that the response continues.
+   * `messages` are the chat's.
    */
-  isResponseOutdated(
-    answeredId: string | undefined,
-    messages: readonly UIMessage[],
-    continuedMessage: unknown,
-  ): boolean {
+  isResponseOutdated(continuation: Continuation, messages: readonly UIMessage[]): boolean {
+    const { id: answeredId, hash, data: continuedMessage } = continuation;
     const index = messages.findIndex(({ id }) => id === answeredId);
     if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
     // Another device's response is not the answer to a message that still lacks one.
@@ -69,6 +77,8 @@ export class RequestHistory {
     const isAnswered = !this.#unansweredRequests.has(lastRequest);
     // All steps of a message have the same `answeredId`.
     if (!isAnswered && continuedMessage && JSON.stringify(continuedMessage) === lastRequest.lastMessageJson)
+      return false;
+    if (!isAnswered && answeredId === lastRequest.lastMessageId && hash === lastRequest.lastMessageHash)
       return false;
     const isEdited =
       this.#editedMessageId !== undefined && this.#editedMessageId === lastRequest.lastMessageId;

@@ -16,8 +16,8 @@ import {
   ResponseRead,
   recordStoppedCalls,
 } from "./ai-sdk-read.js";
-import { CONTINUATION_TYPE, cloneJson } from "./ai-sdk-replay.js";
-import { findLastUserMessage, RequestHistory } from "./ai-sdk-requests.js";
+import { CONTINUATION_TYPE, type Continuation, cloneJson } from "./ai-sdk-replay.js";
+import { findLastUserMessage, hashMessage, RequestHistory } from "./ai-sdk-requests.js";
 import type { Client } from "./client.js";
 import type { Closure } from "./protocol.js";
 import { raceWithSignal } from "./signals.js";
@@ -55,16 +55,21 @@ interface ChatState {
 }
 
 /**
- * For the route that writes a response. Before `chunks`, this stores the ID of the request's last message, and
- * the assistant message that the response continues, as after a tool approval or a client tool's output. Any
- * device can then resume the response, and shows it only as the answer to that request.
+ * For the route that writes a response. Before `chunks`, this stores the ID and a hash of the request's last
+ * message, and the assistant message that the response continues, as after a tool approval or a client tool's
+ * output. Any device can then resume the response, and shows it only as the answer to that request.
  */
 export async function* includeContinuedMessage(
   request: { messages: readonly UIMessage[]; messageId?: string | undefined; trigger?: string },
   chunks: AsyncIterable<UIMessageChunk>,
 ): AsyncGenerator<UIMessageChunk> {
-  const [id, data] = [request.messages.at(-1)?.id, findContinuedMessage(request) ?? null];
-  yield { type: CONTINUATION_TYPE, ...(id && { id }), data, transient: true };
+  const [message, data] = [request.messages.at(-1), findContinuedMessage(request) ?? null];
+  yield {
+    type: CONTINUATION_TYPE,
+    ...(message?.id && { id: message.id, hash: hashMessage(message) }),
+    data,
+    transient: true,
+  };
   yield* chunks;
 }
 
@@ -120,12 +125,11 @@ function isSuperseded(chat: ChatState, response: ChatResponse): boolean {
 function acceptResponse(
   chat: ChatState,
   response: ChatResponse,
-  answeredId: string | undefined,
+  continuation: Continuation,
   messages: readonly UIMessage[],
-  continuedMessage: unknown,
 ): boolean {
   if (response === chat.acceptedResponse) return true;
-  const isOutdated = chat.requests.isResponseOutdated(answeredId, messages, continuedMessage);
+  const isOutdated = chat.requests.isResponseOutdated(continuation, messages);
   // A send or another resumption may have followed the lookup.
   if (response !== chat.response || isSuperseded(chat, response)) return !isOutdated;
   if (isOutdated) {
@@ -134,7 +138,7 @@ function acceptResponse(
     chat.isResponseUnknown = true;
   } else {
     chat.acceptedResponse = response;
-    if (answeredId === undefined) chat.requests.recordAnswer();
+    if (continuation.id === undefined) chat.requests.recordAnswer();
   }
   return !isOutdated;
 }

@@ -345,6 +345,22 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  await context.test("a resumption recovers the lost answer to an edit", async () => {
+    const routes = createEchoRoutes([502, 502]);
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    await chat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+    assert.equal(await resumeTexts(chat), "b");
+    routes.resumedIndex = 1;
+    assert.equal(await resumeTexts(chat), "b,Re: b");
+  });
+
+  await context.test("a resumption repeats no finished response after a refused message", async () => {
+    const chat = createEchoRoutes([200, 429]).createChat();
+    for (const text of ["a", "b"]) await chat.sendMessage({ text });
+    assert.equal(await resumeTexts(chat), "a,Re: a,b");
+  });
+
   await context.test("a resumption after a reload ignores the response to an earlier message", async () => {
     const routes = createEchoRoutes([502, 429]);
     const chat = routes.createChat();
@@ -568,6 +584,28 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       },
     );
   }
+
+  await context.test("a replaced read does not make the chat ready during the next request", async () => {
+    const laterRouteGate = createGate();
+    const chunks = [...START_CHUNKS, buildCall("a"), ...buildText("One.")];
+    const { chat, completion, producer, streams } = await startChat(chunks, {
+      laterRouteGate,
+      sendAutomaticallyWhen,
+    });
+    await waitForText(chat, "One.");
+    await addOutput(chat, "a");
+    const lookupMock = context.mock.method(chat.transport, "reconnectToStream").mock;
+    const resumption = chat.resumeStream();
+    await waitUntil("the lookup has started", () => lookupMock.callCount() > 0);
+    await lookupMock.calls[0].result;
+    await producer.pipeFrom(buildText("Two."));
+    await waitUntil("the next request has started", () => streams.length === 2);
+    const { status } = chat;
+    await streams[1].close("cancelled");
+    laterRouteGate.resolve();
+    await Promise.all([completion, resumption]);
+    assert.equal(status, "submitted");
+  });
 
   await context.test("an incomplete replay keeps earlier and new tool outputs", async () => {
     const stall = createGate();
