@@ -2,15 +2,21 @@
 
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadStart, StreamInfo};
-use tokio::task::{JoinHandle, spawn_local};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout};
 
 use super::read_ahead::PageSource;
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+/// The first page may have taken most of the TTL. The reports of that delay protect the stream for longer than this.
+const MAX_FIRST_DELAY: Duration = Duration::from_secs(1);
 
-/// Sends an empty read after each third of the TTL, until it is dropped or the stream rejects the read.
-pub struct TtlRenewal(JoinHandle<()>);
+/// Sends an empty read after each third of the TTL and when it is dropped, until the stream rejects the read.
+pub struct TtlRenewal {
+    _end_sender: oneshot::Sender<()>,
+}
 
 impl TtlRenewal {
     /// Returns `None` if `info` has no TTL.
@@ -20,19 +26,21 @@ impl TtlRenewal {
         let PageSource { router, name, stream_id } = create_source();
         let start = ReadStart::At(OffsetToken { stream_id, offset: info.tail_offset });
         let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: true, subscribes: false };
-        Some(Self(spawn_local(async move {
+        let (end_sender, mut end_receiver) = oneshot::channel();
+        let start_time = Instant::now();
+        spawn_local(async move {
+            let mut delay = interval.min(MAX_FIRST_DELAY);
             loop {
-                tokio::time::sleep(interval).await;
-                if let Ok(Err(_)) = router.submit_read(request.clone()).await {
+                let has_ended = timeout(delay, &mut end_receiver).await.is_ok();
+                if has_ended && start_time.elapsed() < MIN_RENEWAL_INTERVAL {
                     return;
                 }
+                if matches!(router.submit_read(request.clone()).await, Ok(Err(_))) || has_ended {
+                    return;
+                }
+                delay = interval;
             }
-        })))
-    }
-}
-
-impl Drop for TtlRenewal {
-    fn drop(&mut self) {
-        self.0.abort();
+        });
+        Some(Self { _end_sender: end_sender })
     }
 }

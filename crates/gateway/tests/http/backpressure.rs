@@ -215,20 +215,39 @@ fn abort_longest_stalled_download_when_downloads_exceed_their_budget() {
     );
 }
 
+/// Returns the number of reads from now on that renew a TTL.
+fn count_renewals(server: &TestServer) -> Rc<Cell<u32>> {
+    let renewal_count = Rc::new(Cell::new(0));
+    let counter = renewal_count.clone();
+    server.set_reply_delay(move |request| {
+        if matches!(request, Request::Read(read) if read.renews_ttl) {
+            counter.set(counter.get() + 1);
+        }
+        Duration::ZERO
+    });
+    renewal_count
+}
+
+#[test]
+fn renew_long_ttl_soon_after_first_page_and_at_end_of_download() {
+    run_test(async |server| {
+        let (client, text) = (server.create_http1_client(), generate_text(3000));
+        client.create_stream("s", &[TEXT, ("stream-ttl", "3600")], &text).await;
+        let body = open_body(&mut connect_with_window(&server, 100).await, "s").await;
+        let renewal_count = count_renewals(&server);
+        wait_until(|| renewal_count.get() >= 1).await;
+        assert!(read_text(body).await == text);
+        wait_until(|| renewal_count.get() >= 2).await;
+    });
+}
+
 #[test]
 fn renew_ttl_until_slow_download_ends() {
     run_test(async |server| {
         let (client, text) = (server.create_http1_client(), generate_text(3000));
         client.create_stream("s", &[TEXT, ("stream-ttl", "1")], &text).await;
         let body = open_body(&mut connect_with_window(&server, 100).await, "s").await;
-        let renewal_count = Rc::new(Cell::new(0));
-        let counter = renewal_count.clone();
-        server.set_reply_delay(move |request| {
-            if matches!(request, Request::Read(read) if read.renews_ttl) {
-                counter.set(counter.get() + 1);
-            }
-            Duration::ZERO
-        });
+        let renewal_count = count_renewals(&server);
         wait_until(|| renewal_count.get() >= 2).await;
         assert!(read_text(body).await == text);
 
