@@ -70,6 +70,15 @@ pub fn locate_receipt(
     Ok(parts.first().map(|(segment_id, _)| *segment_id))
 }
 
+/// Returns whether `rows` has the incarnation `stream_id` of `name`.
+pub fn has_stream(
+    rows: &(impl RowSource + ?Sized),
+    name: &StreamName,
+    stream_id: StreamId,
+) -> io::Result<bool> {
+    Ok(find_stream(rows, name, stream_id)?.is_some())
+}
+
 /// Returns the committed object that holds `segment_id`.
 pub fn find_object(
     rows: &(impl RowSource + ?Sized),

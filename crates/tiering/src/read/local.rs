@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
-use tailwater_streams::{ReceiptQuery, find_object, locate_range, locate_receipt};
+use tailwater_streams::{ReceiptQuery, find_object, has_stream, locate_range, locate_receipt};
 use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
 use crate::{StoredReadError, TieringContext};
@@ -81,8 +81,14 @@ impl<'a> LocalReader<'a> {
         Ok(parts)
     }
 
+    /// Fails if the stream or the replica may have been removed since `query` was planned.
     pub fn has_receipt(&self, query: &ReceiptQuery) -> Result<bool, StoredReadError> {
-        Ok(self.check_result(locate_receipt(&self.view, query))?.is_some())
+        if self.check_result(has_stream(&self.view, &query.name, query.stream_id))? {
+            return Ok(self.check_result(locate_receipt(&self.view, query))?.is_some());
+        }
+        let precedes_stream =
+            self.view.get_header().is_some_and(|header| header.last_stream_id < query.stream_id);
+        if precedes_stream { Ok(false) } else { Err(StoredReadError::Replan) }
     }
 
     pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<SegmentId, StoredReadError> {

@@ -392,3 +392,25 @@ async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
     node.drain_to_store().await;
     verify_retries(&node, 2).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn report_no_fenced_retry_as_unstored_if_its_rows_are_removed_before_the_lookup() {
+    let mut node = TestNode::start(1, build_config());
+    node.append_bytes(1);
+    node.drain_to_store().await;
+    let fence = ProducerFence { id: "model".into(), epoch: 1 };
+    node.shard.apply_operation(GROUP, Operation::FenceProducer(fence));
+    let result = node.send_append(GROUP, 0, "retry".into());
+    let WriteResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
+    let expected_outcome = query.build_outcome(node.end_offsets[0][0]);
+    assert!(matches!(expected_outcome, Outcome::Rejected(StreamError::StaleEpoch { .. })));
+    assert_eq!(node.reader.find_receipt(GROUP, query.clone()).await, Ok(expected_outcome));
+
+    node.shard.apply_operation(GROUP, Operation::Delete);
+    node.shard.write_checkpoint();
+    assert_eq!(node.reader.find_receipt(GROUP, query.clone()).await, Err(StoredReadError::Replan));
+
+    // A removed replica has no checkpoint, like this one.
+    let empty_node = TestNode::start(1, build_config());
+    assert_eq!(empty_node.reader.find_receipt(GROUP, query).await, Err(StoredReadError::Replan));
+}
