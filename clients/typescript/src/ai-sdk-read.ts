@@ -11,10 +11,14 @@ import {
 } from "./ai-sdk-replay.js";
 import { RetryTimeoutError } from "./errors.js";
 import type { StreamMetadata } from "./metadata.js";
+import type { Chunk } from "./reader.js";
 import { createDeferred, raceWithSignal, sleep } from "./signals.js";
 import type { Stream } from "./stream.js";
 
 const METADATA_RETRY_DELAY_MS = 1000;
+/** An open response that has no new chunk for this long no longer delays the resumption of a later one. */
+const PREDECESSOR_IDLE_TIMEOUT_MS = 5000;
+const PREDECESSOR_POLL_INTERVAL_MS = 250;
 /** An upper bound of the microtasks in which a read's error passes through the SDK's streams. */
 const ABORT_MICROTASK_COUNT = 1000;
 
@@ -40,6 +44,8 @@ export interface ChatResponse extends ResponseHistory {
 export interface ResponseReadOptions {
   chatId: string;
   isResumption: boolean;
+  /** Whether the read of a later response follows in the same resumption. */
+  isPredecessor?: boolean;
   abortSignal: AbortSignal | undefined;
   /** The application's option. */
   getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
@@ -90,6 +96,27 @@ export function addReadSignal({ readSignals }: ChatResponse, signal: AbortSignal
   if (signal.aborted) return;
   readSignals.add(signal);
   signal.addEventListener("abort", () => queueMicrotask(() => readSignals.delete(signal)));
+}
+
+/** Reads a response that a later one follows. Its writer may have crashed, and an error would end both reads. */
+async function* readUntilIdle(stream: Stream, signal: AbortSignal): AsyncGenerator<Chunk<UIMessageChunk[]>> {
+  let offset: string | undefined;
+  for (
+    let idleTimeMs = 0;
+    idleTimeMs < PREDECESSOR_IDLE_TIMEOUT_MS;
+    idleTimeMs += PREDECESSOR_POLL_INTERVAL_MS
+  ) {
+    for await (const chunk of stream.readMessages<UIMessageChunk>({ offset, live: false, signal })) {
+      offset = chunk.offset;
+      if (chunk.data.length > 0) idleTimeMs = 0;
+      yield {
+        ...chunk,
+        data: chunk.data.map((message) => (message.type === "error" ? { type: "abort" } : message)),
+      };
+      if (chunk.closeReason) return;
+    }
+    await sleep(PREDECESSOR_POLL_INTERVAL_MS, signal);
+  }
 }
 
 export class ResponseRead implements ChatView {
@@ -254,7 +281,11 @@ export class ResponseRead implements ChatView {
       yield* this.#readPredecessor();
     }
     let isAccepted = !this.options.isResumption;
-    for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
+    const { isPredecessor } = this.options;
+    const chunks = isPredecessor
+      ? readUntilIdle(stream, signal)
+      : stream.readMessages<UIMessageChunk>({ signal });
+    for await (const { data, offset, closeReason } of chunks) {
       if (!isAccepted && (data.length > 0 || closeReason)) {
         const continuation = (data.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
         isAccepted = this.options.acceptResponse(response, continuation, this.getChatMessages());
@@ -269,7 +300,8 @@ export class ResponseRead implements ChatView {
         response.isOriginKnown = true;
       }
       if (closeReason === "cancelled") data.push({ type: "abort" });
-      if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });
+      if (closeReason === "failed" && !isPredecessor)
+        data.push({ type: "error", errorText: "The response failed." });
       response.isClosed ||= closeReason !== undefined;
       response.isCancelled ||= closeReason === "cancelled";
       response.incarnation = Number.parseInt(offset, 10);
@@ -288,7 +320,11 @@ export class ResponseRead implements ChatView {
   async *#readPredecessor(): AsyncGenerator<UIMessageChunk> {
     const [{ unreadPredecessor }, abortSignal] = [this.response, this.#signal];
     if (unreadPredecessor && (await fetchResponseMetadata(unreadPredecessor, abortSignal))) {
-      const read = new ResponseRead(unreadPredecessor, { ...this.options, abortSignal }, this.#search);
+      const read = new ResponseRead(
+        unreadPredecessor,
+        { ...this.options, abortSignal, isPredecessor: true },
+        this.#search,
+      );
       try {
         yield* read.#generateChunks();
       } catch (error) {

@@ -22,8 +22,10 @@ export const CONTINUATION_TYPE = "data-tailwater-continuation";
 /** The fields of the chunk with `CONTINUATION_TYPE`. All are absent if the stream has no such chunk. */
 export interface Continuation {
   id?: string;
-  /** The `hashMessage` of the message with `id`, which an edit changes. */
+  /** The `hashMessage` of the message with `id`, if that is a user message. An edit changes it. */
   hash?: number;
+  /** Whether the request may have changed that message. */
+  mayBeEdit?: boolean;
   data?: unknown;
 }
 

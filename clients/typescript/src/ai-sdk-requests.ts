@@ -19,9 +19,13 @@ export function findLastUserMessage(messages: readonly UIMessage[]): UIMessage |
   return messages.filter(({ role }) => role === "user").at(-1);
 }
 
-/** Returns the 32-bit FNV-1a hash of the parts of `message`. */
+/** Returns a 32-bit FNV-1a hash of a user message. It omits what a database may change, such as the order of keys. */
 export function hashMessage(message: UIMessage | undefined): number {
-  const json = JSON.stringify(message?.parts ?? []);
+  const json = JSON.stringify(
+    message?.parts?.map((part) =>
+      part.type === "text" ? part.text : part.type === "file" ? part.filename : part.type,
+    ) ?? [],
+  );
   let hash = 0x811c9dc5;
   for (let index = 0; index < json.length; index++)
     hash = Math.imul(hash ^ json.charCodeAt(index), 0x01000193);
@@ -39,9 +43,10 @@ export class RequestHistory {
   /** Returns whether a request with `messages` and `messageId` may replace the content of a user message. */
   recordEdit(messages: readonly UIMessage[], messageId: string | undefined): boolean {
     const message = messages.at(-1);
-    if (message?.role !== "user" || message.id !== messageId) return false;
+    if (message?.role !== "user" || ![messageId, this.#lastRequest?.lastMessageId].includes(message.id))
+      return false;
     if (JSON.stringify(message) === this.#lastRequest?.lastMessageJson) return false;
-    this.#editedMessageId = messageId;
+    this.#editedMessageId = message.id;
     return true;
   }
 
@@ -66,11 +71,13 @@ export class RequestHistory {
    * `messages` are the chat's.
    */
   isResponseOutdated(continuation: Continuation, messages: readonly UIMessage[]): boolean {
-    const { id: answeredId, hash, data: continuedMessage } = continuation;
+    const { id: answeredId, hash, mayBeEdit, data: continuedMessage } = continuation;
     const index = messages.findIndex(({ id }) => id === answeredId);
     if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
     // Another device's response is not the answer to a message that still lacks one.
     if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
+    // Other responses are not compared, because a route may have changed the text of its request.
+    if (mayBeEdit && index >= 0 && hash !== hashMessage(messages[index])) return true;
     const lastRequest = this.#lastRequest;
     // The application may have loaded the later messages of another device.
     if (!lastRequest || lastRequest.userMessageId !== findLastUserMessage(messages)?.id) return false;
@@ -78,12 +85,12 @@ export class RequestHistory {
     // All steps of a message have the same `answeredId`.
     if (!isAnswered && continuedMessage && JSON.stringify(continuedMessage) === lastRequest.lastMessageJson)
       return false;
-    if (!isAnswered && answeredId === lastRequest.lastMessageId && hash === lastRequest.lastMessageHash)
-      return false;
-    const isEdited =
-      this.#editedMessageId !== undefined && this.#editedMessageId === lastRequest.lastMessageId;
-    if (isEdited && (answeredId === undefined ? !isAnswered : answeredId === this.#editedMessageId))
-      return true;
+    if (hash !== undefined && answeredId === lastRequest.lastMessageId) {
+      if (hash !== lastRequest.lastMessageHash) return true;
+      if (!isAnswered) return false;
+    } else if (this.#editedMessageId !== undefined && this.#editedMessageId === lastRequest.lastMessageId) {
+      if (answeredId === undefined ? !isAnswered : answeredId === this.#editedMessageId) return true;
+    }
     const earlierRequests = [...this.#unansweredRequests].filter(
       ({ lastMessageJson }) => isAnswered || lastMessageJson !== lastRequest.lastMessageJson,
     );

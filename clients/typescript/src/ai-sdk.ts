@@ -64,9 +64,11 @@ export async function* includeContinuedMessage(
   chunks: AsyncIterable<UIMessageChunk>,
 ): AsyncGenerator<UIMessageChunk> {
   const [message, data] = [request.messages.at(-1), findContinuedMessage(request) ?? null];
+  const mayBeEdit = request.messageId === message?.id || request.trigger === "regenerate-message";
+  const version = message?.role === "user" && { hash: hashMessage(message), mayBeEdit };
   yield {
     type: CONTINUATION_TYPE,
-    ...(message?.id && { id: message.id, hash: hashMessage(message) }),
+    ...(message?.id && { id: message.id, ...version }),
     data,
     transient: true,
   };
@@ -309,9 +311,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
 
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
     const continuedMessage = findContinuedMessage(options);
-    const isEdit =
-      options.trigger === "submit-message" && chat.requests.recordEdit(options.messages, options.messageId);
-    if (isEdit) chat.acceptedResponse = undefined;
+    const editedId = options.trigger === "submit-message" ? options.messageId : undefined;
+    if (chat.requests.recordEdit(options.messages, editedId)) chat.acceptedResponse = undefined;
     const request = chat.requests.addRequest(options.messages);
     Object.assign(chat, { sendOptions: options, isSendUnanswered: true, isResponseUnknown: true });
     if (chat.response?.isClosed === false)

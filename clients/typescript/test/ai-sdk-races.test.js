@@ -355,6 +355,31 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.equal(await resumeTexts(chat), "b,Re: b");
   });
 
+  await context.test("a resumption shows no answer to another version of the question", async () => {
+    const routes = createEchoRoutes([200, 429, 200]);
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    const [question] = structuredClone(chat.messages);
+    const regeneratingChat = routes.createChat([{ ...question, parts: [{ type: "text", text: "b" }] }]);
+    await regeneratingChat.regenerate();
+    const texts = [await resumeTexts(regeneratingChat)];
+    await chat.sendMessage({ text: "b", messageId: question.id });
+    routes.resumedIndex = 1;
+    for (const message of [question, chat.messages[0]])
+      texts.push(await resumeTexts(routes.createChat([message])));
+    assert.deepEqual(texts, ["b", "a", "b,Re: b"]);
+  });
+
+  await context.test("a chat follows another device's regeneration of its edit", async () => {
+    const routes = Object.assign(createEchoRoutes([200, 200, 200]), { resumedIndex: 2 });
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    await chat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+    await routes.createChat(chat.messages).regenerate();
+    chat.messages = chat.messages.slice(0, 1);
+    assert.equal(await resumeTexts(chat), "b,Re: b");
+  });
+
   await context.test("a resumption repeats no finished response after a refused message", async () => {
     const chat = createEchoRoutes([200, 429]).createChat();
     for (const text of ["a", "b"]) await chat.sendMessage({ text });
@@ -385,7 +410,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   const ignoresStop = process.env.AI_SDK_ALIAS === "ai-6-0-90";
   await context.test(
     "a stopped read is not continued after a failed lookup",
-    { skip: ignoresStop },
+    { todo: ignoresStop },
     async () => {
       const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
         omitsClosedResponse: true,
@@ -418,8 +443,8 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual(callIds, ["a"]);
   });
 
-  /** Returns a chat that has resumed an open response, after which a second one has finished. */
-  async function startLaterResponse(buildChunks) {
+  /** Resumes a finished response with `buildChunks(chat)` in a chat that has read half of an open one. */
+  async function resumeLaterResponse(buildChunks = () => buildText("Three.")) {
     const { producer, streams, createChat } = await startChat(buildText("One."));
     const chat = createChat();
     chat.resumeStream();
@@ -427,28 +452,35 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     streams.push(backendClient.getStream(crypto.randomUUID()));
     await streams[1].create({ contentType: "application/json" });
     await streams[1].createMessageProducer().pipeFrom(buildChunks(chat));
-    return { chat, producer, streams };
+    // The SDK aborts the first read at once, and the lookup waits for the other half.
+    const [{ fetch: answerRoute }, lookupGate] = [chat.transport, createGate()];
+    chat.transport.fetch = (...parameters) => lookupGate.then(() => answerRoute(...parameters));
+    const resumption = chat.resumeStream();
+    for (const chunk of buildText("Two.")) await producer.append(chunk);
+    lookupGate.resolve();
+    return { chat, producer, streams, resumption };
   }
 
-  for (const closeReason of ["completed", "cancelled"]) {
-    await context.test(`a resumption of a later response completes a ${closeReason} one`, async () => {
-      const { chat, producer } = await startLaterResponse(() => buildText("Three."));
-      const resumptions = [chat.resumeStream()];
-      for (const chunk of buildText("Two.")) await producer.append(chunk);
-      await waitUntil("the resumption shows text", () => chat.getResponseText().length > "One.".length);
-      resumptions.push(chat.resumeStream());
-      await Promise.all([...resumptions, producer.close(closeReason)]);
-      const texts = chat.messages.map(({ parts }) => parts.map(({ text }) => text).join(""));
-      assert.deepEqual([chat.status, texts], ["ready", ["One.Two.", "Three."]]);
-    });
+  for (const closeReason of ["completed", "cancelled", "failed", undefined]) {
+    await context.test(
+      `a resumption of a later response completes the unread one, closeReason = ${closeReason}`,
+      async () => {
+        const { chat, producer, resumption } = await resumeLaterResponse();
+        await waitUntil("the resumption shows text", () => chat.getResponseText().length > "One.".length);
+        await Promise.all([resumption, chat.resumeStream(), closeReason && producer.close(closeReason)]);
+        await producer.close();
+        const texts = chat.messages.map(({ parts }) => parts.map(({ text }) => text).join(""));
+        assert.deepEqual([chat.status, texts], ["ready", ["One.Two.", "Three."]]);
+      },
+    );
   }
 
   await context.test("a resumption of a later step repeats no part of the unread one", async () => {
     const parts = ["One.", "Two."].map((text) => ({ type: "text", text }));
-    const { chat, producer } = await startLaterResponse(({ lastMessage }) =>
+    const { chat, producer, resumption } = await resumeLaterResponse(({ lastMessage }) =>
       includeContinuedMessage({ messages: [{ ...lastMessage, parts }] }, buildText("Three.")),
     );
-    await Promise.all([chat.resumeStream(), producer.pipeFrom(buildText("Two."))]);
+    await Promise.all([resumption, producer.close()]);
     assert.deepEqual(
       [chat.status, chat.messages.length, chat.getResponseText()],
       ["ready", 1, "One.Two.Three."],
@@ -456,9 +488,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("cancelResponse closes an unread response that delays a later one", async () => {
-    const { chat, producer, streams } = await startLaterResponse(() => buildText("Three."));
-    const resumption = chat.resumeStream();
-    for (const chunk of buildText("Two.")) await producer.append(chunk);
+    const { chat, streams, resumption } = await resumeLaterResponse();
     await waitUntil("the resumption shows text", () => chat.getResponseText().length > "One.".length);
     await chat.transport.cancelResponse(chat.id);
     assert.equal((await streams[0].close()).closeReason, "cancelled");

@@ -257,6 +257,17 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     await assert.rejects(continuation, { code: "stale_read" });
   });
 
+  const todo = "no token allows the fence, and the client cannot know of the copy";
+  await context.test("no copy of a refused append follows a read that may not fence", { todo }, async () => {
+    const network = new DelayingNetwork();
+    const stream = new Client({ endpoints, fetch: network.fetch }).getStream("unfenced copy");
+    await stream.create();
+    await failAppend(network, stream.name, [401, "token_expired"]);
+    const state = await readState(stream);
+    await network.deliverFirstRequest();
+    assert.equal(await readState(stream), state);
+  });
+
   await testStream("a listing fences a producer", async ({ network, stream }) => {
     await failAppend(network, stream.name);
     const listStreams = () =>

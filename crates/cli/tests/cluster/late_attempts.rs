@@ -362,31 +362,49 @@ fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
     });
 }
 
-#[test]
-fn retry_a_refused_append_after_a_read_and_another_producers_append() {
+fn retry_after_another_producer(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
-        for has_random_id in [false, true] {
-            let name = format!("independent-{has_random_id}");
-            let stream = open_stream(&proxy.url, &name);
-            create_stream(&stream, "zero ").await;
-            let mut producer =
-                if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
-            producer.append_bytes("one ").await.unwrap();
-            let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
-            stream.get_metadata().await.unwrap();
-            stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
-            if !has_random_id {
-                let result = producer.retry_append().await;
-                assert!(matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_epoch"));
-                producer = Producer::new(stream, CreateOptions::default().content_type, "writer".into(), 1);
-                producer.submit_bytes("two ").await.unwrap();
-            }
-            assert_eq!(producer.retry_append().await.unwrap().offset.0, 19);
-            producer.append_bytes("three").await.unwrap();
-            late_append.send_to_node();
-            assert_eq!(proxy.read_stream(&name).1, "zero one other two three");
-        }
+        let stream = open_stream(&proxy.url, "independent");
+        create_stream(&stream, "zero ").await;
+        let mut producer =
+            if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
+        producer.append_bytes("one ").await.unwrap();
+        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+        stream.get_metadata().await.unwrap();
+        stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
+        assert_eq!(producer.retry_append().await.unwrap().offset.0, 19);
+        producer.append_bytes("three").await.unwrap();
+        late_append.send_to_node();
+        assert_eq!(proxy.read_stream("independent").1, "zero one other two three");
+    });
+}
+
+#[test]
+fn retry_a_refused_append_after_a_read_and_another_producers_append() {
+    retry_after_another_producer(true);
+}
+
+/// See journal/bugs/refused-copy-skips-fence.md.
+#[test]
+#[should_panic(expected = "stale_epoch")]
+fn retry_with_an_explicit_id_after_a_read_and_another_producers_append() {
+    retry_after_another_producer(false);
+}
+
+/// See journal/bugs/refused-copy-skips-fence.md.
+#[test]
+#[should_panic(expected = "an append followed the read")]
+fn settle_a_kept_producer_whose_copy_was_refused() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "kept-copy");
+        create_stream(&stream, "one ").await;
+        let mut producer = create_producer(&stream);
+        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+        let tail = stream.get_metadata().await.unwrap().tail;
+        late_append.send_to_node();
+        assert_eq!(stream.get_metadata().await.unwrap().tail, tail, "an append followed the read");
     });
 }
 
