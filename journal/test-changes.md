@@ -672,3 +672,8 @@ No checker or fault harness changed, nor did a seed or a time limit. All verdict
 - The TypeScript README lets queued tool calls start after another device's cancellation. Since 1869f40 that exception is outdated.
 - It requires messages to be saved with their IDs. An application that followed de4f570 and changes them [cannot resume after a reload](bugs/resumption-answers-unknown-message.md).
 - `docs/clients.md` admits that a proxy's copy can follow a read, and no longer names the remedy of dropping the producer first. Its statements on explicit IDs predate fe81938.
+
+## Restored client tests
+
+Not yet checked by somebody else. bfa7771 restores the two expected failures that 4d36eac removed, and the explicit ID's retry as an expected failure. The skip for `ai` 6.0.90 is an expected failure too.
+The tests of an unread response now store its rest before the lookup is answered, so that they do not depend on speed. Their assertions are the same, and they have two more cases.

@@ -1,6 +1,6 @@
 # An append whose hidden copy was refused could be stored after a read
 
-**Status: fixed, except for one case in Rust.**
+**Status: partly fixed.**
 
 **Found by** an independent tester (a model), by reading. The tests below reproduce it on real nodes, with a scripted refusal.
 
@@ -22,8 +22,14 @@ producer then fails with `stale_read`. A fenced Rust producer with a random ID m
 
 **Cost.** Up to two more requests before that producer's first append, and a new error code, which can also follow a read that did include the copy.
 
-**Still open.** A failed Rust producer with an explicit ID that still exists is fenced only by a successor with that ID, because it has no free epoch for `retry_append`.
-A successor with another ID can repeat the value. This case has no expected-failure test.
+**Fix** (fe81938). The next producer also fences a failed Rust producer with an explicit ID, or with stored but unacknowledged appends. A successor with another ID had repeated their values.
+
+**Cost.** An explicit ID has no free epoch, so its `retry_append` then fails with `stale_epoch`, also without a proxy. A new ID would escape the fence of its real successor, and the next epoch
+would collide with it. The refusal is kept, because the alternative is a repeated value. `retry_with_an_explicit_id_after_a_read_and_another_producers_append` is expected to fail.
+
+**Still open.** The copy can still follow such a read, and only the next new producer of that process is told. If that is an unrelated one, the successor repeats the value, as another tester showed.
+Reporting it to every producer until the next read was not built: it would stop writers that never read, and an unrelated read would end it too.
+"no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` are expected to fail.
 
 **Tests.** These fail without their fixes:
 
@@ -32,3 +38,5 @@ A successor with another ID can repeat the value. This case has no expected-fail
 | `clients/typescript/test/incarnations.test.js` | "a read fences an append whose copy got ..." | "no refused copy is repeated after a read that may not fence" |
 | `clients/python/tests/test_incarnations.py` | `test_fence_append_whose_copy_was_refused` | `test_repeat_no_copy_after_read_without_write_token` |
 | `crates/cli/tests/cluster/late_attempts.rs` | `fence_a_dropped_producer_whose_copy_was_refused` | `repeat_no_refused_copy_after_a_read_that_did_not_fence_it` |
+
+The case `other-id` of that last test fails without fe81938.
