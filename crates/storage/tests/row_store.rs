@@ -353,3 +353,28 @@ fn bound_resident_indexes_of_long_keys() {
         assert_eq!(store.snapshot().get(&key).unwrap(), value);
     }
 }
+
+/// Returns a store whose third table has the content of its second. Their blocks have equal positions and sizes.
+fn open_store_with_substituted_table(directory: &Path) -> LsmRowStore {
+    let store = open_store(directory).unwrap();
+    for (key, value) in [("a", "1"), ("b", "2"), ("b", "3")] {
+        store.commit(vec![(key.into(), Some(value.into()))]).unwrap();
+    }
+    fs::write(directory.join("tables/2"), fs::read(directory.join("tables/1")).unwrap()).unwrap();
+    store
+}
+
+#[test]
+fn report_table_with_content_of_another_as_corruption() {
+    let operations: [fn(&LsmRowStore) -> io::Result<()>; 3] = [
+        |store| store.request_erasure().and_then(|()| store.compact()).map(drop),
+        |store| store.snapshot().get(b"b").map(drop),
+        |store| store.snapshot().scan(&b"a"[..]..&b"z"[..], 10).map(drop),
+    ];
+    let results = operations.map(|operation| {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store_with_substituted_table(directory.path());
+        operation(&store).is_err_and(|error| is_corruption(&error))
+    });
+    assert_eq!(results, [true; 3], "the merge, lookup and scan must each report corruption");
+}

@@ -8,7 +8,7 @@ use lsm_tree::Slice;
 use super::manifest::Manifest;
 use super::resident_filter::TableOrigin;
 use super::run::{PendingMerge, Run};
-use super::table::{TableDirectory, get_row_bytes, merge_rows, skip_tables_before};
+use super::table::{TableDirectory, flatten_rows, get_row_bytes, merge_rows, skip_tables_before};
 
 /// The number of runs of equal size that are merged into one.
 const MERGE_WIDTH: usize = 5;
@@ -92,11 +92,7 @@ pub fn advance_merge(
     let sources = merge.inputs.iter().map(|tables| {
         tables.iter().flat_map(|file| {
             let start_key = Slice::from(merge.next_key.as_slice());
-            let (rows, error) = match file.open_uncached() {
-                Ok(table) => (Some(table.range(start_key..)), None),
-                Err(error) => (None, Some(Err(error))),
-            };
-            rows.into_iter().flatten().chain(error)
+            flatten_rows(file.open_uncached().map(|table| table.range(start_key..)))
         })
     });
     let (mut merged_bytes, mut next_key) = (0, None);

@@ -10,7 +10,7 @@ use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{SeqNo, Slice};
 
 use super::run::Run;
-use super::table::{convert_error, merge_rows, read_tables, skip_tables_before};
+use super::table::{convert_error, flatten_rows, merge_rows, read_tables, skip_tables_before};
 use crate::RowSnapshot;
 
 /// Holding a run keeps its files on disk after compaction has replaced them.
@@ -44,9 +44,8 @@ impl RowSnapshot for LsmSnapshot {
             .filter(|(_, start_key)| *start_key <= key)
             .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
         for file in files.filter(|file| !file.excludes_hash(key_hash) && file.get_first_key() <= key) {
-            if let Some(row) =
-                self.run_read(|| file.table.get(key, SeqNo::MAX, key_hash).map_err(convert_error))?
-            {
+            let read_row = || file.verify_file().and_then(|()| file.table.get(key, SeqNo::MAX, key_hash));
+            if let Some(row) = self.run_read(|| read_row().map_err(convert_error))? {
                 // Copying prevents a cached row from retaining its whole block.
                 return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
             }
@@ -63,7 +62,9 @@ impl RowSnapshot for LsmSnapshot {
                     let tables = skip_tables_before(tables, start_key);
                     let table_count = tables.partition_point(|file| file.get_first_key() < range.end);
                     let bounds = Slice::from(start_key)..Slice::from(range.end);
-                    tables[..table_count].iter().flat_map(move |file| file.table.range(bounds.clone()))
+                    tables[..table_count].iter().flat_map(move |file| {
+                        flatten_rows(file.verify_file().map(|()| file.table.range(bounds.clone())))
+                    })
                 });
             merge_rows(readers)
                 .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))

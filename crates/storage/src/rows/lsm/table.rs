@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -30,9 +31,13 @@ const MAX_OPEN_TABLE_FILES: usize = 256;
 const TREE_ID: u64 = 0;
 const PROBE_FILE: &str = "probe";
 
+/// The start of a table's metadata block. It has the checksum of the table's ID and creation time.
+type TableFingerprint = [u8; 32];
+
 /// An open table. Once it is obsolete, its last reference removes the file.
 pub struct TableFile {
     pub table: Table,
+    fingerprint: TableFingerprint,
     resident_filter: Option<ResidentFilter>,
     path: PathBuf,
     descriptors: Arc<DescriptorTable>,
@@ -65,8 +70,50 @@ impl TableFile {
 
     /// Opens the file again, for a merge whose blocks must not evict those of lookups.
     pub fn open_uncached(&self) -> lsm_tree::Result<Table> {
-        open_table(self.path.clone(), Arc::new(Cache::with_capacity_bytes(0)), self.descriptors.clone())
+        let table =
+            open_table(self.path.clone(), Arc::new(Cache::with_capacity_bytes(0)), self.descriptors.clone())?;
+        self.compare_fingerprint(&table, &File::open(&self.path)?)?;
+        Ok(table)
     }
+
+    /// Fails if the file now holds another table, whose blocks would pass their checksums. Each read needs this.
+    pub fn verify_file(&self) -> lsm_tree::Result<()> {
+        let id = GlobalTableId::from((TREE_ID, self.table.id()));
+        let file = match self.descriptors.access_for_table(&id) {
+            Some(file) => file,
+            None => {
+                let file = Arc::new(File::open(&self.path)?);
+                self.descriptors.insert_for_table(id, file.clone());
+                file
+            }
+        };
+        self.compare_fingerprint(&self.table, &file)
+    }
+
+    fn compare_fingerprint(&self, table: &Table, file: &File) -> lsm_tree::Result<()> {
+        if read_fingerprint(table, file)? == self.fingerprint {
+            return Ok(());
+        }
+        let description = format!("{} no longer contains its table", self.path.display());
+        Err(io::Error::new(ErrorKind::InvalidData, description).into())
+    }
+}
+
+fn read_fingerprint(table: &Table, file: &File) -> lsm_tree::Result<TableFingerprint> {
+    let mut fingerprint = TableFingerprint::default();
+    file.read_exact_at(&mut fingerprint, *table.regions.metadata.offset())?;
+    Ok(fingerprint)
+}
+
+/// Returns the rows of `result`, or its error as the only item.
+pub fn flatten_rows(
+    result: lsm_tree::Result<impl DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>,
+) -> impl DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>> {
+    let (rows, error) = match result {
+        Ok(rows) => (Some(rows), None),
+        Err(error) => (None, Some(Err(error))),
+    };
+    rows.into_iter().flatten().chain(error)
 }
 
 impl Drop for TableFile {
@@ -116,8 +163,16 @@ impl TableDirectory {
             let description = format!("row store: {} contains table {}", path.display(), table.id());
             return Err(CorruptionError::build_io_error(description));
         }
-        let descriptors = self.descriptors.clone();
-        Ok(Arc::new(TableFile { table, resident_filter, path, descriptors, is_obsolete: false.into() }))
+        let read_file = || read_fingerprint(&table, &File::open(&path)?);
+        let (fingerprint, descriptors) = (read_file().map_err(convert_error)?, self.descriptors.clone());
+        Ok(Arc::new(TableFile {
+            table,
+            fingerprint,
+            resident_filter,
+            path,
+            descriptors,
+            is_obsolete: false.into(),
+        }))
     }
 
     /// Writes and syncs a table of `rows`, which must be ascending. Returns `None` if there are none.
