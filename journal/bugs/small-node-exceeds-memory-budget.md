@@ -3,7 +3,7 @@
 **Found by** the developers (models), [in an audit](../memory-budget.md).
 
 **How it shows.** In an overload of 300,000 streams, nodes with one worker peaked at 138-145% of 128 MiB, and at 223-251% of 64 MiB. That is with the fixes
-for [long names](long-names-exceed-memory.md). Such a node logs a warning at its start.
+for [long names](long-names-exceed-memory.md). An independent tester (a model) saw 172% of 128 MiB with reads, TLS and faults. Such a node logs a warning at its start.
 
 **Cause.** Each of a worker's queues must hold two largest messages, so their shares stop shrinking with the budget. The process had 79-85 MiB within 5 s of the load.
 
