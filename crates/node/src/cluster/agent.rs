@@ -1,5 +1,6 @@
 //! What every node does: report to the coordinator, and exchange map changes with whoever answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -77,7 +78,9 @@ impl ClusterAgent {
                     self.answer_report(source, report, map_checksum)
                 }
                 Ok(ClusterMessage::Update(update)) => {
-                    self.record_answer(source);
+                    if update.coordinator.is_some() {
+                        self.record_answer(source);
+                    }
                     let source_version = update.changes.version;
                     self.apply_map_update(Some(source), update);
                     // After a forced recovery, a node can know a newer map than the coordinator.
@@ -206,29 +209,41 @@ impl ClusterAgent {
     /// and would plan a forced recovery without the others' replicas.
     pub(super) async fn push_map_without_coordinator(&self) {
         let cluster_id = self.cluster.descriptor.cluster_id;
+        let mut silent_nodes = BTreeSet::new();
         for round in self.node.config.node_id.0 as usize.. {
             sleep(get_interval(&self.cluster.get_map())).await;
             if self.cluster.find_coordinator().is_some() {
+                silent_nodes.clear();
                 continue;
             }
             let request =
                 &ControlRequest::GetMapUpdate { cluster_id, base_version: self.cluster.get_map().version };
             let nodes = self.node.addresses.list_nodes();
             let batches: Vec<_> = nodes.chunks(MAP_PUSH_BATCH_LENGTH).collect();
-            let pushes = batches[round % batches.len()].iter().map(|&node| self.push_map(node, request));
-            join_all(pushes.collect::<Vec<_>>()).await;
+            let batch = batches[round % batches.len()];
+            // The few nodes that are cut off together with this one must not keep it ready.
+            let silent_count = nodes.iter().filter(|node| silent_nodes.contains(*node)).count();
+            let counts_answers = 3 * silent_count <= 2 * (nodes.len() - 1);
+            let pushes = batch.iter().map(|&node| self.push_map(node, request, counts_answers));
+            for (&node, has_answered) in batch.iter().zip(join_all(pushes.collect::<Vec<_>>()).await) {
+                _ = if has_answered { silent_nodes.remove(&node) } else { silent_nodes.insert(node) };
+            }
         }
     }
 
-    async fn push_map(&self, node: NodeId, request: &ControlRequest) {
-        if let Some(address) = self.node.addresses.find_address(node)
-            && let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(&address, request).await
-        {
+    /// Returns whether `node` has answered. With `counts_answers`, that shows that this node is not cut off.
+    async fn push_map(&self, node: NodeId, request: &ControlRequest, counts_answers: bool) -> bool {
+        let Some(address) = self.node.addresses.find_address(node) else { return false };
+        let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(&address, request).await else {
+            return false;
+        };
+        if counts_answers {
             self.record_answer(node);
-            if changes.version < self.cluster.get_map().version {
-                self.cluster.send_map_updates([(node, changes.version)]);
-            }
         }
+        if changes.version < self.cluster.get_map().version {
+            self.cluster.send_map_updates([(node, changes.version)]);
+        }
+        true
     }
 
     /// While the map has another address for this node, tells its seeds and replication peers directly.
@@ -247,7 +262,7 @@ impl ClusterAgent {
             let shared_groups = map.iter_groups().filter(|(group, placement)| {
                 *group == map.get_metadata_group() || placement.list_nodes().contains(&node_id)
             });
-            let peers: std::collections::BTreeSet<_> =
+            let peers: BTreeSet<_> =
                 shared_groups.flat_map(|(_, placement)| placement.list_nodes()).collect();
             let mut addresses: Vec<_> =
                 peers.into_iter().filter_map(|node| self.node.addresses.find_address(node)).collect();

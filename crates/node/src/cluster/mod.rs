@@ -45,7 +45,7 @@ use crate::{NodeError, RunningNode};
 
 /// Further control messages are dropped. All of them are repeated.
 pub(crate) const INBOX_LENGTH: usize = 2048;
-/// Without a coordinator, a node reports to each of the up to five voters of the metadata group in turn.
+/// Covers the detection of a lost coordinator, and a round of map pushes whose calls time out.
 const MAX_UNANSWERED_REPORT_COUNT: u64 = 6;
 
 /// The content of a [`Message::Control`].
@@ -84,7 +84,7 @@ pub(crate) struct ClusterView {
     map_changed: Notify,
     hint: Mutex<CoordinatorHint>,
     report_requested: Notify,
-    /// The reports to other nodes since the last [`MapUpdate`] from any of them.
+    /// The reports to other nodes since one of them named a live coordinator, or answered while a third was reachable.
     unanswered_report_count: AtomicU64,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,

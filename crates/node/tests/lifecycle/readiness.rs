@@ -70,8 +70,8 @@ fn stay_unready_after_crash_between_rejoins_of_two_groups() {
     });
 }
 
-#[test]
-fn become_unready_without_replicas_only_while_cut_off() {
+/// A node without replicas loses all of its six peers but `neighbor_count`.
+fn check_readiness_without_replicas(neighbor_count: usize) {
     run_test(async |mut launcher| {
         let machines: [Machine; 7] = Default::default();
         let mut processes: Vec<_> =
@@ -93,7 +93,7 @@ fn become_unready_without_replicas_only_while_cut_off() {
             assert_eq!(process.node.find_unready_cause().await, None);
         }
 
-        processes.clear();
+        processes.truncate(neighbor_count);
         sleep(Duration::from_secs(10)).await;
         // The node also polls itself for the map, which shows no contact.
         for _ in 0..40 {
@@ -101,9 +101,21 @@ fn become_unready_without_replicas_only_while_cut_off() {
             let cause = process.node.find_unready_cause().await;
             assert!(cause.as_ref().is_some_and(|cause| cause.contains("cut off")), "{cause:?}");
         }
-        let _voter = launcher.start_node(voters[0].0, &machines[voters[0].0 as usize - 1]).unwrap();
+        let start_voter =
+            |voter: &NodeId| launcher.start_node(voter.0, &machines[voter.0 as usize - 1]).unwrap();
+        let _voters: Vec<_> = voters[..2].iter().map(start_voter).collect();
         wait_until(async || process.node.find_unready_cause().await.is_none()).await;
     });
+}
+
+#[test]
+fn become_unready_without_replicas_only_while_cut_off() {
+    check_readiness_without_replicas(0);
+}
+
+#[test]
+fn become_unready_without_replicas_while_cut_off_with_a_neighbor() {
+    check_readiness_without_replicas(1);
 }
 
 #[test]
