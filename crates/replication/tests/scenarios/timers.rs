@@ -514,3 +514,23 @@ fn fire_timer_while_batches_of_unknown_streams_wait() {
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
+
+/// Expected to fail. See journal/bugs/delay-spikes-stop-timers.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_while_all_links_pause_once_a_second() {
+    for phase_ms in (0..500).step_by(100) {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        cluster.advance_time(Duration::from_millis(phase_ms));
+        for _ in 0..2 * TIMEOUT_SECONDS {
+            cluster.delay_packets(|_| true);
+            cluster.advance_time(Duration::from_millis(400));
+            cluster.heal_network();
+            cluster.advance_time(Duration::from_millis(600));
+        }
+        assert!(
+            has_fired(&mut cluster, Timer::WriterTimeout),
+            "the timer has stopped at a phase of {phase_ms} ms"
+        );
+    }
+}
