@@ -11,6 +11,11 @@ after 12 s, and ready 1 s after the routes returned. A count, unlike a time, doe
 
 The first version also counted the answers to polls for the map. Those go to a random member or seed, which can be the node itself.
 
-**Cost.** One counter. The node also ends its SSE responses, like any that is cut off.
+**Second fix** (40d8626). An independent tester (a model) cut off two of eight nodes together, and the neighbor's answers kept the node ready in 60 of 60 polls. An answer now counts
+only if it names a live coordinator, or while a third of the members answered their last request. The script gives 0 of 60, with either kind of neighbor. Requests go to eight members
+in each round, so a large cluster needs more rounds to notice such a partition.
 
-**Test.** `become_unready_without_replicas_only_while_cut_off` in `crates/node` fails without it. It also requires that the node stays ready while all voters of the metadata group are down.
+**Cost.** One counter, and a set of silent nodes. The node also ends its SSE responses, like any that is cut off.
+
+**Tests.** `become_unready_without_replicas_only_while_cut_off` in `crates/node` fails without the first fix, and `become_unready_without_replicas_while_cut_off_with_a_neighbor`
+without the second. Both also require that the node stays ready while all voters of the metadata group are down.
