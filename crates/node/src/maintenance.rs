@@ -43,6 +43,7 @@ pub(crate) async fn run_maintenance(
         (running.directory_check.check_directory())
             .then(|()| running.position_publisher.publish_wal_positions())
             .map(Ok),
+        crate::recovery::discard_displaced_position(node).map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

@@ -1,6 +1,7 @@
 //! Startup: loads the last checkpoint, replays the WAL, and decides whether the disk is trusted.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailwater_placement::ClusterMap;
 use tailwater_replica_store::{
@@ -16,6 +17,7 @@ use tailwater_types::{LogIndex, Trust};
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
+use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
@@ -23,6 +25,7 @@ use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerP
 
 /// The `minimum_next_sequence` of an initial voter's first checkpoint. That of an empty row store is zero.
 const FIRST_CHECKPOINT_SEQUENCE: u64 = 1;
+const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Everything that a host must run.
 pub struct NodeParts {
@@ -46,6 +49,17 @@ struct ReplayedWal {
     trust: Trust,
     rejoin_progress: RejoinProgress,
     run_history: RunHistory,
+}
+
+/// Once a replica of this directory votes, the directory that it has displaced on this machine counts as rolled back.
+pub(crate) async fn discard_displaced_position(node: &LocalNode) {
+    let marker = &node.environment.marker;
+    while marker.load_displaced_position().is_some() {
+        if node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Verified) {
+            return marker.store_displaced_position(None);
+        }
+        tokio::time::sleep(REJOIN_POLL_INTERVAL).await;
+    }
 }
 
 impl JoinedNode {
@@ -159,7 +173,7 @@ impl JoinedNode {
         };
         let mut replay_result = Ok::<_, FormatError>(());
         let (disk, marker) = (self.node.environment.disk.clone(), self.node.environment.marker.clone());
-        let (queue, mut writer, outcome) = Wal::open(disk, options, marker, |sequence, batch| {
+        let (queue, mut writer, outcome) = Wal::open(disk, options, marker.clone(), |sequence, batch| {
             if replay_result.is_ok() {
                 replay_result = recovery.replay_batch(sequence, batch);
             }
@@ -179,6 +193,9 @@ impl JoinedNode {
         if trust == Trust::Unverified && outcome.earlier_marker.is_some_and(is_lacked) {
             (trust, loss_reason) =
                 (Trust::Lost, Some("no run of the directory has the freshness marker's position"));
+        }
+        if trust == Trust::Lost && marker.load_displaced_position().is_none() {
+            marker.store_displaced_position(marker.load_position());
         }
         tracing::info!(
             ?trust,
@@ -210,6 +227,9 @@ impl JoinedNode {
                 recovery.replay_batch(queue.submit(&batch), &batch)?;
                 queue.submit(&encode_checkpoint_batch(checkpoint.minimum_next_sequence));
                 writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
+                if outcome.is_displaced {
+                    marker.store_displaced_position(None);
+                }
             }
         }
         if claim != StopClaim::Absent {

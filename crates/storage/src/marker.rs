@@ -49,6 +49,13 @@ pub trait FreshnessMarker: Send + Sync {
 
     /// Replaces the position, atomically with respect to a process crash.
     fn store_position(&self, position: WalPosition);
+
+    /// Returns the *displaced* position, which the marker had when a directory that lacked it started. The directory
+    /// that ends there may return. A reboot or a change of the directory's ID discards it.
+    fn load_displaced_position(&self) -> Option<WalPosition>;
+
+    /// Replaces or discards the displaced position, atomically with respect to a process crash.
+    fn store_displaced_position(&self, position: Option<WalPosition>);
 }
 
 /// A marker in process memory, for simulation and for platforms without a boot ID.
@@ -57,6 +64,7 @@ pub struct MemoryMarker {
     id: Mutex<Option<RunId>>,
     directory_id: Mutex<Option<u64>>,
     position: Mutex<Option<WalPosition>>,
+    displaced_position: Mutex<Option<WalPosition>>,
 }
 
 impl MemoryMarker {
@@ -65,10 +73,11 @@ impl MemoryMarker {
         Self::default()
     }
 
-    /// Discards the position and the ID, as a reboot does.
+    /// Discards the positions and the ID, as a reboot does.
     pub fn clear_position(&self) {
         *self.id.lock() = None;
         *self.position.lock() = None;
+        *self.displaced_position.lock() = None;
     }
 }
 
@@ -90,6 +99,14 @@ impl FreshnessMarker for MemoryMarker {
 
     fn store_position(&self, position: WalPosition) {
         *self.position.lock() = Some(position);
+    }
+
+    fn load_displaced_position(&self) -> Option<WalPosition> {
+        *self.displaced_position.lock()
+    }
+
+    fn store_displaced_position(&self, position: Option<WalPosition>) {
+        *self.displaced_position.lock() = position;
     }
 }
 
@@ -187,6 +204,8 @@ pub struct MappedMarker {
     boot_id_hash: u64,
     /// The mapping of `file`, and the index of the owner's record.
     selection: OnceLock<(MmapRaw, usize)>,
+    /// The same for the record that has the directory's ID as its own, and the displaced position.
+    directory_selection: OnceLock<(MmapRaw, usize)>,
 }
 
 impl MappedMarker {
@@ -221,6 +240,7 @@ impl MappedMarker {
             lock_file: options.open(path)?,
             boot_id_hash: xxh3_64(boot_id),
             selection: OnceLock::new(),
+            directory_selection: OnceLock::new(),
         };
         marker.run_exclusively(|| marker.initialize_layout())?;
         Ok(marker)
@@ -273,6 +293,11 @@ impl MappedMarker {
         let (mapping, index) = self.selection.get().expect("select_owner precedes the use of a marker");
         &get_records(mapping)[*index]
     }
+
+    /// Returns `None` before [`FreshnessMarker::select_directory`].
+    fn get_directory_layout(&self) -> Option<&MarkerLayout> {
+        self.directory_selection.get().map(|(mapping, index)| &get_records(mapping)[*index])
+    }
 }
 
 impl FreshnessMarker for MappedMarker {
@@ -288,15 +313,15 @@ impl FreshnessMarker for MappedMarker {
 
     fn select_directory(&self, directory_id: u64, run_id: RunId) -> io::Result<RunId> {
         let layout = self.get_layout();
-        // A second record holds the directory's ID as its own.
         let owner_hash = xxh3_64(&layout.owner_hash.load(Ordering::SeqCst).to_le_bytes()) | 1;
-        let (mapping, index) =
-            self.run_exclusively(|| self.acquire_record(owner_hash, RunId(directory_id)))?;
-        let saved_directory_id = &get_records(&mapping)[index].id;
+        let selection = self.run_exclusively(|| self.acquire_record(owner_hash, RunId(directory_id)))?;
+        let (mapping, index) = self.directory_selection.get_or_init(|| selection);
+        let saved_directory_id = &get_records(mapping)[*index].id;
         if saved_directory_id.load(Ordering::SeqCst) != directory_id {
             // The earlier ID must not resume a claim without the position that reveals a rollback.
             layout.id.store(run_id.0, Ordering::SeqCst);
             layout.store_count.store(0, Ordering::SeqCst);
+            self.store_displaced_position(None);
             saved_directory_id.store(directory_id, Ordering::SeqCst);
         }
         Ok(RunId(layout.id.load(Ordering::SeqCst)))
@@ -308,6 +333,18 @@ impl FreshnessMarker for MappedMarker {
 
     fn store_position(&self, position: WalPosition) {
         self.get_layout().store_position(position);
+    }
+
+    fn load_displaced_position(&self) -> Option<WalPosition> {
+        self.get_directory_layout()?.load_position()
+    }
+
+    fn store_displaced_position(&self, position: Option<WalPosition>) {
+        let layout = self.get_directory_layout().expect("select_directory precedes a displacement");
+        match position {
+            Some(position) => layout.store_position(position),
+            None => layout.store_count.store(0, Ordering::SeqCst),
+        }
     }
 }
 
@@ -361,6 +398,22 @@ mod tests {
         };
         let states = [(0, 1), (0, 2), (9, 3), (9, 4), (0, 5)].map(start_run);
         assert_eq!(states, [(1, None), (1, Some(position)), (3, None), (3, Some(position)), (5, None)]);
+    }
+
+    #[test]
+    fn retain_displaced_position_until_reboot_or_change_of_directory() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let position = Some(WalPosition { sequence: 5, run_id: RunId(6) });
+        let start_run = |(boot_id, directory_id): (&[u8], u64)| {
+            let (marker, _) = select_marker(file.path(), boot_id, (1, 1), 1).unwrap();
+            marker.select_directory(directory_id, RunId(1)).unwrap();
+            let saved_position = marker.load_displaced_position();
+            marker.store_displaced_position(position);
+            assert_eq!(marker.load_position(), None);
+            saved_position
+        };
+        let positions = [(&b"a"[..], 1), (b"a", 1), (b"a", 2), (b"b", 2)].map(start_run);
+        assert_eq!(positions, [None, position, None, None]);
     }
 
     #[test]

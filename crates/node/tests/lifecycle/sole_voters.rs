@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tailwater_node::{MemberChange, RecoveryError};
 use tailwater_tiering::Ownership;
-use tailwater_types::{CloseReason, NodeId, Outcome};
+use tailwater_types::{CloseReason, NodeId, Outcome, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
-use crate::identity::{assert_no_quorum, copy_to_new_machine};
+use crate::identity::{assert_no_quorum, copy_to_new_machine, get_startup_trust};
 use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
 use crate::store_binding::connect_faulty_store;
 use crate::{check_streams, create_streams};
@@ -544,6 +544,44 @@ fn lead_on_latest_disk_of_coordinator_after_start_on_backup_without_bucket() {
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
+/// The backup runs on the machine of the latest directory, and so replaces the freshness marker's position.
+#[test]
+fn lead_on_latest_directory_after_refused_backup_on_its_machine() {
+    for stops_cleanly in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+            let backups = [(); 2].map(|()| machines[index].copy_disk());
+            create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            let latest = &machines[index];
+            for machine in [&backups[0], &backups[0], latest, &backups[1], &backups[0], latest] {
+                if stops_cleanly {
+                    processes[index].node.record_clean_stop(launcher.store_url, None).await;
+                }
+                restart_node(&mut launcher, &mut processes, index, machine);
+                sleep(Duration::from_secs(5)).await;
+                let statuses = processes[index].node.list_group_statuses().await;
+                let is_latest = std::ptr::eq(machine, latest);
+                assert!(statuses.iter().all(|status| status.is_available == is_latest), "{statuses:?}");
+            }
+            check_streams(&processes[0], 2 * STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        let backup = machines[1].copy_disk();
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        restart_node(&mut launcher, &mut processes, 1, &backup);
+        wait_until(async || processes[1].is_ready().await).await;
+        sleep(Duration::from_millis(200)).await;
+        drop(processes);
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Lost);
     });
 }
 

@@ -58,6 +58,8 @@ pub struct WalRecovery {
     /// The marker's position, if the log has continued past it on another machine. `trust` is then that of a
     /// log without a marker.
     pub earlier_marker: Option<WalPosition>,
+    /// Whether the log ends at the marker's displaced position. The marker then counts as absent.
+    pub is_displaced: bool,
     /// Whether neither the WAL, the marker nor the options show any earlier batch.
     pub is_new: bool,
     /// The last batch of the log.
@@ -82,12 +84,13 @@ impl Wal {
         marker: Arc<dyn FreshnessMarker>,
         visitor: impl FnMut(u64, &[u8]),
     ) -> io::Result<(WalQueue, WalWriter, WalRecovery)> {
-        let log = RecoveredLog::load(&*disk, &options, marker.load_position())?;
+        let log = RecoveredLog::load(&*disk, &options, &*marker)?;
         let replayed_batch_count = log.replay_batches(&*disk, options.replay_from_sequence, visitor)?;
         let recovery = WalRecovery {
             trust: log.trust,
             loss_reason: log.loss_reason,
             earlier_marker: log.earlier_marker,
+            is_displaced: log.is_displaced,
             tip: log.tip,
             is_new: log.next_sequence == 1,
             replayed_batch_count,

@@ -12,7 +12,7 @@ use super::file_reader::FileReader;
 use super::files::{self, FileName, FileSets};
 use super::scan::{self, Scan, StoredFrame};
 use super::{WalOptions, frame};
-use crate::{AlignedBuffer, CorruptionError, Disk, WalPosition};
+use crate::{AlignedBuffer, CorruptionError, Disk, FreshnessMarker, WalPosition};
 
 pub struct RecoveredLog {
     chain: Vec<StoredFrame>,
@@ -22,16 +22,20 @@ pub struct RecoveredLog {
     pub trust: Trust,
     pub loss_reason: Option<&'static str>,
     pub earlier_marker: Option<WalPosition>,
+    pub is_displaced: bool,
     pub files: FileSets,
 }
 
 impl RecoveredLog {
-    pub fn load(disk: &dyn Disk, options: &WalOptions, mut marker: Option<WalPosition>) -> io::Result<Self> {
+    pub fn load(disk: &dyn Disk, options: &WalOptions, marker: &dyn FreshnessMarker) -> io::Result<Self> {
         let replay_from_sequence = options.replay_from_sequence.max(1);
         let names = files::prepare_directory(disk)?;
         let reader = FileReader::new(disk);
         let scan = scan::scan_files(&reader, &names, replay_from_sequence)?;
         let chain = find_chain(&scan.frames, replay_from_sequence);
+        let is_displaced =
+            marker.load_displaced_position().is_some_and(|position| is_marked(&chain, position));
+        let mut marker = marker.load_position().filter(|_| !is_displaced);
         let is_earlier = |position: &mut WalPosition| {
             chain.last().is_some_and(|tip| position.sequence < tip.header.previous.sequence)
         };
@@ -51,6 +55,7 @@ impl RecoveredLog {
             trust,
             loss_reason,
             earlier_marker,
+            is_displaced,
             files: assign_file_roles(&names, &scan, &chain, trust),
             chain,
         })
@@ -104,6 +109,11 @@ fn find_chain(frames: &[StoredFrame], replay_from_sequence: u64) -> Vec<StoredFr
     chain
 }
 
+/// A crash between the sync and the marker update leaves the marker's `position` one frame behind.
+fn is_marked(chain: &[StoredFrame], position: WalPosition) -> bool {
+    chain.last().is_some_and(|tip| position == tip.header.get_end() || position == tip.header.previous)
+}
+
 fn find_loss_reason(
     reader: &FileReader,
     scan: &Scan,
@@ -118,9 +128,8 @@ fn find_loss_reason(
         return Ok(Some("a synced WAL frame is damaged or missing"));
     }
     if let Some(position) = marker {
-        // A crash between the sync and the marker update leaves the marker one frame behind.
         // Nothing after the marker was acknowledged, so corruption there is irrelevant.
-        let is_contained = position == tip.header.get_end() || position == tip.header.previous;
+        let is_contained = is_marked(chain, position);
         return Ok((!is_contained).then_some("the WAL does not contain the freshness marker's position"));
     }
     // The tip's successor would follow it directly or start a file outside the chain.

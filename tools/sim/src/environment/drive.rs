@@ -131,4 +131,12 @@ impl FreshnessMarker for InterruptibleMarker {
             self.marker.store_position(position);
         }
     }
+
+    fn load_displaced_position(&self) -> Option<WalPosition> {
+        self.marker.load_displaced_position()
+    }
+
+    fn store_displaced_position(&self, position: Option<WalPosition>) {
+        self.marker.store_displaced_position(position);
+    }
 }
