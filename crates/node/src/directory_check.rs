@@ -72,22 +72,11 @@ struct Comparison {
     has_own_record: bool,
 }
 
-/// The directory as this run found it.
-struct InitialDirectory {
-    generations: ReplicaGenerations,
-    /// Whether an earlier run has found it outdated, and not all replicas have rejoined since.
-    is_outdated: bool,
-}
-
-impl InitialDirectory {
-    /// Adds the replicas that `published` omits, unless this directory is the later one. Their groups have left the
-    /// node, and the later directory has no tombstone of them if it started empty.
-    fn add_omitted_replicas(&self, published: ReplicaGenerations) -> ReplicaGenerations {
-        let own = &self.generations;
-        let is_later = !self.is_outdated
-            && published.iter().any(|(group, generation)| own.get(group) > Some(generation));
-        if is_later { published } else { own.clone().into_iter().chain(published).collect() }
-    }
+/// Adds the replicas in `own` that `published` omits, unless `own` is of the later directory. Their groups have left
+/// the node, and the later directory has no tombstone of them if it started empty.
+fn add_omitted_replicas(published: ReplicaGenerations, own: &ReplicaGenerations) -> ReplicaGenerations {
+    let is_later = published.iter().any(|(group, generation)| own.get(group) > Some(generation));
+    if is_later { published } else { own.clone().into_iter().chain(published).collect() }
 }
 
 impl DirectoryCheck {
@@ -117,8 +106,11 @@ impl DirectoryCheck {
     /// Returns once the directory is current, or no replica depends on that.
     pub(crate) async fn check_directory(&self) {
         let (mut state, mut restriction) = (DirectoryState::Unchecked, VoteRestriction::All);
-        let generations = self.position_records.list_own_generations().await;
-        let initial = InitialDirectory { generations, is_outdated: self.is_outdated() };
+        // The generations before any rejoin that has followed the evidence.
+        let initial = match self.run_history.outdated_generations.clone() {
+            Some(generations) => generations,
+            None => self.position_records.list_own_generations().await,
+        };
         // A check continues across polls, so that a slow store only delays it.
         let mut check = pin!(self.run_check(Duration::ZERO, &initial));
         let mut branch_ids = None;
@@ -140,11 +132,11 @@ impl DirectoryCheck {
             if state == DirectoryState::Outdated && state != previous_state {
                 tracing::warn!("this node has served from a later data directory");
                 self.was_outdated.store(true, Ordering::Relaxed);
-                self.run_history.save_outdated(&self.node, true).await;
+                self.run_history.save_outdated(&self.node, Some(&initial)).await;
             }
         }
         *self.suspected_replicas.lock() = Some(SuspectedReplicas::default());
-        self.run_history.save_outdated(&self.node, false).await;
+        self.run_history.save_outdated(&self.node, None).await;
         self.is_finished.store(true, Ordering::Relaxed);
     }
 
@@ -161,18 +153,15 @@ impl DirectoryCheck {
     async fn run_check(
         &self,
         delay: Duration,
-        initial: &InitialDirectory,
+        initial: &ReplicaGenerations,
     ) -> (DirectoryState, VoteRestriction, Vec<BranchId>) {
         if self.node.is_initial_voter_of(&self.cluster.descriptor) {
             return (DirectoryState::Current, VoteRestriction::None, Vec::new());
         }
-        let has_suspended_voter = self.progress.lock().1;
-        let asks_witnesses = has_suspended_voter
-            || !(self.is_outdated() || self.are_dependents_verified.load(Ordering::Relaxed));
         if !delay.is_zero() {
             sleep(delay).await;
-        } else if asks_witnesses && self.check_witnesses().await {
-            self.run_history.save_outdated(&self.node, true).await;
+        } else if self.check_witnesses_at_start().await {
+            self.run_history.save_outdated(&self.node, Some(initial)).await;
         }
         let Comparison { state, lacked_records: records, has_own_record } = tokio::select! {
             biased;
@@ -182,15 +171,17 @@ impl DirectoryCheck {
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let restriction = match generations.ok().flatten() {
-            // The winner of a lost claim has continued every generation of this directory.
-            _ if state == DirectoryState::Outdated && records.is_empty() => VoteRestriction::All,
+            // The winner of a lost claim, or the run that a witness has heard, has continued every generation of this directory.
+            _ if state == DirectoryState::Outdated && records.is_empty() => {
+                VoteRestriction::UpTo(initial.clone().into())
+            }
             // A claim has cleared them.
             Some(generations) if generations.is_empty() && !records.is_empty() => VoteRestriction::None,
             // A lost replica is omitted only beside the position of the directory that it replaces.
             Some(generations) if records.is_empty() || has_own_record => {
                 VoteRestriction::UpTo(generations.into())
             }
-            Some(generations) => VoteRestriction::UpTo(initial.add_omitted_replicas(generations).into()),
+            Some(generations) => VoteRestriction::UpTo(add_omitted_replicas(generations, initial).into()),
             None => VoteRestriction::All,
         };
         (state, restriction, records.iter().map(|record| record.branch_id).collect())
@@ -308,6 +299,22 @@ impl DirectoryCheck {
         self.was_outdated.fetch_or(!is_current, Ordering::Relaxed);
         let state = if is_current { DirectoryState::Current } else { DirectoryState::Outdated };
         Comparison { state, lacked_records: records, has_own_record }
+    }
+
+    /// Like [`Self::check_witnesses`] for sole voters. Other unverified replicas may have rejoined since the position
+    /// of an earlier run or of another directory, so only a later position of the last run counts for them.
+    async fn check_witnesses_at_start(&self) -> bool {
+        let has_suspended_voter = self.progress.lock().1;
+        if has_suspended_voter {
+            return self.check_witnesses().await;
+        }
+        if self.is_outdated() || self.are_dependents_verified.load(Ordering::Relaxed) {
+            return false;
+        }
+        let positions = self.cluster.collect_witnessed_positions().await;
+        let is_refuted = positions.into_iter().any(|position| self.run_history.is_truncated_before(position));
+        self.is_refuted_by_witness.fetch_or(is_refuted, Ordering::Relaxed);
+        is_refuted
     }
 
     /// Updates and returns [`Self::is_refuted_by_witness`].

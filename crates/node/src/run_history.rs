@@ -13,10 +13,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
+use parking_lot::Mutex;
 use tailwater_placement::MemberState;
 use tailwater_replication::ReplicaGenerations;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
-use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout, retry_with_limit};
+use tailwater_tiering::{BranchId, Ownership, WriteAccess, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,6 +31,7 @@ use crate::worker_request::WorkerRequest;
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
 /// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
+/// After such a discovery, it has the generations with which that run started.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
 const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
 /// No directory has this run, so its position shows that all directories of a removed node are outdated. Its
@@ -52,8 +54,12 @@ const LAST_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the data directory records about its earlier runs.
 pub(crate) struct RunHistory {
-    /// The last WAL position of each.
-    tips: Vec<WalPosition>,
+    /// The last WAL position of each, and the adopted positions of replaced directories.
+    tips: Mutex<Vec<WalPosition>>,
+    /// The end of the WAL at the start of this run.
+    last_tip: WalPosition,
+    /// The content of [`OUTDATED_PATH`] at the start of this run.
+    pub outdated_generations: Option<ReplicaGenerations>,
     /// Whether [`OUTDATED_PATH`] exists, or should.
     is_outdated: AtomicBool,
 }
@@ -95,9 +101,15 @@ impl RunHistory {
                 vec![None; MAX_RUN_COUNT]
             }
         };
-        let is_outdated = disk.read_file(OUTDATED_PATH)?.is_some().into();
+        let flag = disk.read_file(OUTDATED_PATH)?;
+        let history = Self {
+            tips: Mutex::default(),
+            last_tip: tip,
+            is_outdated: flag.is_some().into(),
+            outdated_generations: flag.and_then(|content| GENERATIONS_FORMAT.decode(&content).ok()),
+        };
         if tip.sequence == 0 {
-            return Ok(Self { tips: Vec::new(), is_outdated });
+            return Ok(history);
         }
         // The slot of the same run, else an unused one, else the oldest.
         let get_rank = |&index: &usize| match slots[index] {
@@ -108,14 +120,16 @@ impl RunHistory {
         let index = (0..MAX_RUN_COUNT).min_by_key(get_rank).expect("the file has slots");
         disk.open_file(PATH)?.write_and_sync(&encode_slot(tip), (index * SLOT_BYTES) as u64)?;
         slots[index] = Some(tip);
-        Ok(Self { tips: slots.into_iter().flatten().collect(), is_outdated })
+        Ok(Self { tips: Mutex::new(slots.into_iter().flatten().collect()), ..history })
     }
 
     /// Returns the runs that the file has before this run's recovery, which omit the last one. Blocks on disk.
     pub fn load_earlier_runs(disk: &dyn Disk) -> io::Result<Self> {
         let content = disk.read_file(PATH)?.unwrap_or_default();
         Ok(Self {
-            tips: content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect(),
+            tips: Mutex::new(content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect()),
+            last_tip: WalPosition::default(),
+            outdated_generations: None,
             is_outdated: false.into(),
         })
     }
@@ -130,19 +144,43 @@ impl RunHistory {
         self.is_outdated.store(true, Ordering::Relaxed);
     }
 
-    /// Saves the result of [`Self::is_outdated`] for later runs.
-    pub async fn save_outdated(&self, node: &LocalNode, is_outdated: bool) {
-        if self.is_outdated.swap(is_outdated, Ordering::Relaxed) != is_outdated {
+    /// Saves for later runs that the replicas with `generations` are outdated, or that none is.
+    pub async fn save_outdated(&self, node: &LocalNode, generations: Option<&ReplicaGenerations>) {
+        if self.is_outdated.swap(generations.is_some(), Ordering::Relaxed) != generations.is_some() {
             let disk = node.environment.disk.clone();
-            let save = move || set_flag_file(&*disk, OUTDATED_PATH, is_outdated);
+            let content = generations.map(|generations| GENERATIONS_FORMAT.encode(generations));
+            let save = move || {
+                // An empty file still fits on a full disk.
+                if content.as_ref().is_none_or(|content| disk.replace_file(OUTDATED_PATH, content).is_err()) {
+                    set_flag_file(&*disk, OUTDATED_PATH, content.is_some());
+                }
+            };
             node.environment.executor.run(Priority::Checkpoint, save).await;
         }
+    }
+
+    /// Saves that this directory has replaced the one with `position`, and so no longer lacks it.
+    async fn adopt_position(&self, node: &LocalNode, position: WalPosition) -> io::Result<()> {
+        let disk = node.environment.disk.clone();
+        let save = move || Self::record_run(&*disk, position);
+        node.environment.executor.run(Priority::Checkpoint, save).await?;
+        self.tips.lock().push(position);
+        Ok(())
+    }
+
+    /// Returns whether the directory's last run has reached `position` after the end of its WAL.
+    pub fn is_truncated_before(&self, position: WalPosition) -> bool {
+        position.run_id == self.last_tip.run_id && position.sequence > self.last_tip.sequence
     }
 
     /// Returns whether `position` is neither of the current `run_id` nor in an earlier run of this directory.
     pub fn lacks_position(&self, run_id: RunId, position: WalPosition) -> bool {
         position.run_id != run_id
-            && !self.tips.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
+            && !self
+                .tips
+                .lock()
+                .iter()
+                .any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
     }
 }
 
@@ -193,7 +231,7 @@ impl PositionRecords {
         }
     }
 
-    /// Returns whether this run has deleted the positions of its node's other runs.
+    /// Returns whether this run has deleted or adopted the positions of its node's other runs.
     pub(crate) fn has_replaced_earlier_runs(&self) -> bool {
         self.has_replaced_earlier_runs.load(Ordering::Relaxed)
     }
@@ -263,10 +301,15 @@ impl PositionRecords {
 
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
     /// Returns [`Self::has_pending_rejoin`].
+    ///
+    /// Unless `is_owner`, the cluster may be a drill. So the positions of other branches stay, which refute the
+    /// original's outdated directories, and `history` adopts them.
     async fn publish_position(
         &self,
         position: WalPosition,
         branch_id: BranchId,
+        history: &RunHistory,
+        is_owner: bool,
     ) -> object_store::Result<bool> {
         let (path, generations) = self.put_own_position(position, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
@@ -285,8 +328,12 @@ impl PositionRecords {
                 true => record.position.run_id != REMOVAL_RUN_ID,
                 false => record.node == self.node.config.node_id && !keeps_earlier_runs,
             };
-            if is_replaced || record.is_replaced(&records) {
+            let is_retained = !is_owner && !is_removed(record.node) && record.branch_id != branch_id;
+            if record.is_replaced(&records) || (is_replaced && !is_retained) {
                 self.node.environment.object_store.delete(&record.path).await?;
+            } else if is_replaced && history.lacks_position(position.run_id, record.position) {
+                let result = history.adopt_position(&self.node, record.position).await;
+                result.map_err(|error| object_store::Error::Generic { store: PATH, source: error.into() })?;
             }
         }
         self.has_replaced_earlier_runs.fetch_or(!keeps_earlier_runs, Ordering::Relaxed);
@@ -385,17 +432,19 @@ pub(crate) struct PositionPublisher {
     ownership: Arc<BucketOwnership>,
     position_records: Arc<PositionRecords>,
     shared: Arc<Shared>,
+    run_history: Arc<RunHistory>,
     /// Whether this run has tried to publish a position.
     has_voted: AtomicBool,
 }
 
 impl PositionPublisher {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: &Arc<RunHistory>) -> Self {
         Self {
             node: joined.node.clone(),
             ownership: joined.ownership.clone(),
             position_records: joined.position_records.clone(),
             shared: shared.clone(),
+            run_history: run_history.clone(),
             has_voted: AtomicBool::new(false),
         }
     }
@@ -415,7 +464,9 @@ impl PositionPublisher {
             }
             self.has_voted.store(true, Ordering::Relaxed);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
-            let publication = self.position_records.publish_position(position, branch_id);
+            let is_owner = self.ownership.get_bucket_ownership() == Some(Ownership::Owner);
+            let publication =
+                self.position_records.publish_position(position, branch_id, &self.run_history, is_owner);
             if let Ok(Ok(keeps_earlier_runs)) = timeout(get_transfer_timeout(0), publication).await {
                 (published, was_voting) = ((position.sequence, Instant::now()), false);
                 // The directory looks outdated while those positions remain, so the end of the rejoin ends the pause.

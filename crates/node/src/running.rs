@@ -58,7 +58,7 @@ impl RunningNode {
             store_monitor: StoreMonitor::new(joined, &shared),
             disk_monitor: DiskMonitor::new(joined, &shared),
             disk_trust: DiskTrust::new(joined, &run_history),
-            position_publisher: PositionPublisher::new(joined, &shared),
+            position_publisher: PositionPublisher::new(joined, &shared, &run_history),
             retention,
             directory_check,
             health,

@@ -544,3 +544,29 @@ fn elect_no_leader_on_copies_of_all_voters_that_peers_refute() {
         }
     });
 }
+
+/// Node 1 starts on a copy that only its peers refute, and reboots right after its rejoin, when node 2 loses its disk.
+#[test]
+fn elect_leaders_with_refuted_copy_that_has_rejoined() {
+    for delay in [50, 1200].map(Duration::from_millis) {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            sleep(Duration::from_secs(3)).await;
+            let copy = copy_to_new_machine(&machines[0]);
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_millis(200)).await;
+            processes.remove(0);
+            processes.insert(0, launcher.start_node(1, &copy).unwrap());
+            wait_until(async || processes[0].is_ready().await).await;
+            sleep(delay).await;
+            processes.drain(..2);
+            copy.marker.clear_position();
+            processes.extend(
+                [(1, copy), (2, Machine::default())]
+                    .map(|(id, disk)| launcher.start_node(id, &disk).unwrap()),
+            );
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8, "{delay:?}");
+        });
+    }
+}

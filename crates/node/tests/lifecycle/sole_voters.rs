@@ -585,6 +585,28 @@ fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
     });
 }
 
+/// The drill has the node's latest directory, and the original only its backup.
+#[test]
+fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
+    run_test(async |mut launcher| {
+        let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        drop(processes);
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        sleep(PUBLICATION_DELAY).await;
+        drop(copies);
+
+        machines[index] = backup;
+        let originals = launcher.start_nodes(&machines);
+        wait_for_ownership(&originals, Ownership::Superseded).await;
+        assert!(originals[0].node.claim_bucket());
+        wait_for_ownership(&originals, Ownership::Owner).await;
+        assert_no_quorum(&[&originals[index]]).await;
+    });
+}
+
 #[test]
 fn refuse_recovery_through_removed_node() {
     run_test(async |mut launcher| {
