@@ -4,6 +4,9 @@
 //! continues from the last entry in its log. So the clock counts neither an outage nor a step of any wall
 //! clock, and an election loses only the time since that entry. A timer starts on the leader's own count, and fires
 //! on the part of it that the [`QuorumClock`] confirms.
+//!
+//! A single check that finds the group slow is no outage. The leader's own count continues, but the confirmation waits
+//! until the requests of that time, or their routers' reports, have arrived.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -46,6 +49,15 @@ const MAX_LISTING_LAG: Duration = Duration::from_millis(100);
 /// Without a TTL or a timeout, saving more often than this is not worth the writes.
 const SAVES_PER_RETENTION: u64 = 16;
 
+/// The state of a group at a check of its clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum CheckResult {
+    Available,
+    /// The quorum is silent but not yet down, or no waiting entry was applied since the previous check.
+    Slow,
+    Unavailable,
+}
+
 /// Invariant: `last_activity_time <= saved_time <= used_time`, and `checked_time <= used_time`.
 #[derive(Debug)]
 struct ServiceClock {
@@ -63,6 +75,11 @@ struct ServiceClock {
     quorum: QuorumClock,
     /// The last check that found a silent voter, and the total time of the recent such checks.
     last_silence: Option<(Duration, Duration)>,
+    last_result: CheckResult,
+    /// The time that a quorum had reported at the last check that found the group available and the clock running.
+    available_time: ServiceMillis,
+    /// While present, no later time is confirmed. Two successful checks in a row remove it, once the clock runs.
+    confirmation_limit: Option<ServiceMillis>,
 }
 
 impl ServiceClock {
@@ -79,6 +96,9 @@ impl ServiceClock {
             stopped_until: None,
             quorum,
             last_silence: None,
+            last_result: CheckResult::Available,
+            available_time: UnixMillis::from_duration(time),
+            confirmation_limit: None,
         }
     }
 
@@ -91,25 +111,47 @@ impl ServiceClock {
         UnixMillis::from_duration(self.used_time)
     }
 
+    /// Returns the part of `used_time` on which timers may fire.
+    #[inline]
+    fn confirm_time(&mut self, membership: &Membership, context: &Context) -> ServiceMillis {
+        let time = self.confirmation_limit.unwrap_or(UnixMillis::from_duration(self.used_time));
+        self.quorum.confirm_time(time, membership, context)
+    }
+
     fn stop_until(&mut self, end: Duration) {
         self.stopped_until = self.stopped_until.max(Some(end));
     }
 
     fn record_check(
         &mut self,
-        is_available: bool,
+        result: CheckResult,
         has_silent_voter: bool,
         membership: &Membership,
         context: &Context,
     ) {
         let now = context.now;
-        if !is_available || now.saturating_sub(self.checked_at) > MAX_CHECK_INTERVAL {
-            self.stop_until(now + REFUSAL_PAUSE);
+        let interval = now.saturating_sub(self.checked_at);
+        let was_available = std::mem::replace(&mut self.last_result, result) == CheckResult::Available;
+        let is_slow = result == CheckResult::Slow;
+        if result == CheckResult::Unavailable || (is_slow && !was_available) || interval > MAX_CHECK_INTERVAL
+        {
+            // The pause also compensates for the interval that a preceding slow check has counted.
+            let counted_time = self.checked_time.saturating_sub(self.available_time.to_duration());
+            self.stop_until(now + REFUSAL_PAUSE + counted_time.min(GROUP_HEARTBEAT_INTERVAL));
+        } else if is_slow {
+            self.read_time(now);
         } else if has_silent_voter && self.record_silence(now) {
             self.stop_until(now);
         } else {
             self.read_time(now);
             self.stopped_until.take_if(|end| *end <= now);
+        }
+        if result != CheckResult::Available {
+            self.confirmation_limit = Some(UnixMillis::ZERO);
+        } else if self.stopped_until.is_none() {
+            self.confirmation_limit = (!was_available).then_some(self.available_time);
+            let own_time = UnixMillis::from_duration(self.used_time);
+            self.available_time = self.quorum.compute_reported_time(own_time, membership, context);
         }
         self.limit_rate(membership, context);
         (self.checked_time, self.checked_at) = (self.used_time, now);
@@ -125,12 +167,14 @@ impl ServiceClock {
         total <= DELAYING_SILENCE.end
     }
 
-    /// Skips the next interval if the clock has advanced further than those of a quorum.
+    /// Skips the next interval if the clock has advanced further than those of a quorum. A spike explains such a lead.
     fn limit_rate(&mut self, membership: &Membership, context: &Context) {
         let time = UnixMillis::from_duration(self.used_time);
         self.quorum.anchor_followers(time, membership, context);
-        self.quorum.confirm_time(time, membership, context);
-        if self.quorum.measure_lead_ms(time, membership, context) > MAX_UNCONFIRMED_MS {
+        self.confirm_time(membership, context);
+        if self.last_result != CheckResult::Slow
+            && self.quorum.measure_lead_ms(time, membership, context) > MAX_UNCONFIRMED_MS
+        {
             self.stop_until(context.now);
         }
     }
@@ -205,7 +249,7 @@ impl Group {
         let wall = clock.read_wall_time(membership, context);
         let Some(clock) = &mut clock.service else { return wall.into() };
         let own_time = clock.read_time(context.now);
-        let time = clock.quorum.confirm_time(own_time, membership, context);
+        let time = clock.confirm_time(membership, context);
         GroupTime { wall, service: Some(time), service_spread_ms: own_time - time }
     }
 
@@ -284,12 +328,20 @@ impl Group {
     pub(crate) fn check_clock(&mut self, context: &mut Context) {
         self.update_wall_time(context);
         let (now, log) = (context.now, self.replica.get_log());
-        let is_reachable = |node| {
-            node == context.config.node_id || context.health.get_silence(node, now) <= NODE_TIMEOUT / 2
+        let has_quorum_contact = |max_silence| {
+            has_quorum(log.get_membership(), |node| {
+                node == context.config.node_id || context.health.get_silence(node, now) <= max_silence
+            })
         };
-        let is_available = self.leader.clock.waiting_index != Some(self.get_applied_index())
-            && has_quorum(log.get_membership(), is_reachable)
-            && self.check_availability(true, context).is_none();
+        let is_stalled = self.leader.clock.waiting_index == Some(self.get_applied_index());
+        let result = if !has_quorum_contact(NODE_TIMEOUT) || self.check_availability(true, context).is_some()
+        {
+            CheckResult::Unavailable
+        } else if is_stalled || !has_quorum_contact(NODE_TIMEOUT / 2) {
+            CheckResult::Slow
+        } else {
+            CheckResult::Available
+        };
         self.leader.clock.waiting_index =
             (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
         let has_silent_voter = self.has_silent_voter(context);
@@ -302,11 +354,11 @@ impl Group {
         if has_congested_link {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
-        clock.record_check(is_available, has_silent_voter, log.get_membership(), context);
+        clock.record_check(result, has_silent_voter, log.get_membership(), context);
         let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
-        if is_available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
+        if result == CheckResult::Available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
             self.save_service_time(context);
         }
     }

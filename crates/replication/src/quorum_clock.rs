@@ -48,6 +48,18 @@ impl QuorumClock {
         quorum_time.unwrap_or_default().min(own_time).max(self.confirmed_time)
     }
 
+    /// Returns the time that [`Self::confirm_time`] would confirm.
+    #[inline]
+    pub(crate) fn compute_reported_time(
+        &self,
+        own_time: ServiceMillis,
+        membership: &Membership,
+        context: &Context,
+    ) -> ServiceMillis {
+        let read_clock = |node| context.wall_clocks.find_reported_time(node);
+        self.compute_quorum_time(own_time, membership, context, read_clock)
+    }
+
     /// Returns the confirmed part of `own_time`.
     #[inline]
     pub(crate) fn confirm_time(
@@ -56,8 +68,7 @@ impl QuorumClock {
         membership: &Membership,
         context: &Context,
     ) -> ServiceMillis {
-        let read_clock = |node| context.wall_clocks.find_reported_time(node);
-        self.confirmed_time = self.compute_quorum_time(own_time, membership, context, read_clock);
+        self.confirmed_time = self.compute_reported_time(own_time, membership, context);
         self.confirmed_time
     }
 

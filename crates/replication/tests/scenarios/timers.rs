@@ -515,9 +515,7 @@ fn fire_timer_while_batches_of_unknown_streams_wait() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
 
-/// Expected to fail. See journal/bugs/delay-spikes-stop-timers.md.
 #[test]
-#[should_panic(expected = "the timer has stopped")]
 fn fire_timer_while_all_links_pause_once_a_second() {
     for phase_ms in (0..500).step_by(100) {
         let mut cluster = start_timer(Timer::WriterTimeout);
@@ -532,5 +530,43 @@ fn fire_timer_while_all_links_pause_once_a_second() {
             has_fired(&mut cluster, Timer::WriterTimeout),
             "the timer has stopped at a phase of {phase_ms} ms"
         );
+    }
+}
+
+#[test]
+fn fire_timer_neither_early_nor_late_while_commits_stall_once_a_second() {
+    for phase_ms in (0..500).step_by(100) {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        cluster.advance_time(Duration::from_millis(phase_ms));
+        for second in 0..TIMEOUT_SECONDS + 8 {
+            NODES.into_iter().for_each(|id| cluster[id].is_wal_hung = true);
+            cluster.send_request(1, 1, build_write(Operation::CheckTimer));
+            cluster.advance_time(Duration::from_millis(700));
+            NODES.into_iter().for_each(|id| cluster[id].is_wal_hung = false);
+            cluster.advance_time(Duration::from_millis(300));
+            // The timer restarts while the confirmed time lags.
+            if second == 3 {
+                cluster.append_bytes(1, 0, 1);
+            } else if second < TIMEOUT_SECONDS + 3 {
+                assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "early at a phase of {phase_ms} ms");
+            }
+        }
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "late at a phase of {phase_ms} ms");
+    }
+}
+
+#[test]
+fn await_reports_after_a_spike_that_spans_the_deadline() {
+    for phase_ms in (0..500).step_by(100) {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        cluster.advance_time(Duration::from_millis(phase_ms));
+        cluster.append_bytes(1, 0, 1);
+        cluster.advance_time(TIMEOUT - Duration::from_millis(100));
+        // At any phase, a check finds the quorum silent.
+        cluster.delay_packets(|_| true);
+        cluster.advance_time(Duration::from_millis(860));
+        cluster.heal_network();
+        cluster.advance_time(Duration::from_millis(480));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "early at a phase of {phase_ms} ms");
     }
 }
