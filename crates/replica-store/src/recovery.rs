@@ -51,7 +51,7 @@ pub(crate) fn recover_writer(
             let version;
             (version, writer.metadata) = Metadata::decode(&value)?;
             // Version 3 added the removal history, and version 2 the service clock's two fields. Version 4
-            // added a kind of tombstone, and each commit saves the version.
+            // added a kind of tombstone, and version 5 a kind of fork origin. Each commit saves the version.
             match version {
                 1 => prepend_header_fields(&mut writer, &codec::encode(&(None::<()>, None::<u64>, 0u64)))?,
                 2 => prepend_header_fields(&mut writer, &codec::encode(&None::<()>))?,

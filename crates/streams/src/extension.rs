@@ -3,10 +3,10 @@
 //! A stream has at most one row in the timer index. Appends do not move it: when it is due,
 //! [`tailwater_types::Operation::CheckTimer`] either acts or moves it to the current deadline.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailwater_types::{
-    Bytes, CloseReason, Expiry, Incarnation, Lineage, Outcome, StreamError, StreamOffset, TailEvent,
-    UnixMillis, Visibility,
+    Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, Outcome, StreamError, StreamOffset,
+    TailEvent, UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
@@ -28,12 +28,43 @@ pub(crate) struct Origin {
     pub is_created_closed: bool,
     /// Whether a second request has joined the copy. Its pin can be in flight after completion.
     pub is_joined: bool,
+    /// How the publishing request named `fork_offset`, if it counted messages. Stored by [`StoredOrigin`].
+    #[serde(skip)]
+    pub message_position: Option<MessagePosition>,
+}
+
+/// The encoding of [`Extension::origin`]. Earlier rows have an `Option`, which is encoded like the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredOrigin<T> {
+    Absent,
+    WithoutPosition(T),
+    WithPosition(T, MessagePosition),
+}
+
+fn serialize_origin<S: Serializer>(origin: &Option<Origin>, serializer: S) -> Result<S::Ok, S::Error> {
+    let stored_origin =
+        origin.as_ref().map_or(StoredOrigin::Absent, |origin| match origin.message_position {
+            None => StoredOrigin::WithoutPosition(origin),
+            Some(position) => StoredOrigin::WithPosition(origin, position),
+        });
+    stored_origin.serialize(serializer)
+}
+
+fn deserialize_origin<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Origin>, D::Error> {
+    Ok(match StoredOrigin::deserialize(deserializer)? {
+        StoredOrigin::Absent => None,
+        StoredOrigin::WithoutPosition(origin) => Some(origin),
+        StoredOrigin::WithPosition(origin, position) => {
+            Some(Origin { message_position: Some(position), ..origin })
+        }
+    })
 }
 
 /// Boxed in the stream row, so that other streams pay one pointer and one branch for it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Extension {
     pub visibility: Visibility,
+    #[serde(serialize_with = "serialize_origin", deserialize_with = "deserialize_origin")]
     pub origin: Option<Origin>,
     pub lineage: Lineage,
     /// Number of pin rows. Invariant: positive while the stream is soft-deleted.

@@ -5,8 +5,8 @@
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    BeginFork, CloseReason, ForkOutcome, ForkStep, Incarnation, MediaType, Outcome, PinRelease, StreamError,
-    StreamId, StreamOffset, TailEvent, Visibility,
+    BeginFork, CloseReason, ForkOutcome, ForkStep, Incarnation, MediaType, Outcome, PinRelease,
+    RequestedOffset, StreamError, StreamId, StreamOffset, TailEvent, Visibility,
 };
 
 use crate::extension::{Extension, Origin};
@@ -56,8 +56,13 @@ fn count_missing_bytes(stream: &StreamRow) -> Option<u64> {
 fn has_configuration(stream: &StreamRow, begin: &BeginFork) -> bool {
     let Some(origin) = stream.get_origin() else { return false };
     let is_closed = origin.is_created_closed || stream.lifecycle.close_reason.is_some();
+    let has_offset = match begin.requested_offset {
+        RequestedOffset::Tail => true,
+        RequestedOffset::Explicit | RequestedOffset::Resolved(_) => origin.fork_offset == begin.range.end,
+        RequestedOffset::Unresolved(position) => origin.message_position == Some(position),
+    };
     origin.source == begin.source
-        && (origin.fork_offset == begin.range.end || !begin.is_offset_explicit)
+        && has_offset
         && stream.content_type.has_media_type(&MediaType::parse(&begin.content_type))
         && (stream.expiry, stream.get_writer_timeout()) == (begin.expiry, begin.writer_timeout_seconds)
         && is_closed == begin.is_closed
@@ -146,6 +151,7 @@ impl Transition<'_> {
                 copy_timeout_seconds: begin.copy_timeout_seconds,
                 is_created_closed: begin.is_closed,
                 is_joined: false,
+                message_position: None,
             }),
             lineage: begin.lineage.clone(),
             writer_timeout_seconds: begin.writer_timeout_seconds,
@@ -215,10 +221,13 @@ impl Transition<'_> {
             return Err(StreamError::OffsetTrimmed(start));
         }
         let extension = stream.extension.as_mut().expect("a copying stream is a fork");
-        if let Some(origin) = extension.origin.as_mut().filter(|origin| origin.fork_offset < begin.range.end)
-        {
-            origin.fork_offset = begin.range.end;
+        let origin = extension.origin.as_mut().expect("a copying stream is a fork");
+        if origin.fork_offset < begin.range.end {
+            (origin.fork_offset, origin.message_position) = (begin.range.end, None);
             extension.lineage = begin.lineage.clone();
+        }
+        if let RequestedOffset::Resolved(position) = begin.requested_offset {
+            origin.message_position = Some(position);
         }
         self.trim_stream(stream, start)?;
         self.store_hidden_bytes(stream, &[]);

@@ -54,6 +54,28 @@ pub struct Incarnation {
     pub stream_id: StreamId,
 }
 
+/// A position in a JSON stream, as a request for a fork names it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessagePosition {
+    /// The `Stream-Fork-Offset`.
+    pub anchor: StreamOffset,
+    /// The `Stream-Fork-Sub-Offset`: the number of messages after `anchor`.
+    pub message_count: u64,
+}
+
+/// How a request names its fork offset. Earlier logs have a `bool`, which is encoded like the first two variants.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestedOffset {
+    /// The source's tail. An existing fork of the source matches whatever its offset.
+    Tail,
+    /// The end of [`BeginFork::range`].
+    Explicit,
+    /// The end of [`BeginFork::range`], which is this position.
+    Resolved(MessagePosition),
+    /// A position whose messages are trimmed. Only a fork that was published with the same position matches.
+    Unresolved(MessagePosition),
+}
+
 /// Reserves a name for a fork, joins the copy of an equal fork, or confirms that it exists.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BeginFork {
@@ -63,8 +85,8 @@ pub struct BeginFork {
     pub lineage: Lineage,
     /// The inherited bytes.
     pub range: Range<StreamOffset>,
-    /// If false, an existing fork of `source` matches whatever its offset.
-    pub is_offset_explicit: bool,
+    /// Decides which existing forks of `source` match.
+    pub requested_offset: RequestedOffset,
     /// The fork's `Content-Type`.
     pub content_type: ByteString,
     /// When the fork expires.
@@ -182,6 +204,14 @@ mod tests {
         assert!(!lineage.accepts_token(StreamId(3), build_token(2, 10)));
         let ancestors = [1, 2, 3].map(|id| build_token(id, 4));
         assert_eq!(lineage.derive_fork(StreamId(3), StreamOffset(4)).get_ancestors(), ancestors);
+    }
+
+    #[test]
+    fn decode_requested_offset_of_earlier_logs() {
+        for (is_explicit, expected) in [(false, RequestedOffset::Tail), (true, RequestedOffset::Explicit)] {
+            let encoded = crate::codec::encode(&is_explicit);
+            assert_eq!(crate::codec::decode::<RequestedOffset>(&encoded).unwrap(), expected);
+        }
     }
 
     #[test]

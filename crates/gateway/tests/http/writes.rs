@@ -214,12 +214,9 @@ fn confirm_equal_json_fork_whose_source_is_trimmed() {
     run_test(async |server| assert_eq!(repeat_json_fork_after_trim(&server, &["s"]).await, [200, 409, 409]));
 }
 
-/// See `journal/bugs/repeated-json-fork-refused.md`.
 #[test]
-#[should_panic(expected = "the equal PUT got 410")]
 fn confirm_equal_json_fork_that_is_trimmed_like_its_source() {
     run_test(async |server| {
-        let status = repeat_json_fork_after_trim(&server, &["s", "fork"]).await[0];
-        assert_eq!(status, 200, "the equal PUT got {status}");
+        assert_eq!(repeat_json_fork_after_trim(&server, &["s", "fork"]).await, [200, 410, 410]);
     });
 }

@@ -12,7 +12,7 @@ fn reject_fork_of_stream_id_that_leaves_no_higher_one() {
         source: Incarnation { name: build_name("stream"), stream_id: StreamId(limits::MAX_TOKEN_NUMBER) },
         lineage: Lineage::EMPTY,
         range: StreamOffset::ZERO..StreamOffset::ZERO,
-        is_offset_explicit: false,
+        requested_offset: tailwater_types::RequestedOffset::Tail,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,
         is_closed: false,

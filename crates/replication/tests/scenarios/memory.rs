@@ -77,7 +77,7 @@ fn refuse_first_step_of_fork_at_hot_budget() {
         source: Incarnation { name: build_name("source"), stream_id: StreamId(1) },
         lineage: Lineage::default(),
         range: StreamOffset(0)..StreamOffset(1),
-        is_offset_explicit: false,
+        requested_offset: tailwater_types::RequestedOffset::Tail,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,
         is_closed: false,

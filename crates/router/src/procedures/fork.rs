@@ -9,7 +9,8 @@ use std::ops::Range;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     BeginFork, ByteString, Bytes, CloseReason, Expiry, ForkOutcome, ForkStep, Incarnation, MediaType,
-    OffsetToken, Outcome, SourceState, StreamError, StreamId, StreamName, StreamOffset,
+    MessagePosition, OffsetToken, Outcome, RequestedOffset, SourceState, StreamError, StreamId, StreamName,
+    StreamOffset,
 };
 
 use super::messages::resolve_token;
@@ -168,21 +169,12 @@ impl Attempt<'_> {
         // A retry of a request that has succeeded is confirmed even if it could not succeed now.
         let refusal = (self.source.is_soft_deleted.then_some(StreamError::HeldByForks))
             .or_else(|| is_trimmed.then(|| StreamError::OffsetTrimmed(info.build_token(info.start_offset))));
-        let fork_offset = match &refusal {
-            Some(_) if is_trimmed && request.sub_offset == 0 => anchor,
-            Some(refusal) if is_trimmed && MediaType::Json.matches_content_type(&info.content_type) => {
-                match self.count_messages_in_fork(anchor).await {
-                    Err(ProcedureError::Rejected(_)) => return Err(refusal.clone().into()),
-                    result => result?,
-                }
-            }
-            _ => self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?,
-        };
+        let (fork_offset, requested_offset) = self.resolve_fork_offset(anchor, is_trimmed).await?;
         let begin = BeginFork {
             source: Incarnation { name: request.source.clone(), stream_id: info.stream_id },
             lineage: info.lineage.derive_fork(info.stream_id, fork_offset),
             range: info.start_offset..fork_offset,
-            is_offset_explicit: request.offset.is_some(),
+            requested_offset,
             content_type: request.content_type.clone().unwrap_or_else(|| info.content_type.clone()),
             expiry: request.expiry.unwrap_or(info.expiry),
             is_closed: request.close.is_some(),
@@ -193,8 +185,45 @@ impl Attempt<'_> {
         match (self.router.execute_begin(&request.name, begin.clone(), request.creation_token).await, refusal)
         {
             (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
+            // Another anchor and count can name the same offset, so the configuration is not known to differ.
+            (Err(ProcedureError::Rejected(_)), Some(refusal))
+                if matches!(requested_offset, RequestedOffset::Unresolved(_)) =>
+            {
+                Err(refusal.into())
+            }
             (result, _) => Ok((begin, result.map_err(clear_ambiguity)?)),
         }
+    }
+
+    /// Returns the offset `sub_offset` units after `anchor`, or `anchor` if that is [`RequestedOffset::Unresolved`].
+    /// `is_trimmed` is whether the source starts after `anchor`.
+    async fn resolve_fork_offset(
+        &self,
+        anchor: StreamOffset,
+        is_trimmed: bool,
+    ) -> Result<(StreamOffset, RequestedOffset)> {
+        let (request, info) = (self.request, &self.source.info);
+        let position = MessagePosition { anchor, message_count: request.sub_offset };
+        let counts_messages =
+            request.sub_offset > 0 && MediaType::Json.matches_content_type(&info.content_type);
+        let fork_offset = if is_trimmed && request.sub_offset == 0 {
+            anchor
+        } else if is_trimmed && counts_messages {
+            match self.count_messages_in_fork(anchor).await {
+                Err(ProcedureError::Rejected(_)) => {
+                    return Ok((anchor, RequestedOffset::Unresolved(position)));
+                }
+                result => result?,
+            }
+        } else {
+            self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?
+        };
+        let requested_offset = match request.offset {
+            None => RequestedOffset::Tail,
+            Some(_) if counts_messages => RequestedOffset::Resolved(position),
+            Some(_) => RequestedOffset::Explicit,
+        };
+        Ok((fork_offset, requested_offset))
     }
 
     /// Returns the position `sub_offset` messages after `anchor` in an existing fork, whose source has lost them.

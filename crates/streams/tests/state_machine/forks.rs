@@ -13,7 +13,7 @@ fn build_begin(range: Range<u64>) -> BeginFork {
         source: Incarnation { name: parse_name("source"), stream_id: StreamId(99) },
         lineage: Lineage::EMPTY.derive_fork(StreamId(99), StreamOffset(range.end)),
         range: StreamOffset(range.start)..StreamOffset(range.end),
-        is_offset_explicit: false,
+        requested_offset: RequestedOffset::Tail,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,
         is_closed: false,
@@ -64,6 +64,37 @@ fn discard_joined_copy_that_ends_before_the_start_of_its_source() {
     let outcome = execute_step(&mut replica, publish);
     assert!(matches!(outcome, Outcome::Rejected(StreamError::OffsetTrimmed(_))), "{outcome:?}");
     assert_eq!(execute_step(&mut replica, build_copy(2)), Outcome::Rejected(StreamError::NotFound));
+}
+
+#[test]
+fn confirm_saved_fork_by_the_message_position_of_its_publication() {
+    let build_position = |message_count| MessagePosition { anchor: StreamOffset(0), message_count };
+    let build_request = |requested_offset| BeginFork { requested_offset, ..build_begin(0..4) };
+    for is_extended in [false, true] {
+        let mut replica = Replica::new(0);
+        let begin = build_request(RequestedOffset::Resolved(build_position(2)));
+        let outcome = execute_step(&mut replica, ForkStep::Begin(begin.clone()));
+        let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+        let build_publish = |begin| ForkStep::Publish { fork_id, begin, data: Bytes::new(), close: None };
+        execute_step(&mut replica, build_publish(begin));
+        // A request for the source's tail joins the copy.
+        let data = Bytes::from(if is_extended { ",1,2,3" } else { ",1,2" });
+        let publish = build_publish(build_begin(0..data.len() as u64));
+        execute_step(&mut replica, publish.clone());
+        execute_step(&mut replica, ForkStep::Copy { fork_id, offset: StreamOffset(0), data });
+        assert!(matches!(execute_step(&mut replica, publish), Outcome::Created(_)));
+        replica.write_checkpoint();
+        replica.reopen_group();
+        for message_count in [1, 2] {
+            let begin = build_request(RequestedOffset::Unresolved(build_position(message_count)));
+            let outcome = execute_step(&mut replica, ForkStep::Begin(begin));
+            assert_eq!(
+                matches!(outcome, Outcome::Exists(_)),
+                message_count == 2 && !is_extended,
+                "{outcome:?}"
+            );
+        }
+    }
 }
 
 /// A leader parks an append that is ahead of the next sequence number, and binds it to the incarnation.

@@ -299,7 +299,7 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
         source: Incarnation { name: parse_name("a"), stream_id: StreamId(99) },
         lineage: Lineage::EMPTY,
         range: StreamOffset::ZERO..StreamOffset(1),
-        is_offset_explicit: true,
+        requested_offset: RequestedOffset::Explicit,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,
         is_closed: false,
