@@ -570,3 +570,20 @@ fn await_reports_after_a_spike_that_spans_the_deadline() {
         assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "early at a phase of {phase_ms} ms");
     }
 }
+
+/// Expected to fail. See journal/bugs/delay-spikes-stop-timers.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_while_heartbeats_of_one_follower_wait_behind_a_backlog() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    for _ in 0..TIMEOUT_SECONDS {
+        cluster.delay_packets(|packet| packet.source == 3);
+        for _ in 0..20 {
+            cluster.advance_time(Duration::from_millis(100));
+            let now = cluster.now;
+            cluster[1].shard.handle_link_backlog(tailwater_types::NodeId(3), true, now);
+        }
+        cluster.heal_network();
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
