@@ -1,6 +1,6 @@
 # The equal PUT of an existing JSON fork got 410 or 409
 
-**Found by** an independent tester (a model). It is **open** for a fork that is trimmed too.
+**Found by** an independent tester (a model).
 
 **How it showed.** A JSON stream was forked with `Stream-Fork-Offset` and `Stream-Fork-Sub-Offset`. After the source was trimmed past that offset, the same request got 410.
 From 30 s after the source's deletion, it got 409.
@@ -11,7 +11,11 @@ From 30 s after the source's deletion, it got 409.
 
 **Cost.** One query and a scan of the fork for such a request.
 
-**Open.** If the fork is also trimmed past `Stream-Fork-Offset`, nothing stored tells an equal request from another, so both are refused. Existing forks cannot be fixed.
-New ones could store the request's two numbers, which needs new versions of the replicated row and of the log entry. That was not tried.
+**Second fix** (f546c61). If the fork was also trimmed past `Stream-Fork-Offset`, nothing stored told an equal request from another, so both were refused.
+The fork's row now keeps the offset and the message count of the request that publishes it, and a request whose messages are gone is compared with those.
 
-**Tests.** `confirm_equal_json_fork_whose_source_is_trimmed` in `crates/gateway` fails without the fix. `confirm_equal_json_fork_that_is_trimmed_like_its_source` is expected to fail.
+**Cost.** Two numbers in such a row and in two log entries, and version 5 of the local rows. Earlier rows and entries decode unchanged. Any other pair of numbers is still refused, because it
+may or may not name the same offset. So is the request of a fork from an earlier version, whose numbers were never stored.
+
+**Tests.** `confirm_equal_json_fork_whose_source_is_trimmed` and `confirm_equal_json_fork_that_is_trimmed_like_its_source` in `crates/gateway`, and
+`confirm_saved_fork_by_the_message_position_of_its_publication` in `crates/streams`, fail without their fix.
