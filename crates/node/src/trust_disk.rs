@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::GroupPlacement;
 use tailwater_storage::WalPosition;
-use tailwater_types::{GroupId, MemberGeneration, NodeId};
+use tailwater_types::{GroupId, MemberGeneration, NodeId, NodeList};
 
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
@@ -175,8 +174,15 @@ impl DiskTrust {
     }
 }
 
+/// A group that no reachable node leads.
+pub(crate) struct LeaderlessGroup<'a> {
+    pub voters: &'a [NodeId],
+    /// The reachable nodes whose replica of this group is lost.
+    pub lost_nodes: NodeList,
+}
+
 /// Returns the cause and the remedy for each node whose replicas wait for an unreachable voter.
-pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
+pub(crate) fn list_remedies(nodes: &[NodeStatus], leaderless_groups: &[LeaderlessGroup<'_>]) -> Vec<String> {
     let unreachable_ids: Vec<_> =
         nodes.iter().filter(|node| !node.is_reachable).map(|node| node.id).collect();
     let mut remedies = Vec::new();
@@ -192,7 +198,7 @@ pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
                  If the directory is an earlier copy, that can lose acknowledged appends and give their offsets other bytes."
             ));
         }
-        if *lost_replica_count > 0 {
+        if leaderless_groups.iter().any(|group| group.lost_nodes.contains(&NodeId(*id))) {
             remedies.push(format!(
                 "Node {id} has an empty or damaged disk, or has run on another directory since, so \
                  {lost_replica_count} of its replicas do not vote. \
@@ -205,18 +211,20 @@ pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
 }
 
 /// Returns the remedy if unreachable nodes and lost replicas are a majority in one of `leaderless_groups`.
-pub(crate) fn describe_lost_majority<'a>(
+pub(crate) fn describe_lost_majority(
     nodes: &[NodeStatus],
-    mut leaderless_groups: impl Iterator<Item = &'a GroupPlacement>,
+    leaderless_groups: &[LeaderlessGroup<'_>],
 ) -> Option<String> {
     let list_ids = |is_listed: fn(&NodeStatus) -> bool| -> Vec<u32> {
         nodes.iter().filter(|node| is_listed(node)).map(|node| node.id).collect()
     };
     let (unreachable_ids, lost_ids) =
         (list_ids(|node| !node.is_reachable), list_ids(|node| node.lost_replica_count > 0));
-    let is_missing = |node: &&NodeId| unreachable_ids.contains(&node.0) || lost_ids.contains(&node.0);
-    leaderless_groups
-        .find(|group| 2 * group.voters.iter().filter(is_missing).count() > group.voters.len())?;
+    leaderless_groups.iter().find(|group| {
+        let is_missing =
+            |node: &&NodeId| unreachable_ids.contains(&node.0) || group.lost_nodes.contains(node);
+        2 * group.voters.iter().filter(is_missing).count() > group.voters.len()
+    })?;
     let cause = match lost_ids.is_empty() {
         true => format!(
             "Groups lack a majority without the unreachable nodes {unreachable_ids:?}. Start or reconnect them"

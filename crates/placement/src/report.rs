@@ -80,6 +80,10 @@ pub struct NodeReport {
     pub groups: Vec<GroupReport>,
     /// The groups in which the node should be a voter and knows no live leader, in ascending order.
     pub leaderless_groups: Vec<GroupId>,
+    /// If the node has lost replicas, the groups of its other ones, in ascending order.
+    pub intact_groups: Vec<GroupId>,
+    /// The groups without a leader in which its intact replica is a quorum by itself.
+    pub sole_voter_groups: Vec<GroupId>,
     /// The led groups whose restore needs an operator, and why.
     pub restore_errors: BTreeMap<GroupId, String>,
     /// Why the groups in which the node is the sole voter have no leader, and what an operator can do.

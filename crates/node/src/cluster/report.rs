@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
+use tailwater_raft::has_quorum;
 use tailwater_replication::GroupStatus;
-use tailwater_types::{GroupId, NodeId, Priority, SegmentId, Trust};
+use tailwater_types::{GroupId, Membership, NodeId, Priority, SegmentId, Trust};
 use tokio::time::Instant;
 
 use super::{BucketOwnership, ClusterView, ServingPermit};
@@ -75,6 +76,10 @@ pub struct ShardSummary {
     /// The groups that the shard leads, or in which it follows a live leader.
     groups_with_leader: Vec<GroupId>,
     verified_groups: Vec<GroupId>,
+    /// The groups whose replica is neither lost nor superseded.
+    intact_groups: Vec<GroupId>,
+    /// Those of them without a live leader.
+    leaderless_memberships: Vec<(GroupId, Membership)>,
     replica_count: usize,
     unverified_replica_count: usize,
     lost_replica_count: usize,
@@ -91,10 +96,14 @@ pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
         summary.unverified_replica_count +=
             usize::from(status.trust == Trust::Unverified && !status.is_superseded && !is_disk_trusted);
-        summary.lost_replica_count += usize::from(status.trust == Trust::Lost || status.is_superseded);
-        summary
-            .groups_with_leader
-            .extend((status.is_available || status.has_live_leader).then_some(status.group));
+        let is_lost = status.trust == Trust::Lost || status.is_superseded;
+        summary.lost_replica_count += usize::from(is_lost);
+        summary.intact_groups.extend((!is_lost).then_some(status.group));
+        if status.is_available || status.has_live_leader {
+            summary.groups_with_leader.push(status.group);
+        } else if !is_lost {
+            summary.leaderless_memberships.push((status.group, status.membership.clone()));
+        }
         summary.led_groups.extend(status.is_available.then_some(status));
     }
     summary.initially_lagging_count = context.shard.count_initially_lagging_voters();
@@ -268,7 +277,8 @@ impl Reporter {
         let mut unverified_replica_count: usize =
             summaries.iter().map(|summary| summary.unverified_replica_count).sum();
         let mut lost_replica_count: usize = summaries.iter().map(|summary| summary.lost_replica_count).sum();
-        if self.directory_check.is_outdated() {
+        let is_outdated = self.directory_check.is_outdated();
+        if is_outdated {
             lost_replica_count += std::mem::take(&mut unverified_replica_count);
         }
         let replica_count = summaries.iter().map(|summary| summary.replica_count).sum();
@@ -294,6 +304,16 @@ impl Reporter {
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
         };
         let leaderless_groups = list_leaderless_groups(self.node.config.node_id, &map, &summaries);
+        let mut intact_groups = Vec::new();
+        for summary in summaries.iter().filter(|_| lost_replica_count > 0) {
+            intact_groups.extend(if is_outdated { &summary.verified_groups } else { &summary.intact_groups });
+        }
+        intact_groups.sort_unstable();
+        let sole_voter_groups = (summaries.iter().flat_map(|summary| &summary.leaderless_memberships))
+            .filter(|(_, membership)| has_quorum(membership, |node| node == self.node.config.node_id))
+            .map(|(group, _)| *group)
+            .filter(|group| lost_replica_count == 0 || intact_groups.binary_search(group).is_ok())
+            .collect();
         let first_segments: BTreeMap<_, _> =
             summaries.iter().flat_map(|summary| &summary.first_uncommitted_segments).copied().collect();
         let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
@@ -311,6 +331,8 @@ impl Reporter {
             usage,
             groups: groups.collect(),
             leaderless_groups,
+            intact_groups,
+            sole_voter_groups,
             restore_errors: shared.tiering.get_restore_errors(),
             remedy: self.directory_check.describe_remedy(),
             run_id: self.node.environment.run_id,

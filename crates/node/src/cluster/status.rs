@@ -1,6 +1,6 @@
 //! The state of the whole cluster, for operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::{BucketOwnership, ClusterView, Reporter};
 use crate::NodeConfig;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::trust_disk::{describe_lost_majority, list_remedies};
+use crate::trust_disk::{LeaderlessGroup, describe_lost_majority, list_remedies};
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
 /// last reports, if there is a coordinator.
@@ -177,6 +177,26 @@ fn is_known_leaderless(group: GroupId, map: &ClusterMap, reports: &BTreeMap<Node
     statements.reduce(|first, second| first && second).unwrap_or(false)
 }
 
+/// Omits those of `groups` that have an intact sole voter. After a forced recovery, the map names further voters.
+fn describe_leaderless_groups<'a>(
+    groups: impl Iterator<Item = GroupId>,
+    map: &'a ClusterMap,
+    reports: &BTreeMap<NodeId, NodeReport>,
+) -> Vec<LeaderlessGroup<'a>> {
+    let sole_voter_groups: BTreeSet<_> =
+        reports.values().flat_map(|report| &report.sole_voter_groups).collect();
+    let describe_group = |group| {
+        let is_lost = |report: &NodeReport| {
+            report.usage.lost_replica_count > 0 && report.intact_groups.binary_search(&group).is_err()
+        };
+        let placement = map.get_group(group);
+        let mut lost_nodes = placement.list_nodes();
+        lost_nodes.retain(|node| reports.get(node).is_some_and(is_lost));
+        LeaderlessGroup { voters: &placement.voters, lost_nodes }
+    };
+    groups.filter(|group| !sole_voter_groups.contains(group)).map(describe_group).collect()
+}
+
 /// Builds a [`ClusterStatus`] from the nodes' reports.
 pub(crate) struct StatusCollector {
     node: Arc<LocalNode>,
@@ -253,13 +273,16 @@ impl StatusCollector {
         let stream_groups = &map.groups[..metadata_group.0 as usize];
         let nodes = self.describe_nodes(map, reports);
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
-        let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
+        let groups = unavailable_ids.iter().chain(&unknown_ids).map(|&id| GroupId(id));
+        let groups = groups.chain(coordinator.is_none().then_some(metadata_group));
+        let leaderless_groups = describe_leaderless_groups(groups, map, reports);
+        let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes, &leaderless_groups) };
         remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
+        // A node that has yet to load its replicas may be a sole voter.
+        let is_node_starting = reports.values().any(|report| report.usage.worker_count == 0);
         // A superseded cluster has no leaders either, and its ownership names the remedy.
-        if remedies.is_empty() && !self.ownership.is_superseded_by_heartbeat() {
-            let groups = unavailable_ids.iter().chain(&unknown_ids).map(|&id| GroupId(id));
-            let groups = groups.chain(coordinator.is_none().then_some(metadata_group));
-            remedies.extend(describe_lost_majority(&nodes, groups.map(|group| map.get_group(group))));
+        if remedies.is_empty() && !is_node_starting && !self.ownership.is_superseded_by_heartbeat() {
+            remedies.extend(describe_lost_majority(&nodes, &leaderless_groups));
         }
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         let rollback_observer = if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::{MemberChange, RecoveryPlan};
+use tailwater_node::{MemberChange, NodeStatus, RecoveryPlan};
 use tailwater_raft::get_epoch;
 use tailwater_types::{CloseReason, NodeId, Trust};
 use tokio::time::sleep;
@@ -240,5 +240,61 @@ fn recover_and_export_many_groups_despite_store_errors() {
         for name in names {
             survivor.node.read_unconfirmed_object(&name).await.unwrap().unwrap();
         }
+    });
+}
+
+/// Recovers 128 groups on node 1, and starts the old voters.
+async fn start_old_voters_after_recovery(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    let machines = Default::default();
+    let mut processes = launcher.start_nodes(&machines);
+    processes[0].node.initialize_cluster(128, None).await.unwrap();
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    processes.truncate(1);
+    sleep(Duration::from_secs(3)).await;
+    let node = &processes[0].node;
+    node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+    processes.extend([2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+    (machines, processes)
+}
+
+/// Waits until both old voters have new replicas, which count as lost until they are verified.
+async fn wait_for_lost_replicas(process: &Process) {
+    let has_lost_replica = |node: &NodeStatus| node.lost_replica_count > 0;
+    while !process.node.get_cluster_status().await.nodes[1..].iter().all(has_lost_replica) {}
+}
+
+/// Polls the status for 3 s, in which a group must lack a leader.
+async fn assert_no_recovery_advice(process: &Process) {
+    let mut has_seen_leaderless_group = false;
+    for _ in 0..300 {
+        let status = process.node.get_cluster_status().await;
+        assert!(!status.remedies.concat().contains("cluster recover"), "{:?}", status.remedies);
+        has_seen_leaderless_group |= status.groups_available < status.groups_total;
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(has_seen_leaderless_group);
+}
+
+#[test]
+fn advise_no_second_recovery_while_survivor_restarts() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = start_old_voters_after_recovery(&mut launcher).await;
+        wait_for_lost_replicas(&processes[0]).await;
+        processes.remove(0);
+        let _survivor = launcher.start_node(1, &machines[0]).unwrap();
+        assert_no_recovery_advice(&processes[0]).await;
+    });
+}
+
+/// The groups that have all their voters again lose their leaders, while the old voters still copy others.
+#[test]
+fn advise_no_second_recovery_for_lost_replicas_of_other_groups() {
+    run_test(async |mut launcher| {
+        let (_, processes) = start_old_voters_after_recovery(&mut launcher).await;
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_under_replicated < 128).await;
+        wait_for_lost_replicas(&processes[0]).await;
+        launcher
+            .add_faults(|faults| faults.cut_links = [(1, 2), (1, 3), (2, 1), (2, 3), (3, 1), (3, 2)].into());
+        assert_no_recovery_advice(&processes[0]).await;
     });
 }
