@@ -43,7 +43,8 @@ pub(crate) async fn run_maintenance(
         (running.directory_check.check_directory())
             .then(|()| running.position_publisher.publish_wal_positions())
             .map(Ok),
-        crate::recovery::discard_displaced_position(node).map(Ok),
+        crate::recovery::discard_displaced_position(node, running.cluster.get_map().get_metadata_group())
+            .map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

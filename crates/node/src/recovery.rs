@@ -12,7 +12,7 @@ use tailwater_replication::{
     encode_empty_batch, encode_initial_voter_state,
 };
 use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
-use tailwater_types::{LogIndex, Trust};
+use tailwater_types::{GroupId, LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
@@ -52,10 +52,13 @@ struct ReplayedWal {
 }
 
 /// Once a replica of this directory votes, the directory that it has displaced on this machine counts as rolled back.
-pub(crate) async fn discard_displaced_position(node: &LocalNode) {
+/// The metadata group elects a leader on any directory, so it counts only as the node's only group.
+pub(crate) async fn discard_displaced_position(node: &LocalNode, metadata_group: GroupId) {
     let marker = &node.environment.marker;
     while marker.load_displaced_position().is_some() {
-        if node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Verified) {
+        let statuses = node.workers.list_group_statuses().await;
+        let mut verified = statuses.iter().filter(|status| status.trust == Trust::Verified);
+        if verified.any(|status| status.group != metadata_group || statuses.len() == 1) {
             return marker.store_displaced_position(None);
         }
         tokio::time::sleep(REJOIN_POLL_INTERVAL).await;
@@ -194,8 +197,10 @@ impl JoinedNode {
             (trust, loss_reason) =
                 (Trust::Lost, Some("no run of the directory has the freshness marker's position"));
         }
-        if trust == Trust::Lost && marker.load_displaced_position().is_none() {
-            marker.store_displaced_position(marker.load_position());
+        let may_be_refused =
+            trust == Trust::Lost || (trust == Trust::Unverified && marker.load_position().is_none());
+        if may_be_refused && marker.load_displaced_position().is_none() {
+            marker.store_displaced_position(Some(marker.load_position().unwrap_or_default()));
         }
         tracing::info!(
             ?trust,
@@ -227,7 +232,7 @@ impl JoinedNode {
                 recovery.replay_batch(queue.submit(&batch), &batch)?;
                 queue.submit(&encode_checkpoint_batch(checkpoint.minimum_next_sequence));
                 writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
-                if outcome.is_displaced {
+                if outcome.is_displaced || (trust == Trust::Verified && outcome.trust != Trust::Verified) {
                     marker.store_displaced_position(None);
                 }
             }

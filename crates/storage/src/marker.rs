@@ -51,7 +51,8 @@ pub trait FreshnessMarker: Send + Sync {
     fn store_position(&self, position: WalPosition);
 
     /// Returns the *displaced* position, which the marker had when a directory that lacked it started. The directory
-    /// that ends there may return. A reboot or a change of the directory's ID discards it.
+    /// that ends there may return. The default position stands for none, as after a reboot, and lets any return.
+    /// A reboot or a change of the directory's ID discards it.
     fn load_displaced_position(&self) -> Option<WalPosition>;
 
     /// Replaces or discards the displaced position, atomically with respect to a process crash.

@@ -571,6 +571,27 @@ fn lead_on_latest_directory_after_refused_backup_on_its_machine() {
     }
 }
 
+/// After a reboot, the backups' runs give the freshness marker its first position.
+#[test]
+fn lead_on_latest_directory_after_reboot_and_refused_backup_on_its_machine() {
+    for index in 0..3 {
+        run_test(async |mut launcher| {
+            let (machines, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
+            let backups = [(); 2].map(|()| machines[index].copy_disk());
+            create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            sleep(PUBLICATION_DELAY).await;
+            machines[index].marker.clear_position();
+            for machine in [&backups[0], &backups[0], &backups[1], &machines[index]] {
+                restart_node(&mut launcher, &mut processes, index, machine);
+                sleep(Duration::from_secs(10)).await;
+                let available_count = processes[0].node.get_cluster_status().await.groups_available;
+                assert_eq!(available_count == 8, std::ptr::eq(machine, &machines[index]), "index {index}");
+            }
+            check_streams(&processes[0], 2 * STREAM_COUNT).await;
+        });
+    }
+}
+
 #[test]
 fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
     run_test(async |mut launcher| {

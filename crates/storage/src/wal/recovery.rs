@@ -33,9 +33,12 @@ impl RecoveredLog {
         let reader = FileReader::new(disk);
         let scan = scan::scan_files(&reader, &names, replay_from_sequence)?;
         let chain = find_chain(&scan.frames, replay_from_sequence);
+        let displaced_position = marker.load_displaced_position();
+        let is_provisional = displaced_position == Some(WalPosition::default());
         let is_displaced =
-            marker.load_displaced_position().is_some_and(|position| is_marked(&chain, position));
-        let mut marker = marker.load_position().filter(|_| !is_displaced);
+            !is_provisional && displaced_position.is_some_and(|position| is_marked(&chain, position));
+        let mut marker = (marker.load_position())
+            .filter(|&position| !is_displaced && (!is_provisional || is_marked(&chain, position)));
         let is_earlier = |position: &mut WalPosition| {
             chain.last().is_some_and(|tip| position.sequence < tip.header.previous.sequence)
         };
