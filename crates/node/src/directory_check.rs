@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_replication::{DirectoryState, ReplicaGenerations, VoteRestriction};
+use tailwater_replication::{DirectoryState, GroupStatus, ReplicaGenerations, VoteRestriction};
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
-use tailwater_types::GroupId;
+use tailwater_types::{GroupId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
@@ -136,8 +136,25 @@ impl DirectoryCheck {
             }
         }
         *self.suspected_replicas.lock() = Some(SuspectedReplicas::default());
+        self.record_obsolete_positions(&initial).await;
         self.run_history.save_outdated(&self.node, None).await;
         self.is_finished.store(true, Ordering::Relaxed);
+    }
+
+    /// Witnesses keep the positions of a replaced directory for about a second after a rejoin. If each replica is lost
+    /// or has rejoined since `initial`, they must not count against the next run.
+    async fn record_obsolete_positions(&self, initial: &ReplicaGenerations) {
+        let statuses = self.node.workers.list_group_statuses().await;
+        let generations = self.position_records.list_own_generations().await;
+        let is_replaced = |status: &GroupStatus| {
+            status.trust == Trust::Lost || generations.get(&status.group) > initial.get(&status.group)
+        };
+        if statuses.iter().all(is_replaced) {
+            let positions = self.cluster.collect_lacked_positions(&self.run_history).await;
+            if !positions.is_empty() {
+                RunHistory::save_obsolete_positions(&self.node, &positions).await;
+            }
+        }
     }
 
     /// Returns whether the next run would still find the evidence that this run has found against the directory.
@@ -301,8 +318,8 @@ impl DirectoryCheck {
         Comparison { state, lacked_records: records, has_own_record }
     }
 
-    /// Like [`Self::check_witnesses`] for sole voters. Other unverified replicas may have rejoined since the position
-    /// of an earlier run or of another directory, so only a later position of the last run counts for them.
+    /// Like [`Self::check_witnesses`] for sole voters. Other unverified replicas ignore the positions since which
+    /// they have rejoined.
     async fn check_witnesses_at_start(&self) -> bool {
         let has_suspended_voter = self.progress.lock().1;
         if has_suspended_voter {
@@ -311,8 +328,9 @@ impl DirectoryCheck {
         if self.is_outdated() || self.are_dependents_verified.load(Ordering::Relaxed) {
             return false;
         }
-        let positions = self.cluster.collect_witnessed_positions().await;
-        let is_refuted = positions.into_iter().any(|position| self.run_history.is_truncated_before(position));
+        let positions = self.cluster.collect_lacked_positions(&self.run_history).await;
+        let is_refuted =
+            positions.iter().any(|position| !self.run_history.obsolete_positions.contains(position));
         self.is_refuted_by_witness.fetch_or(is_refuted, Ordering::Relaxed);
         is_refuted
     }

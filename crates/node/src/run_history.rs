@@ -33,6 +33,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_
 /// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
 /// After such a discovery, it has the generations with which that run started.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
+/// The positions that witnesses knew, and the directory lacked, when none of its replicas was as old as them any more.
+const OBSOLETE_POSITIONS_PATH: &str = "obsolete-positions";
+const OBSOLETE_POSITIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWOP", ..FORMAT };
 const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
 /// No directory has this run, so its position shows that all directories of a removed node are outdated. Its
 /// sequence number is the map version of the removal.
@@ -56,8 +59,8 @@ const LAST_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct RunHistory {
     /// The last WAL position of each, and the adopted positions of replaced directories.
     tips: Mutex<Vec<WalPosition>>,
-    /// The end of the WAL at the start of this run.
-    last_tip: WalPosition,
+    /// The content of [`OBSOLETE_POSITIONS_PATH`] at the start of this run.
+    pub obsolete_positions: Vec<WalPosition>,
     /// The content of [`OUTDATED_PATH`] at the start of this run.
     pub outdated_generations: Option<ReplicaGenerations>,
     /// Whether [`OUTDATED_PATH`] exists, or should.
@@ -104,7 +107,9 @@ impl RunHistory {
         let flag = disk.read_file(OUTDATED_PATH)?;
         let history = Self {
             tips: Mutex::default(),
-            last_tip: tip,
+            obsolete_positions: (disk.read_file(OBSOLETE_POSITIONS_PATH)?)
+                .and_then(|content| OBSOLETE_POSITIONS_FORMAT.decode(&content).ok())
+                .unwrap_or_default(),
             is_outdated: flag.is_some().into(),
             outdated_generations: flag.and_then(|content| GENERATIONS_FORMAT.decode(&content).ok()),
         };
@@ -128,7 +133,7 @@ impl RunHistory {
         let content = disk.read_file(PATH)?.unwrap_or_default();
         Ok(Self {
             tips: Mutex::new(content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect()),
-            last_tip: WalPosition::default(),
+            obsolete_positions: Vec::new(),
             outdated_generations: None,
             is_outdated: false.into(),
         })
@@ -168,9 +173,13 @@ impl RunHistory {
         Ok(())
     }
 
-    /// Returns whether the directory's last run has reached `position` after the end of its WAL.
-    pub fn is_truncated_before(&self, position: WalPosition) -> bool {
-        position.run_id == self.last_tip.run_id && position.sequence > self.last_tip.sequence
+    /// Saves [`Self::obsolete_positions`] for later runs. A failure only keeps `positions` as evidence.
+    pub async fn save_obsolete_positions(node: &LocalNode, positions: &[WalPosition]) {
+        let (disk, content) = (node.environment.disk.clone(), OBSOLETE_POSITIONS_FORMAT.encode(&positions));
+        let save = move || disk.replace_file(OBSOLETE_POSITIONS_PATH, &content);
+        if let Err(error) = node.environment.executor.run(Priority::Checkpoint, save).await {
+            tracing::warn!(%error, "cannot update the file `{OBSOLETE_POSITIONS_PATH}`");
+        }
     }
 
     /// Returns whether `position` is neither of the current `run_id` nor in an earlier run of this directory.

@@ -95,12 +95,11 @@ impl ClusterView {
 
     /// Returns a position of this node that a reachable witness knows, and that `history` lacks.
     pub(crate) async fn find_lacked_position(&self, history: &RunHistory) -> Option<WalPosition> {
-        let mut positions = self.collect_witnessed_positions().await.into_iter();
-        positions.find(|&position| history.lacks_position(self.node.environment.run_id, position))
+        self.collect_lacked_positions(history).await.first().copied()
     }
 
-    /// Returns the positions of this node that the reachable witnesses know.
-    pub(crate) async fn collect_witnessed_positions(&self) -> Vec<WalPosition> {
+    /// Like [`Self::find_lacked_position`], for all such positions.
+    pub(crate) async fn collect_lacked_positions(&self, history: &RunHistory) -> Vec<WalPosition> {
         let request = ControlRequest::GetWitnessedPosition {
             cluster_id: self.descriptor.cluster_id,
             node: self.node.config.node_id,
@@ -110,7 +109,8 @@ impl ClusterView {
         let calls = addresses.iter().map(|address| {
             timeout(QUERY_TIMEOUT, self.node.call_node::<Option<Vec<WalPosition>>>(address, &request))
         });
-        join_all(calls).await.into_iter().flatten().flatten().flatten().flatten().collect()
+        let positions = join_all(calls).await.into_iter().flatten().flatten().flatten().flatten();
+        positions.filter(|&position| history.lacks_position(self.node.environment.run_id, position)).collect()
     }
 }
 

@@ -545,6 +545,37 @@ fn elect_no_leader_on_copies_of_all_voters_that_peers_refute() {
     });
 }
 
+/// The voters restart after their backups, during an outage of the store, so only peers know the later runs.
+#[test]
+fn elect_no_leader_on_backups_whose_later_runs_only_peers_have_heard() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        let map = processes[&1].node.get_cluster_map().unwrap();
+        let get_voters = |index| &map.get_group(build_name(index).get_group(8)).voters;
+        let index = (40..140).find(|&index| get_voters(index).contains(&NodeId(5))).unwrap();
+        let voters = get_voters(index).iter().map(|node| (node.0, &machines[node.0 as usize - 1]));
+        let backups: Vec<_> =
+            voters.clone().map(|(id, machine)| (id, copy_to_new_machine(machine))).collect();
+        disconnect_store(&mut launcher);
+        let failing_store = launcher.node_stores[&1].clone();
+        for (id, machine) in voters {
+            launcher.node_stores.insert(id, failing_store.clone());
+            processes.remove(&id);
+            processes.insert(id, launcher.start_node(id, machine).unwrap());
+            sleep(Duration::from_secs(6)).await;
+        }
+        create_streams(&processes[&5], index..index + 1).await;
+        sleep(Duration::from_millis(200)).await;
+
+        launcher.node_stores.clear();
+        processes.retain(|id, _| !get_voters(index).contains(&NodeId(*id)));
+        processes.extend(backups.iter().map(|(id, disk)| (*id, launcher.start_node(*id, disk).unwrap())));
+        sleep(Duration::from_secs(15)).await;
+        let status = processes[&5].node.get_cluster_status().await;
+        assert!(status.unavailable_group_ids.contains(&build_name(index).get_group(8).0), "{status:?}");
+    });
+}
+
 /// Node 1 starts on a copy that only its peers refute, and reboots right after its rejoin, when node 2 loses its disk.
 #[test]
 fn elect_leaders_with_refuted_copy_that_has_rejoined() {
