@@ -149,7 +149,8 @@ impl DirectoryCheck {
         let is_replaced = |status: &GroupStatus| {
             status.trust == Trust::Lost || generations.get(&status.group) > initial.get(&status.group)
         };
-        if statuses.iter().all(is_replaced) {
+        // No other voter has vouched for the generation of a single replica.
+        if statuses.iter().all(|status| self.cluster.has_other_replicas() && is_replaced(status)) {
             let positions = self.cluster.collect_lacked_positions(&self.run_history).await;
             if !positions.is_empty() {
                 RunHistory::save_obsolete_positions(&self.node, &positions).await;
@@ -300,6 +301,13 @@ impl DirectoryCheck {
         let mut records =
             retry_request(|| self.position_records.list_published_positions(node, get_transfer_timeout(0)))
                 .await;
+        // These runs preceded all replicas of the directory, which has published nothing yet. The end of a run is
+        // later than its witnessed position. With several replicas, the published generations show that order.
+        if !self.cluster.has_other_replicas() {
+            let obsolete = &self.run_history.obsolete_positions;
+            records
+                .retain(|record| obsolete.iter().all(|position| position.run_id != record.position.run_id));
+        }
         let published_count = records.len();
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
         let has_own_record = records.len() < published_count;

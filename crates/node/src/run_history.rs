@@ -345,7 +345,13 @@ impl PositionRecords {
                 result.map_err(|error| object_store::Error::Generic { store: PATH, source: error.into() })?;
             }
         }
-        self.has_replaced_earlier_runs.fetch_or(!keeps_earlier_runs, Ordering::Relaxed);
+        let had_replaced = self.has_replaced_earlier_runs.fetch_or(!keeps_earlier_runs, Ordering::Relaxed);
+        // If an obsolete run publishes again, it has outlived this directory's start, and deletes its positions.
+        if !had_replaced && !self.cluster.has_other_replicas() {
+            let disk = self.node.environment.disk.clone();
+            let remove_file = move || set_flag_file(&*disk, OBSOLETE_POSITIONS_PATH, false);
+            self.node.environment.executor.spawn(Priority::Checkpoint, Box::new(remove_file));
+        }
         Ok(keeps_earlier_runs)
     }
 

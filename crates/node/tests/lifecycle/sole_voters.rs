@@ -389,6 +389,51 @@ fn lead_on_new_disk_after_its_first_publication() {
     });
 }
 
+/// Drains a node, gives it an empty disk and replicas during an outage of the store, and restarts it at the outage's end.
+fn restart_new_disk_before_first_publication(stops_cleanly: bool, restarts_witnesses: bool) {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (id, other_index, machine) = (NodeId(index as u32 + 1), (index + 1) % 3, Machine::default());
+        processes[other_index].node.change_members(MemberChange::Drain(vec![id])).await.unwrap();
+        wait_until(async || processes[index].node.list_group_statuses().await.is_empty()).await;
+        sleep(Duration::from_millis(200)).await;
+        if stops_cleanly {
+            processes[index].node.record_clean_stop(launcher.store_url, None).await;
+        }
+        launcher.add_faults(|faults| faults.paused_nodes.extend([id.0]));
+        for witness_index in [other_index, (index + 2) % 3].into_iter().filter(|_| restarts_witnesses) {
+            restart_node(&mut launcher, &mut processes, witness_index, &machines[witness_index]);
+        }
+        disconnect_store(&mut launcher);
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        launcher.clear_faults();
+        sleep(Duration::from_secs(5)).await;
+        processes[other_index].node.change_members(MemberChange::Undrain(vec![id])).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert!(!processes[index].node.list_group_statuses().await.is_empty());
+
+        launcher.node_stores.clear();
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(10)).await;
+        let available_count = processes[0].node.get_cluster_status().await.groups_available;
+        assert_eq!(available_count, 8, "the new disk leads no group");
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn lead_on_disk_that_was_replaced_during_store_outage() {
+    restart_new_disk_before_first_publication(false, false);
+    restart_new_disk_before_first_publication(true, false);
+}
+
+/// Expected to fail. See journal/bugs/replaced-sole-voter-counts-as-outdated.md.
+#[test]
+#[should_panic(expected = "the new disk leads no group")]
+fn lead_on_disk_that_was_replaced_without_store_and_witnesses() {
+    restart_new_disk_before_first_publication(false, true);
+}
+
 #[test]
 fn lead_on_real_disk_after_start_without_volume_during_drain() {
     run_test(async |mut launcher| {
