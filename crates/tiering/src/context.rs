@@ -116,6 +116,8 @@ pub struct TieringContext {
     pub(crate) missing_objects: MissingObjects,
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
+    /// Wakes the led groups while `missing_objects` has an unrepairable one.
+    pub(crate) replacement_requested: Notify,
     /// The calls of [`Self::record_rollback`].
     pub(crate) rollback_count: AtomicU32,
     pub(crate) next_warning: Mutex<Option<Instant>>,
@@ -151,6 +153,7 @@ impl TieringContext {
             missing_objects: MissingObjects::default(),
             peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,
+            replacement_requested: Notify::new(),
             rollback_count: AtomicU32::new(0),
             next_warning,
             accepted_epoch: AtomicU32::new(0),

@@ -1,4 +1,5 @@
 //! Uploads a committed object again if the bucket lacks it and the leader still has its segments. Reports the others.
+//! The maintenance replaces one that its segments do not reproduce, such as a merge, or whose key may not be used.
 //!
 //! Candidates come from cold reads, from confirmations, and from a sample of the newest objects in each run, which
 //! an outdated copy of the bucket lacks.
@@ -11,15 +12,20 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_streams::{Command, GroupHeader, list_objects};
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::flush::rebuild_object;
 use crate::host::propose_command;
+use crate::transfer::describe_object;
 use crate::{
     LedGroup, ProposalResult, RequestError, TieringContext, TieringHost, WriteAccess, format_object_path,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a group with an unrepairable object is listed, and tries to replace that object.
+const SCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// Exceeds the pause of an owner's deletions after a start or a change of the coordinator.
+const DELETE_ACCESS_TIMEOUT: Duration = Duration::from_secs(8);
 const SAMPLED_GROUP_COUNT: usize = 32;
 const MAX_CANDIDATE_COUNT: usize = 1024;
 const OBJECTS_PER_PAGE: usize = 4096;
@@ -42,6 +48,8 @@ enum ObjectState {
     /// The object may exist, or may have been replaced and deleted.
     Candidate,
     Missing,
+    /// It is missing, and its key may be one that the original of this cluster has deleted.
+    Unowned,
     /// It is missing, and the local segments do not reproduce it.
     Unrepairable,
 }
@@ -58,6 +66,16 @@ impl MissingObjects {
         if objects.len() < MAX_CANDIDATE_COUNT {
             objects.entry((group, object.key)).or_insert((object, ObjectState::Candidate));
         }
+    }
+
+    /// Returns the objects that cannot be uploaded under their keys.
+    pub fn list_unrepairable_objects(&self, group: GroupId) -> Vec<ObjectDescriptor> {
+        let objects = self.0.lock();
+        let entries = objects.range((group, ObjectKey::default())..).take_while(|(id, _)| id.0 == group);
+        entries
+            .filter(|(_, entry)| matches!(entry.1, ObjectState::Unowned | ObjectState::Unrepairable))
+            .map(|(_, entry)| entry.0)
+            .collect()
     }
 
     /// Returns the retained entries. Another thread can add a candidate of any group as soon as the lock is released.
@@ -80,19 +98,28 @@ impl TieringContext {
         group: GroupId,
         manifest: &[ObjectDescriptor],
     ) -> Result<Option<ObjectDescriptor>, RequestError> {
-        let mut listed_objects = BTreeSet::new();
-        for epoch in manifest.iter().map(|object| object.key.epoch).collect::<BTreeSet<_>>() {
-            listed_objects.extend(self.bucket.list_all_objects(group, epoch).await?);
-        }
-        for &object in manifest {
+        for object in self.list_unlisted_objects(group, manifest).await? {
             // The listing of a directory can omit a file.
-            if !listed_objects.contains(&(object.key, object.byte_count))
-                && !self.has_object(group, object).await?
-            {
+            if !self.has_object(group, object).await? {
                 return Ok(Some(object));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the objects of `manifest` that a listing of the bucket lacks.
+    async fn list_unlisted_objects(
+        &self,
+        group: GroupId,
+        manifest: &[ObjectDescriptor],
+    ) -> Result<Vec<ObjectDescriptor>, RequestError> {
+        let mut listed_objects = BTreeSet::new();
+        for epoch in manifest.iter().map(|object| object.key.epoch).collect::<BTreeSet<_>>() {
+            listed_objects.extend(self.bucket.list_all_objects(group, epoch).await?);
+        }
+        let is_unlisted =
+            |object: &ObjectDescriptor| !listed_objects.contains(&(object.key, object.byte_count));
+        Ok(manifest.iter().copied().filter(is_unlisted).collect())
     }
 
     pub(crate) async fn has_object(
@@ -125,8 +152,13 @@ impl TieringContext {
 /// Never returns.
 pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
+    let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
     loop {
         sleep(POLL_INTERVAL).await;
+        if host.get_write_access() != WriteAccess::Upload {
+            upload_only_time = Instant::now();
+        }
+        let may_own_bucket = upload_only_time.elapsed() < DELETE_ACCESS_TIMEOUT;
         let is_idle = sampled_groups.len() == SAMPLED_GROUP_COUNT && objects.lock().is_empty();
         if is_idle || host.get_write_access() == WriteAccess::None {
             continue;
@@ -148,11 +180,29 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
         }
         let entries = context.missing_objects.retain_groups(|group| led_groups.contains_key(&group));
         for (id @ (group, _), (object, state)) in entries {
-            match repair_object(host, context, led_groups[&group], object, state).await {
+            match repair_object(host, context, led_groups[&group], object, state, may_own_bucket).await {
                 Some(state) => objects.lock().insert(id, (object, state)),
                 None => objects.lock().remove(&id),
             };
         }
+        if Instant::now() >= next_scan_time {
+            for &group in led_groups.keys() {
+                if !context.missing_objects.list_unrepairable_objects(group).is_empty() {
+                    context.replacement_requested.notify_waiters();
+                    scan_unconfirmed_objects(context, group).await;
+                    next_scan_time = Instant::now() + SCAN_INTERVAL;
+                }
+            }
+        }
+    }
+}
+
+/// Adds the candidates that confirmations do not reach, because they stop at the first missing object.
+async fn scan_unconfirmed_objects(context: &TieringContext, group: GroupId) {
+    let segments = context.replicas.get_unconfirmed_segments(&context.replicas.open_view(group));
+    let manifest = read_manifest(context, group, segments.start, usize::MAX).await;
+    for object in context.list_unlisted_objects(group, &manifest).await.unwrap_or_default() {
+        context.missing_objects.add_candidate(group, object);
     }
 }
 
@@ -175,6 +225,7 @@ async fn repair_object(
     led_group: LedGroup,
     object: ObjectDescriptor,
     state: ObjectState,
+    may_own_bucket: bool,
 ) -> Option<ObjectState> {
     let LedGroup { group, term, status } = led_group;
     match context.find_object(group, object).await {
@@ -202,11 +253,14 @@ async fn repair_object(
         return Some(state);
     }
     if host.get_write_access() < WriteAccess::Delete {
-        return Some(ObjectState::Missing);
+        return Some(if may_own_bucket { ObjectState::Missing } else { ObjectState::Unowned });
     }
     let task_context = context.clone();
     let task = move || rebuild_object(&task_context, group, object);
-    let Some(bytes) = context.executor.run(Priority::Background, task).await else {
+    let rebuilt = context.executor.run(Priority::Background, task).await;
+    let Some((_, segment)) =
+        rebuilt.filter(|(identity, segment)| describe_object(object.key, *identity, segment) == object)
+    else {
         return Some(ObjectState::Unrepairable);
     };
     if object.key.epoch < status.epoch {
@@ -218,7 +272,7 @@ async fn repair_object(
     {
         return Some(ObjectState::Missing);
     }
-    context.bucket.put_metadata(&path, bytes.into()).await.is_err().then_some(ObjectState::Missing)
+    context.bucket.put_metadata(&path, segment.bytes.into()).await.is_err().then_some(ObjectState::Missing)
 }
 
 #[cfg(test)]

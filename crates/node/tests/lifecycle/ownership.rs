@@ -2,6 +2,7 @@
 
 mod copies;
 mod memory_snapshots;
+mod missing_objects;
 mod positions;
 mod reachable;
 mod rollback;

@@ -2,10 +2,9 @@
 
 use tailwater_replica_store::StoreError;
 use tailwater_segment::{EncodedSegment, SegmentError, SegmentIdentity, SegmentWriter, merge_runs};
-use tailwater_types::{Bytes, GroupId, ObjectDescriptor, SegmentId, StreamRun};
+use tailwater_types::{GroupId, ObjectDescriptor, SegmentId, StreamRun};
 
 use crate::TieringContext;
-use crate::transfer::describe_object;
 
 /// An object that is ready to upload.
 pub(super) struct EncodedObject {
@@ -65,16 +64,16 @@ pub(super) fn encode_object(
     Ok(EncodedObject { identity, segment: writer.finish() })
 }
 
-/// Returns the bytes of `object`, if its local segments reproduce them. Blocks on disk.
+/// Encodes the segments of `object`, if all are local and fit in memory. Blocks on disk.
 pub(crate) fn rebuild_object(
     context: &TieringContext,
     group: GroupId,
     object: ObjectDescriptor,
-) -> Option<Bytes> {
+) -> Option<(SegmentIdentity, EncodedSegment)> {
     let max_bytes = context.config.upload_budget_bytes / 4;
     let EncodedObject { identity, segment } =
         encode_object(context, group, object.first_segment, Some(object.last_segment), max_bytes).ok()?;
-    (describe_object(object.key, identity, &segment) == object).then_some(segment.bytes)
+    (identity.last_segment == object.last_segment).then_some((identity, segment))
 }
 
 fn estimate_memory_bytes(run: &StreamRun) -> usize {

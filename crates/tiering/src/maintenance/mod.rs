@@ -12,6 +12,7 @@ mod expiry;
 mod memory;
 mod merge;
 mod references;
+mod repair;
 mod restore;
 mod restore_epochs;
 mod restore_messages;
@@ -175,14 +176,23 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
     }
 
-    /// Merging and erasure share a loop, because each invalidates the other's plan.
+    /// Merging, erasure and repair share a loop, because each invalidates the others' plans.
     async fn run_compaction(&self) {
         let config = self.get_config();
         let mut timer = self.start_timer(config.limit_interval(config.compaction_interval));
         let mut editor = ManifestEditor::new(self);
-        let mut cursor = MergeCursor::default();
+        let (mut cursor, mut irreplaceable_keys) = (MergeCursor::default(), Vec::new());
         loop {
-            timer.tick().await;
+            let is_due = tokio::select! {
+                biased;
+                _ = timer.tick() => true,
+                () = self.context.replacement_requested.notified() => false,
+            };
+            let replacement = Box::pin(editor.replace_missing_objects(&mut irreplaceable_keys));
+            self.report_result("repair", replacement.await);
+            if !is_due {
+                continue;
+            }
             let previous_version = editor.get_manifest_version();
             self.report_result("erasure", Box::pin(editor.erase_garbage()).await);
             if editor.get_manifest_version() != previous_version {
