@@ -1,4 +1,5 @@
-//! The segments whose objects this node has found in its own bucket. No other segment is trimmed.
+//! The segments whose objects this node has found in its own bucket. No other segment is trimmed, or omitted
+//! from a snapshot.
 //!
 //! A commit only shows that the leader's bucket has the object. Confirmations are not saved, because the
 //! next run may use another bucket.
@@ -48,6 +49,14 @@ impl ReplicaStore {
         view.get_machine().map_or_else(Range::default, |machine| {
             self.confirmations.get_end_segment(view.group, machine)..machine.header.first_uncommitted_segment
         })
+    }
+
+    /// Returns the first segment of a snapshot of `view`. The receiver may replace this replica, so it gets the
+    /// unconfirmed segments too, except those up to a damaged one. Does not block.
+    pub(crate) fn get_first_snapshot_segment(&self, view: &GroupView) -> SegmentId {
+        let Range { start, end } = self.get_unconfirmed_segments(view);
+        let damaged_segment = view.get_machine().and_then(|machine| self.find_last_damaged_segment(machine));
+        damaged_segment.map_or(start, |segment| start.max(SegmentId(segment.0 + 1))).min(end)
     }
 
     /// Keeps all local segments until they are confirmed again. Does not block.

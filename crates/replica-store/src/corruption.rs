@@ -74,9 +74,15 @@ impl HotFiles {
     }
 }
 
+fn find_last_failure(
+    machine: &MachineRecord,
+    corrupt_segments: &BTreeMap<Generation, ReadFailures>,
+) -> Option<SegmentId> {
+    corrupt_segments.get(&machine.generation)?.last_segment
+}
+
 fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<Generation, ReadFailures>) -> bool {
-    let last_segment = corrupt_segments.get(&machine.generation).and_then(|failures| failures.last_segment);
-    last_segment >= Some(machine.header.first_uncommitted_segment)
+    find_last_failure(machine, corrupt_segments) >= Some(machine.header.first_uncommitted_segment)
 }
 
 impl ReplicaStore {
@@ -89,12 +95,21 @@ impl ReplicaStore {
         let state = self.get_committed_state();
         let machines =
             state.groups.iter().filter_map(|(group, record)| Some((*group, record.machine.as_ref()?)));
-        let corrupt_machines: Vec<_> =
-            machines.filter(|(_, machine)| needs_repair(machine, &corrupt_segments)).collect();
+        let mut corrupt_machines: Vec<_> = machines
+            .filter(|(_, machine)| {
+                find_last_failure(machine, &corrupt_segments) >= Some(machine.first_local_segment)
+            })
+            .collect();
         if corrupt_machines.is_empty() {
             corrupt_segments.clear();
         }
+        corrupt_machines.retain(|(_, machine)| needs_repair(machine, &corrupt_segments));
         corrupt_machines.into_iter().map(|(group, _)| group).collect()
+    }
+
+    /// Returns the last segment of `machine` in which a read has failed. Does not block.
+    pub(crate) fn find_last_damaged_segment(&self, machine: &MachineRecord) -> Option<SegmentId> {
+        find_last_failure(machine, &self.hot_files.corrupt_segments.lock())
     }
 
     /// Returns whether a fragment of `group` that is in no object has wrong or missing bytes. Does not block.

@@ -81,6 +81,8 @@ pub struct StagedSnapshot {
     pub raft_state: Bytes,
     /// Absent if the source's state machine is empty.
     pub header: Option<GroupHeader>,
+    /// The source omits the fragments of earlier segments.
+    pub(crate) first_segment: SegmentId,
     pub(crate) machine: Option<MachineRecord>,
     pub(crate) delta: Option<StagedDelta>,
     /// Whether the group has no quorum without this replica.
@@ -116,6 +118,7 @@ impl ReplicaStore {
         group: GroupId,
         raft_state: Bytes,
         header: Option<GroupHeader>,
+        first_segment: SegmentId,
         delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
         let abandoned_generations = self.abandoned_generations.clone();
@@ -123,6 +126,7 @@ impl ReplicaStore {
             group,
             raft_state,
             header,
+            first_segment,
             machine: None,
             delta,
             may_use_reserve: false,
@@ -150,7 +154,7 @@ impl ReplicaStore {
         let available_bytes = self.hot_files.disk.get_available_bytes()?;
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
-            .is_some_and(|current| current.first_uncommitted_segment < header.first_uncommitted_segment);
+            .is_some_and(|current| current.first_uncommitted_segment < snapshot.first_segment);
         // One that is only needed for a quorum leaves space for those, and for the copies that reclaim discarded ones.
         let sixteenth_count = match (frees_fragments, snapshot.may_use_reserve) {
             (true, _) => 2,
@@ -162,7 +166,10 @@ impl ReplicaStore {
         }
         self.with_writer(|writer| {
             let machine = snapshot.machine.get_or_insert_with(|| {
-                let machine = writer.create_machine(header.clone());
+                let machine = MachineRecord {
+                    first_local_segment: snapshot.first_segment,
+                    ..writer.create_machine(header.clone())
+                };
                 writer.transaction.put_row(build_detached_key(machine.generation), &());
                 if snapshot.delta.is_none() {
                     writer.transaction.put_row(build_detached_key(machine.row_generation), &());
@@ -176,7 +183,9 @@ impl ReplicaStore {
                     fragment.get_summary(),
                     &fragment.data,
                 )?;
-                machine.untiered_bytes += fragment.data.len() as u64;
+                if *segment_id >= header.first_uncommitted_segment {
+                    machine.untiered_bytes += fragment.data.len() as u64;
+                }
             }
             writer.new_row_count += page.fragments.len();
             match &mut snapshot.delta {

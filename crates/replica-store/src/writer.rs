@@ -161,6 +161,11 @@ impl Writer {
         };
         machine.applied_index = applied_index;
         self.transaction.delete_row(build_detached_key(machine.generation));
+        let (group, end_segment) = (snapshot.group, machine.header.first_uncommitted_segment);
+        if kept_end.is_none() && machine.first_local_segment < end_segment {
+            self.deferred_trims
+                .insert(group, TrimTarget { group, generation: machine.generation, end_segment });
+        }
         let Some(delta) = &mut snapshot.delta else {
             self.detach_machine(previous);
             self.transaction.delete_row(build_detached_key(machine.row_generation));

@@ -1,4 +1,4 @@
-//! Cuts a view into pages: first the fragments that are in no object, then all rows or the changed ones.
+//! Cuts a view into pages: first the fragments that are in no confirmed object, then all rows or the changed ones.
 
 use serde::{Deserialize, Serialize};
 use tailwater_storage::RowChange;
@@ -43,8 +43,16 @@ pub(super) struct Cursor {
 
 impl Cursor {
     /// Returns the cursor of the first page: of a delta if `view` has all changes since `base`.
-    pub(super) fn create_first(view: &GroupView, base: Option<DeltaBase>) -> Result<Self, StoreError> {
+    pub(super) fn create_first(
+        view: &GroupView,
+        first_segment: SegmentId,
+        base: Option<DeltaBase>,
+    ) -> Result<Self, StoreError> {
         let mut cursor = Self::default();
+        if let Some(machine) = view.get_machine() {
+            cursor.start_key =
+                get_fragment_range(machine.generation, first_segment..SegmentId(u64::MAX)).start;
+        }
         if let Some((machine, base)) = view.get_machine().zip(base)
             && build_query(base, &[], 1).find_keys(&*view.rows, machine)?.is_some()
         {
@@ -78,7 +86,7 @@ impl Page {
         let mut page = Self::default();
         let Some(machine) = view.get_machine() else { return Ok(page) };
         let kept_end = cursor.base.and_then(|base| base.untiered_segments.find_kept_end(&machine.header));
-        let segments = kept_end.unwrap_or(machine.header.first_uncommitted_segment)..SegmentId(u64::MAX);
+        let segments = kept_end.unwrap_or(machine.first_local_segment)..SegmentId(u64::MAX);
         let mut range = get_fragment_range(machine.generation, segments);
         range.start = range.start.max(cursor.start_key.clone());
         visit_rows_until(&*view.rows, range, |key, value| {
@@ -157,14 +165,19 @@ impl Page {
         snapshot: &StagedSnapshot,
         last_key: &mut Option<Bytes>,
     ) -> Result<(), FetchError> {
+        if snapshot
+            .header
+            .as_ref()
+            .is_some_and(|header| snapshot.first_segment > header.first_uncommitted_segment)
+        {
+            return Err(FetchError::InvalidPage("the snapshot omits an uncommitted segment"));
+        }
         for (segment_id, fragment) in &self.fragments {
             let segments = snapshot.header.as_ref().map(|header| {
-                snapshot.find_kept_end().unwrap_or(header.first_uncommitted_segment)..=header.open_segment
+                snapshot.find_kept_end().unwrap_or(snapshot.first_segment)..=header.open_segment
             });
             if !segments.is_some_and(|segments| segments.contains(segment_id)) {
-                return Err(FetchError::InvalidPage(
-                    "a fragment is outside the header's uncommitted segments",
-                ));
+                return Err(FetchError::InvalidPage("a fragment is outside the snapshot's segments"));
             }
             if compute_checksum(&fragment.data) != fragment.checksum {
                 return Err(FetchError::InvalidPage("a fragment has a wrong checksum"));

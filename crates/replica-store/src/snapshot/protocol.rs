@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::codec::{self, DecodeError};
-use tailwater_types::{Bytes, GroupId, Message, RunId};
+use tailwater_types::{Bytes, GroupId, Message, RunId, SegmentId};
 
 use super::page::{Cursor, DeltaBase, Page};
 
-const PROTOCOL_VERSION: u8 = 3;
+const PROTOCOL_VERSION: u8 = 4;
 const PREFIX_BYTES: usize = 5;
 
 /// Chosen by the receiving node. Never reused, also across restarts.
@@ -36,12 +36,22 @@ pub(super) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Response {
-    Opened { raft_state: Bytes, header: Option<GroupHeader>, is_delta: bool, page: Page },
-    Continued { page: Page },
+    Opened {
+        raft_state: Bytes,
+        header: Option<GroupHeader>,
+        first_segment: SegmentId,
+        is_delta: bool,
+        page: Page,
+    },
+    Continued {
+        page: Page,
+    },
     SessionLimitReached,
     NoCheckpoint,
     Expired,
-    Failed { message: String },
+    Failed {
+        message: String,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,7 +92,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_protocol_version() {
-        let error = SnapshotMessage::decode(&[4; PREFIX_BYTES]).unwrap_err();
-        assert_eq!(error.to_string(), "snapshot protocol version 4 is not supported; expected 3");
+        let error = SnapshotMessage::decode(&[5; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 5 is not supported; expected 4");
     }
 }

@@ -14,7 +14,7 @@ use super::RaftStateFilter;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::service::Context;
-use crate::{GroupView, StoreError};
+use crate::{GroupView, ReplicaStore, StoreError};
 
 type SessionKey = (NodeId, TransferId);
 
@@ -105,10 +105,10 @@ impl SnapshotServer {
             Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),
         };
         let (context, page_bytes) = (self.context.clone(), self.context.config.page_bytes);
-        let filter_raft_state = context.filter_raft_state;
+        let (store, filter_raft_state) = (context.store.clone(), context.filter_raft_state);
         let read = move || {
             let response =
-                read_response(&view, start, page_bytes, filter_raft_state).unwrap_or_else(|error| {
+                read_response(&store, &view, start, page_bytes, filter_raft_state).unwrap_or_else(|error| {
                     tracing::error!(%error, "cannot read a snapshot page");
                     Response::Failed { message: error.to_string() }
                 });
@@ -180,6 +180,7 @@ impl From<SessionError> for Response {
 }
 
 fn read_response(
+    store: &ReplicaStore,
     view: &GroupView,
     start: PageStart,
     page_bytes: usize,
@@ -189,10 +190,12 @@ fn read_response(
         PageStart::Next(cursor) => Response::Continued { page: Page::read(view, &cursor, page_bytes)? },
         PageStart::First(base) => {
             let Some(raft_state) = view.get_raft_state()? else { return Ok(Response::NoCheckpoint) };
-            let cursor = Cursor::create_first(view, base)?;
+            let first_segment = store.get_first_snapshot_segment(view);
+            let cursor = Cursor::create_first(view, first_segment, base)?;
             Response::Opened {
                 raft_state: filter_raft_state(&raft_state)?,
                 header: view.get_header().cloned(),
+                first_segment,
                 is_delta: cursor.base.is_some(),
                 page: Page::read(view, &cursor, page_bytes)?,
             }
