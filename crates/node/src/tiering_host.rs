@@ -150,6 +150,10 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.ownership.has_shared_bucket()
     }
 
+    fn suspects_other_copy(&self) -> bool {
+        !matches!(self.ownership.get_bucket_ownership(), Some(Ownership::Owner | Ownership::Waiting))
+    }
+
     fn is_cut_off_from_store(&self) -> bool {
         self.shared.is_cut_off_from_store.load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -73,6 +73,11 @@ pub trait TieringHost {
         true
     }
 
+    /// Returns whether another copy of the cluster is known or likely to have written to the bucket.
+    fn suspects_other_copy(&self) -> bool {
+        false
+    }
+
     /// Returns whether this node's requests fail while those of its peers succeed.
     fn is_cut_off_from_store(&self) -> bool {
         false

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tailwater_replica_store::{FetchError, ReplicaStore, SnapshotConfig, StoreConfig, StoreError};
+use tailwater_replica_store::{
+    Checkpoint, FetchError, ReplicaStore, SnapshotConfig, StoreConfig, StoreError,
+};
 use tailwater_storage::DiskOperation;
-use tailwater_types::{Bytes, GroupId, NodeId};
+use tailwater_types::{Bytes, GroupId, NodeId, SegmentId, UnixMillis};
 
 use crate::harness::*;
 use crate::model::GroupModel;
@@ -44,6 +46,28 @@ impl Scenario {
         }
     }
 
+    /// The source has three committed segments, and has confirmed only the first.
+    fn create_with_unconfirmed_segments() -> Self {
+        let (source_storage, mut model) = (Storage::default(), GroupModel::default());
+        let source = source_storage.open(build_config());
+        for _ in 0..3 {
+            model.append(1, 20_000);
+            model.seal_segment();
+            model.commit_sealed_segments();
+            let checkpoint =
+                Checkpoint { groups: vec![model.take_checkpoint(GROUP)], ..Checkpoint::default() };
+            source.write_checkpoint(checkpoint, UnixMillis(0)).unwrap();
+        }
+        source.confirm_segments(&source.open_view(GROUP), SegmentId(0)..SegmentId(1));
+        Self { source_storage, source, model, ..Self::new() }
+    }
+
+    fn list_received_segments(&self) -> Vec<u64> {
+        (0..3)
+            .filter(|&segment| self.receiver.open_view(GROUP).is_segment_local(SegmentId(segment)))
+            .collect()
+    }
+
     fn connect(&self, filter: impl FnMut(NodeId, Bytes) -> Option<Bytes> + Send + 'static) -> Network {
         Network::connect([&self.source, &self.receiver], build_snapshot_config(), filter)
     }
@@ -75,6 +99,37 @@ async fn replace_state_and_continue_from_snapshot() {
     scenario.model.seal_segment();
     write_groups(&scenario.receiver, vec![scenario.model.take_checkpoint(GROUP)], 0);
     scenario.model.assert_matches(&scenario.receiver.open_view(GROUP));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_unconfirmed_segments_of_snapshot_until_receiver_confirms_them() {
+    for is_restarted in [false, true] {
+        let mut scenario = Scenario::create_with_unconfirmed_segments();
+        scenario.assert_transfer_succeeds(&scenario.connect(|_, payload| Some(payload))).await;
+        if is_restarted {
+            scenario.receiver = scenario.receiver_storage.open(build_config());
+        }
+        scenario.receiver.write_checkpoint(Checkpoint::default(), UnixMillis(0)).unwrap();
+        assert_eq!(scenario.list_received_segments(), [1, 2]);
+        assert_eq!(scenario.receiver.get_stats().untiered_bytes, 0);
+        finish_maintenance(&scenario.receiver, 0);
+        assert_eq!(
+            (scenario.list_received_segments(), scenario.receiver.get_stats().live_bytes),
+            (vec![], 0)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn omit_damaged_unconfirmed_segment_from_next_snapshot() {
+    let scenario = Scenario::create_with_unconfirmed_segments();
+    let network = scenario.connect(|_, payload| Some(payload));
+    let path = scenario.source_storage.list_hot_files().remove(1);
+    scenario.source_storage.disk.flip_bit(&path, 80).unwrap();
+    assert!(matches!(network.receiver.fetch_snapshot(SOURCE, GROUP).await, Err(FetchError::Source(_))));
+    assert_eq!(scenario.source.list_corrupt_groups(), []);
+    scenario.assert_transfer_succeeds(&network).await;
+    assert_eq!(scenario.list_received_segments(), [2]);
 }
 
 #[tokio::test(start_paused = true)]

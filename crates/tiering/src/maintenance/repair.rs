@@ -25,6 +25,10 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         objects.retain(|object| !irreplaceable_keys.contains(&object.key));
         for object in objects {
             task.require_access(WriteAccess::Upload)?;
+            // The object may be in the peers' bucket, or its absence may show that these disks are outdated.
+            if !task.host.has_shared_bucket() || task.host.suspects_other_copy() {
+                break;
+            }
             self.load_header().await;
             let current =
                 self.read_manifest(move |view| Ok(find_object(view, object.first_segment)?)).await?;

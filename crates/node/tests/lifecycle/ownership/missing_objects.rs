@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
+use tailwater_placement::MemberChange;
 use tailwater_tiering::Ownership;
-use tailwater_types::Operation;
+use tailwater_types::{NodeId, Operation};
 use tokio::time::sleep;
 
-use super::{copy_machines, wait_for_ownership};
-use crate::cluster::{Launcher, Machine, Process, run_test};
+use super::rollback::replace_bucket;
+use super::{copy_machines, start_copy_during_pause, wait_for_ownership};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
 use crate::{build_name, create_streams};
@@ -69,6 +71,46 @@ fn repair_missing_object_before_takeover_delay_has_passed() {
             check_suffixes(&restored[0], 0..2, "more").await;
         });
     }
+}
+
+#[test]
+fn repair_missing_object_after_all_replicas_have_moved_during_rollback() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(600);
+        let (_machines, old_processes) = create_cluster(&mut launcher).await;
+        let earlier_state = launcher.object_store.fork();
+        append_and_upload(&old_processes[0], 0..2, "more").await;
+        sleep(Duration::from_secs(6)).await;
+        replace_bucket(&launcher, &earlier_state).await;
+        wait_for_ownership(&old_processes, Ownership::RolledBack).await;
+        let processes = [4, 5, 6].map(|id| launcher.start_node(id, &Machine::default()).unwrap());
+        let count_members = async || processes[0].node.get_cluster_status().await.nodes.len();
+        wait_until(async || count_members().await == 6).await;
+        processes[0].node.change_members(MemberChange::Remove([1, 2, 3].map(NodeId).into())).await.unwrap();
+        wait_until(async || count_members().await == 3).await;
+        drop(old_processes);
+        sleep(Duration::from_secs(3)).await;
+        assert!(processes[0].node.claim_bucket());
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), 2);
+        check_suffixes(&processes[0], 0..2, "more").await;
+    });
+}
+
+/// The original may have merged the object. Its absence is what makes `cluster claim-bucket` fail on the copy.
+#[test]
+fn replace_no_missing_object_beside_another_copy() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(600);
+        let (machines, _originals) = create_cluster(&mut launcher).await;
+        delete_objects(&launcher, "/0/0/").await;
+        let copies = start_copy_during_pause(&mut launcher, &machines).await;
+        wait_for_ownership(&copies, Ownership::Contested).await;
+        sleep(2 * REPAIR_DELAY).await;
+        assert_eq!(copies[0].node.get_cluster_status().await.missing_objects, 1);
+        assert!(copy_objects(&launcher, 0).await.is_empty());
+    });
 }
 
 /// The local segments still have the erased stream.
