@@ -11,9 +11,10 @@ use crate::membership::grow_cluster;
 use crate::{build_name, create_streams};
 
 /// The copy is later than the last publication. One of its groups lacks a leader, so its replica stays unverified.
+/// A copy that reaches a witness at its start sends no position at all, so one case starts isolated.
 #[test]
 fn refuse_to_trust_copy_that_has_rejoined_other_groups() {
-    for is_latest in [false, true] {
+    for (is_latest, starts_isolated) in [(false, false), (false, true), (true, false)] {
         run_test(async |mut launcher| {
             let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
             let map = processes[&1].node.get_cluster_map().unwrap();
@@ -26,9 +27,15 @@ fn refuse_to_trust_copy_that_has_rejoined_other_groups() {
             sleep(Duration::from_millis(200)).await;
             processes.retain(|id, _| ![copied_id, stopped_id].contains(id));
 
-            let _lagging = launcher.start_node(lagging_id, &machines[lagging_id as usize - 1]).unwrap();
+            let lagging = launcher.start_node(lagging_id, &machines[lagging_id as usize - 1]).unwrap();
             let machine = if is_latest { copy_to_new_machine(original) } else { copy };
+            let peer_network = starts_isolated.then(|| launcher.switch_to_new_network());
             let process = launcher.start_node(copied_id, &machine).unwrap();
+            if let Some(peer_network) = peer_network {
+                sleep(Duration::from_secs(3)).await;
+                peer_network.route_address(&process);
+                processes.values().chain([&lagging]).for_each(|peer| launcher.network.route_address(peer));
+            }
             sleep(Duration::from_secs(8)).await;
             assert!(process.node.list_group_statuses().await.iter().any(|status| status.has_live_leader));
             match process.node.trust_disk(NodeId(copied_id), false).await {
