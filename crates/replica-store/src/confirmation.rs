@@ -55,6 +55,11 @@ impl ReplicaStore {
     /// unconfirmed segments too, except those up to a damaged one. Does not block.
     pub(crate) fn get_first_snapshot_segment(&self, view: &GroupView) -> SegmentId {
         let Range { start, end } = self.get_unconfirmed_segments(view);
+        // Only a lasting loss keeps this much. Snapshots would grow with all later bytes of its group.
+        let stats = self.get_stats();
+        if stats.live_bytes.saturating_sub(stats.untiered_bytes) / 2 > self.config.hot_budget_bytes {
+            return end;
+        }
         let damaged_segment = view.get_machine().and_then(|machine| self.find_last_damaged_segment(machine));
         damaged_segment.map_or(start, |segment| start.max(SegmentId(segment.0 + 1))).min(end)
     }

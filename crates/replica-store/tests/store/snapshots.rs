@@ -121,6 +121,16 @@ async fn keep_unconfirmed_segments_of_snapshot_until_receiver_confirms_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn omit_unconfirmed_segments_above_twice_the_hot_budget() {
+    for (hot_budget_bytes, expected) in [(40_000, vec![0, 1, 2]), (20_000, vec![])] {
+        let mut scenario = Scenario::create_with_unconfirmed_segments();
+        scenario.source = scenario.source_storage.open(StoreConfig { hot_budget_bytes, ..build_config() });
+        scenario.assert_transfer_succeeds(&scenario.connect(|_, payload| Some(payload))).await;
+        assert_eq!(scenario.list_received_segments(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn omit_damaged_unconfirmed_segment_from_next_snapshot() {
     let scenario = Scenario::create_with_unconfirmed_segments();
     let network = scenario.connect(|_, payload| Some(payload));
