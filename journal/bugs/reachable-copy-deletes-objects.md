@@ -11,6 +11,6 @@ listing that began 3 s, plus three times a listing's duration, after its first h
 
 **Cost.** Deletions pause for about 4 s after each change of the coordinator, and for one report interval when a node first leads a group.
 
-**What remains.** The copy has the original's permit, so it [serves](undetectable-copies.md).
+**What remains.** A copy that takes the place of a stopped node [gets the original's permit](copy-gets-permit-beside-original.md), so it serves.
 
 **Test.** `delete_nothing_in_copy_that_has_heard_its_original` in `crates/node/tests/lifecycle/ownership/reachable.rs` fails without the fix.

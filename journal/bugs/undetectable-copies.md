@@ -36,6 +36,6 @@ have no evidence either, and the documented return after a power loss would end.
 - **A snapshot with the machines' memory** is a paused cluster until it reads the bucket, so the first row above covers its appends. It now
   [stops at its next listing or heartbeat](memory-snapshot-shares-session.md). Until then it can delete uploads that no heartbeat follows.
   `refuse_appends_on_memory_snapshot_before_it_reads_bucket` and `keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` are expected to fail.
-- **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), but they keep the permit that a peer gave them, and acknowledge appends after they have split off.
+- **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), and [get no permit beside a running original](copy-gets-permit-beside-original.md). One that takes the place of a stopped node does, and the copies acknowledge appends after they have split off.
   To each copy, that looks like a reboot beside running peers that then failed, in which a unanimous election must serve without the bucket. Dropping the permit
   once the bucket shows the conflict was not built: it would stop a running cluster beside a drill.
