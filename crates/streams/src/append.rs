@@ -75,6 +75,7 @@ impl Transition<'_> {
                 self.is_row_changed = true;
             }
         }
+        self.renew_ttl(stream);
         Ok(Outcome::Appended(build_acknowledgement(stream, None)))
     }
 
@@ -105,6 +106,10 @@ impl Transition<'_> {
             return result;
         }
         if let Err(outcome) = validate_append(stream, producer, append) {
+            // A repeated closure succeeds without a change.
+            if matches!(outcome, Outcome::Appended(_)) {
+                self.renew_ttl(stream);
+            }
             return WriteResult::Outcome(outcome);
         }
         self.store_append(stream, append);

@@ -214,6 +214,31 @@ fn renew_ttl_at_trim_fork_duplicate_and_repeated_creation() {
     }
 }
 
+#[test]
+fn renew_ttl_at_fence_and_repeated_closure() {
+    let close = Some(tailwater_types::CloseReason::Completed);
+    for operation in [
+        Operation::FenceProducer(tailwater_types::ProducerFence { id: "producer".into(), epoch: 0 }),
+        Operation::Append(Append {
+            media_type: None,
+            data: Bytes::new(),
+            producer: None,
+            stream_sequence: None,
+            close,
+        }),
+    ] {
+        let mut cluster = start_timer(Timer::Ttl);
+        for _ in 0..3 {
+            let reply = cluster.call_node(1, build_write(operation.clone()));
+            assert!(
+                matches!(reply, Reply::Applied { outcome: tailwater_types::Outcome::Appended(_), .. }),
+                "{operation:?} got {reply:?}"
+            );
+            cluster.advance_time(TIMEOUT * 3 / 4);
+        }
+    }
+}
+
 fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
     let names = vec![build_name(name)];
     cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, is_write, names });

@@ -64,6 +64,7 @@ impl Tails {
             self.readers[*moved_slot as usize].index = index;
         }
         self.update_linger(subscription_slot as usize);
+        self.request_final_renewal(subscription_slot as usize);
     }
 
     pub fn get_reader_offset(&self, slot: usize) -> StreamOffset {

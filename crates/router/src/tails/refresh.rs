@@ -16,7 +16,24 @@ const RECENT_ACTIVITY_TIME: Millis = 10_000;
 const RETRY_DELAY: Millis = 200;
 const MAX_REFRESHES_PER_SLICE: usize = 128;
 
+/// The state of the renewal of `Stream-TTL` that follows the departure of a subscription's last reader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FinalRenewal {
+    Due,
+    Submitted,
+}
+
 impl Tails {
+    /// A read counts until its end, at which the last periodic renewal can be a third of the TTL old.
+    pub(super) fn request_final_renewal(&mut self, slot: usize) {
+        let subscription = &mut self.subscriptions[slot];
+        if subscription.reader_slots.is_empty() && matches!(subscription.info.expiry, Expiry::IdleSeconds(_))
+        {
+            subscription.final_renewal = Some(FinalRenewal::Due);
+            self.request_refresh(slot);
+        }
+    }
+
     pub(super) fn request_refresh(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         if subscription.is_deleted
@@ -41,14 +58,15 @@ impl Tails {
                 self.refresh_queue.finish_refresh(stream.group);
                 continue;
             };
-            let subscription = &self.subscriptions[slot];
+            let subscription = &mut self.subscriptions[slot];
+            subscription.final_renewal = subscription.final_renewal.and(Some(FinalRenewal::Submitted));
             let tail = OffsetToken { stream_id: stream.stream_id, offset: subscription.info.tail_offset };
             // Readers fetch missed bytes themselves, so a refresh never waits for the object store.
             let read = ReadRequest {
                 name: subscription.name.clone(),
                 start: ReadStart::At(tail),
                 max_bytes: 0,
-                renews_ttl: !subscription.reader_slots.is_empty(),
+                renews_ttl: !subscription.reader_slots.is_empty() || subscription.final_renewal.is_some(),
                 subscribes: true,
             };
             requests.submit_paced_read(stream.group, read, TailRead::Refresh(stream));
@@ -85,6 +103,9 @@ impl Tails {
                 if self.merge_info(slot, &page.info) {
                     self.attach_subscription(requests, slot, attempt);
                     self.schedule_renewal(requests, slot);
+                    if self.subscriptions[slot].final_renewal.take() == Some(FinalRenewal::Due) {
+                        self.request_final_renewal(slot);
+                    }
                 }
             }
             Ok((Err(StreamError::OffsetBeyondTail(_)), _)) => {

@@ -6,6 +6,7 @@ use tailwater_types::{
 };
 
 use super::attachment::Attachment;
+use super::refresh::FinalRenewal;
 use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
 use crate::config::Millis;
@@ -63,6 +64,7 @@ pub(super) struct Subscription {
     pub failure: Option<Failure>,
     /// Whether a refresh is queued or unfinished.
     pub is_refreshing: bool,
+    pub final_renewal: Option<FinalRenewal>,
     /// When the subscription was created or the stream last changed.
     pub activity_time: Millis,
     pub refresh_time: Millis,
@@ -125,6 +127,7 @@ impl Tails {
             is_soft_deleted: false,
             failure: None,
             is_refreshing: false,
+            final_renewal: None,
             activity_time: self.now,
             refresh_time: NEVER,
             sweep_time: NEVER,
@@ -316,7 +319,11 @@ impl Tails {
         let subscription = &mut self.subscriptions[slot];
         subscription.timer_time = NEVER;
         if now >= subscription.removal_time {
-            return self.remove_subscription(requests, slot);
+            let is_renewing = subscription.final_renewal.is_some() && subscription.is_refreshing;
+            if !is_renewing || subscription.failure.is_some() {
+                return self.remove_subscription(requests, slot);
+            }
+            subscription.removal_time = now + LINGER_TIME;
         }
         if now >= subscription.sweep_time {
             subscription.sweep_time = now + SWEEP_INTERVAL;

@@ -227,6 +227,45 @@ fn renew_ttl_while_attached() {
     }
 }
 
+fn open_tails_with_ttl(harness: &mut Harness, tail_count: usize) -> (StreamInfo, Vec<impl Sized + use<>>) {
+    let info = StreamInfo { expiry: Expiry::IdleSeconds(30), ..build_info(1, StreamOffset::ZERO) };
+    let tails = open_tails(harness, "s", &info, tail_count);
+    (info, tails)
+}
+
+#[test]
+fn renew_ttl_after_the_last_reader_has_left() {
+    for has_earlier_renewal in [false, true] {
+        let mut harness = Harness::new();
+        let (info, mut tails) = open_tails_with_ttl(&mut harness, 2);
+        let build_reply = || build_page(info.clone(), StreamOffset::ZERO, "");
+        tails.pop();
+        harness.advance_time(if has_earlier_renewal { 10_000 } else { 5_000 });
+        let earlier_renewals = harness.take_requests();
+        assert_eq!(earlier_renewals.len(), usize::from(has_earlier_renewal));
+        tails.pop();
+        for renewal in earlier_renewals {
+            harness.send_reply(&renewal, build_reply());
+        }
+        let renewal = harness.take_request();
+        assert!(renewal.get_read().renews_ttl);
+        harness.send_reply(&renewal, build_reply());
+        harness.advance_time(2_000);
+        assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+    }
+}
+
+/// Expected to fail. See journal/bugs/ttl-ignores-end-of-live-read.md.
+#[test]
+#[should_panic(expected = "a crash now would shorten the TTL")]
+fn renew_ttl_within_its_margin_in_case_of_a_crash() {
+    let mut harness = Harness::new();
+    let _tails = open_tails_with_ttl(&mut harness, 1);
+    // A renewal sets the deadline to 110% of the TTL.
+    harness.advance_time(3_100);
+    assert!(!harness.take_requests().is_empty(), "a crash now would shorten the TTL");
+}
+
 #[test]
 fn wake_large_stream_in_slices_and_small_stream_at_once() {
     let mut harness = Harness::new();
