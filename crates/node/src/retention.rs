@@ -1,9 +1,11 @@
 //! Lets a shorter `streams.retention` take effect only once every member has it.
 //!
 //! Expiry cannot be undone, and the setting is each node's own. The file `retention` keeps the value in effect
-//! across restarts, so that a stopped member's longer setting still counts.
+//! across restarts, so that a stopped member's longer setting still counts. Each run also asks the members, because
+//! they may have got a longer one meanwhile.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -35,22 +37,30 @@ pub(crate) struct RetentionAgreement {
     cluster: Arc<ClusterView>,
     /// Absent until the file or the other members have given a value.
     effective_ms: Mutex<Option<u64>>,
+    /// Whether enough members have answered in this run.
+    is_confirmed: AtomicBool,
 }
 
 impl RetentionAgreement {
     pub(crate) fn new(joined: &JoinedNode) -> Self {
-        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), effective_ms: Mutex::default() }
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            effective_ms: Mutex::default(),
+            is_confirmed: AtomicBool::new(false),
+        }
     }
 
-    /// Returns `u64::MAX` while the value is unknown.
+    /// Returns `u64::MAX` until the members have confirmed the value.
     pub(crate) fn get_effective_ms(&self) -> u64 {
-        self.effective_ms.lock().unwrap_or(u64::MAX)
+        let is_confirmed = self.is_confirmed.load(Ordering::Acquire);
+        self.effective_ms.lock().filter(|_| is_confirmed).unwrap_or(u64::MAX)
     }
 
     /// Returns whether no stream expires by retention, or only by a longer one than this node's setting.
     pub(crate) fn is_pending(&self) -> bool {
         let report = self.build_report();
-        report.effective_ms != Some(report.configured_ms)
+        report.effective_ms != Some(report.configured_ms) || !self.is_confirmed.load(Ordering::Acquire)
     }
 
     pub(crate) fn build_report(&self) -> RetentionReport {
@@ -71,16 +81,17 @@ impl RetentionAgreement {
                 tracing::warn!(saved_ms, "the shorter streams.retention applies once all members have it");
             }
         }
-        while self.build_report().effective_ms != Some(configured_ms) {
+        while self.is_pending() {
             sleep(POLL_INTERVAL_PER_MEMBER * self.node.addresses.count_nodes() as u32).await;
             if let Some(retention_ms) = self.find_longest_retention().await {
                 self.set_effective_ms(retention_ms.max(configured_ms)).await;
+                self.is_confirmed.store(true, Ordering::Release);
             }
         }
     }
 
-    /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
-    /// longest that the others have, once a majority of the live members has answered. One of those must have a
+    /// Returns the longest setting of the other members. If one does not answer, a starting node takes the
+    /// longest value of any node, once a majority of the live members has answered. One of those must have a
     /// value, because after an upgrade only the silent member may have the intended setting. A drained member
     /// is no reason to wait for a first value: it may stay stopped, and its setting applied to no stream.
     async fn find_longest_retention(&self) -> Option<u64> {
@@ -104,9 +115,11 @@ impl RetentionAgreement {
         }
         let live_count = map.iter_members().filter(|(_, member)| member.state != MemberState::Dead).count();
         let values = reports.iter().map(|report| report.effective_ms.unwrap_or(report.configured_ms));
-        let has_value = reports.iter().any(|report| report.effective_ms.is_some());
+        let has_value =
+            self.effective_ms.lock().is_some() || reports.iter().any(|report| report.effective_ms.is_some());
         let is_sufficient = lacks_only_drained_members || (2 * (reports.len() + 1) > live_count && has_value);
-        (self.effective_ms.lock().is_none() && is_sufficient).then(|| values.fold(0, u64::max))
+        let saved_ms = self.effective_ms.lock().unwrap_or(0);
+        (!self.is_confirmed.load(Ordering::Acquire) && is_sufficient).then(|| values.fold(saved_ms, u64::max))
     }
 
     async fn set_effective_ms(&self, retention_ms: u64) {

@@ -31,6 +31,26 @@ fn ignore_short_retention_of_one_node_with_one_replica() {
 }
 
 #[test]
+fn ignore_old_retention_of_member_that_was_stopped_during_an_increase() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 3] = Default::default();
+        launcher.lifecycle.retention = SHORT_RETENTION;
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        sleep(SHORT_RETENTION).await;
+        drop(processes);
+        launcher.lifecycle.retention = 100 * SHORT_RETENTION;
+        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(SHORT_RETENTION).await;
+        launcher.lifecycle.retention = SHORT_RETENTION;
+        let _outdated = launcher.start_node(3, &machines[2]).unwrap();
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(4 * SHORT_RETENTION).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
 fn shorten_retention_only_once_stopped_member_has_the_value() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
