@@ -284,6 +284,7 @@ impl Worker {
             is_cluster_superseded: self.is_superseded,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
+            oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             fitness: self.health.get_fitness(),
             limits: self.health.get_limits(),

@@ -10,6 +10,7 @@ use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, retr
 use crate::StoreError;
 use crate::corruption::CorruptSegments;
 use crate::layout::{FileId, FragmentId};
+use crate::pending_reads::PendingReads;
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
 const FILE_SUFFIX: &str = ".hot";
@@ -34,13 +35,19 @@ pub(crate) fn parse_file_name(name: &str) -> Option<FileId> {
 pub(crate) struct HotFiles {
     pub disk: Arc<dyn Disk>,
     pub corrupt_segments: CorruptSegments,
+    pub pending_reads: PendingReads,
     /// The most recently used file is first.
     open_files: Mutex<VecDeque<(FileId, Arc<dyn DiskFile>)>>,
 }
 
 impl HotFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, corrupt_segments: Mutex::default(), open_files: Mutex::default() }
+        Self {
+            disk,
+            corrupt_segments: Mutex::default(),
+            pending_reads: PendingReads::default(),
+            open_files: Mutex::default(),
+        }
     }
 
     /// Reads bytes that a row refers to, so that their absence is corruption.
@@ -52,7 +59,8 @@ impl HotFiles {
         may_retry: bool,
     ) -> Result<Vec<u8>, StoreError> {
         let mut buffer = vec![0; byte_count];
-        let mut read = || self.open_file(file_id)?.read_exact_at(&mut buffer, offset);
+        let mut read =
+            || self.pending_reads.track_read(|| self.open_file(file_id)?.read_exact_at(&mut buffer, offset));
         match if may_retry { retry_device_error(read) } else { read() } {
             Ok(()) => Ok(buffer),
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
@@ -166,5 +174,30 @@ impl ActiveFile {
             self.synced_bytes = self.written_bytes;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use tailwater_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "a blocked read needs a second thread")]
+    fn report_read_while_it_is_blocked() {
+        let files = HotFiles::new(Arc::new(MemoryDisk::new()));
+        let was_reported = thread::scope(|scope| {
+            let _lock = files.open_files.lock();
+            scope.spawn(|| files.read_range(0, 0, 1, false).unwrap_err());
+            (0..3000).any(|_| {
+                thread::sleep(std::time::Duration::from_millis(10));
+                files.pending_reads.get_oldest_id().is_some()
+            })
+        });
+        assert!(was_reported);
+        assert_eq!(files.pending_reads.get_oldest_id(), None);
     }
 }

@@ -22,6 +22,7 @@ mod hot_files;
 mod layout;
 mod load;
 mod maintenance;
+mod pending_reads;
 mod recovery;
 mod snapshot;
 mod staging;

@@ -88,6 +88,8 @@ pub struct NodeCondition {
     pub is_memory_low: bool,
     /// The node's `streams.retention`, which heartbeats report.
     pub retention_ms: u64,
+    /// Identifies the node's oldest unfinished read of a hot file, which may serve a request, an upload or a snapshot.
+    pub oldest_hot_read_id: Option<u64>,
 }
 
 impl NodeCondition {

@@ -34,6 +34,8 @@ pub struct Shard {
     /// The targets of the groups without a local replica.
     pub(crate) pending_targets: FxHashMap<GroupId, Target>,
     pub(crate) last_tick_at: Duration,
+    /// [`NodeCondition::oldest_hot_read_id`] in the last tick, and the first tick that has seen it.
+    pub(crate) oldest_hot_read: Option<(u64, Duration)>,
     /// Memory of all logs.
     pub(crate) log_bytes: usize,
     /// The groups of the flush in progress; kept for its capacity.
@@ -73,6 +75,7 @@ impl Shard {
             row_loads: RowLoads::default(),
             pending_targets: FxHashMap::default(),
             last_tick_at: now,
+            oldest_hot_read: None,
             log_bytes: 0,
             flushed_groups: Vec::new(),
         };

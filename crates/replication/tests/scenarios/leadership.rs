@@ -28,6 +28,21 @@ fn transfer_leadership_when_row_load_hangs_without_writes() {
 }
 
 #[test]
+fn transfer_leadership_when_only_a_read_of_a_hot_file_hangs() {
+    let mut cluster = TestCluster::create();
+    // Reads overlap without a pause, and the last one never finishes.
+    for id in 0..30 {
+        let condition =
+            tailwater_replication::NodeCondition { oldest_hot_read_id: Some(id), ..Default::default() };
+        cluster[1].shard.set_condition(condition);
+        cluster.advance_time(Duration::from_millis(200));
+    }
+    assert_eq!(cluster.find_leader(&[1]), Some(1));
+    cluster.advance_time(Duration::from_secs(4));
+    assert!(cluster.find_leader(&[2, 3]).is_some());
+}
+
+#[test]
 fn transfer_leadership_when_stored_read_hangs_with_the_disk_of_an_idle_leader() {
     let mut cluster = TestCluster::create();
     cluster.append_bytes(1, 0, 10);
