@@ -68,7 +68,7 @@ pub(crate) struct DirectoryCheck {
 struct Comparison {
     state: DirectoryState,
     lacked_records: Vec<PositionRecord>,
-    /// Whether the bucket also has a position of this directory.
+    /// Whether the bucket also has a position of this directory, and no complete one of another.
     has_own_record: bool,
 }
 
@@ -310,7 +310,8 @@ impl DirectoryCheck {
         }
         let published_count = records.len();
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
-        let has_own_record = records.len() < published_count;
+        let has_own_record =
+            records.len() < published_count && !records.iter().any(|record| record.is_complete);
         // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
         let has_unpublished_successor = self.is_outdated()
             && records.is_empty()

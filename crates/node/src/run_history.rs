@@ -22,7 +22,7 @@ use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
-use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
+use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
 use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::store_binding::StoreBinding;
@@ -40,6 +40,8 @@ const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
 /// No directory has this run, so its position shows that all directories of a removed node are outdated. Its
 /// sequence number is the map version of the removal.
 const REMOVAL_RUN_ID: RunId = RunId(0);
+/// See [`PositionRecord::is_complete`].
+const COMPLETE_SUFFIX: &str = "-complete";
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
 /// A [`FORMAT`] value of two fixed-width numbers.
@@ -53,7 +55,6 @@ const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const CONCURRENT_REPLACEMENT_COUNT: usize = 64;
-const LAST_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the data directory records about its earlier runs.
 pub(crate) struct RunHistory {
@@ -200,6 +201,8 @@ pub(crate) struct PositionRecord {
     pub position: WalPosition,
     /// The default if no coordinator had announced one.
     pub branch_id: BranchId,
+    /// Whether its directory had rejoined every group of the node, and so has replaced all earlier ones.
+    pub is_complete: bool,
 }
 
 impl PositionRecord {
@@ -208,7 +211,8 @@ impl PositionRecord {
         let node = NodeId(path.parts().nth(2)?.as_ref().parse().ok()?);
         let position = WalPosition { run_id: RunId(numbers.next()??), sequence: numbers.next()?? };
         let branch_id = BranchId(numbers.next()??);
-        Some(Self { path, node, position, branch_id })
+        let is_complete = path.as_ref().ends_with(COMPLETE_SUFFIX);
+        Some(Self { path, node, position, branch_id, is_complete })
     }
 
     fn is_replaced(&self, records: &[Self]) -> bool {
@@ -257,12 +261,14 @@ impl PositionRecords {
         WalPosition { run_id, sequence }: WalPosition,
         branch_id: BranchId,
         content: PutPayload,
+        is_complete: bool,
     ) -> object_store::Result<Path> {
         let suffix = self.node.generate_random_number();
+        let flag = if is_complete { COMPLETE_SUFFIX } else { "" };
         let path = self
             .build_position_prefix()
             .join(node.to_string())
-            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{suffix:016x}", run_id.0));
+            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{suffix:016x}{flag}", run_id.0));
         self.node.environment.object_store.put(&path, content).await?;
         Ok(path)
     }
@@ -293,19 +299,21 @@ impl PositionRecords {
             })
     }
 
-    /// Also returns the listed generations.
+    /// Also returns [`Self::has_pending_rejoin`].
     async fn put_own_position(
         &self,
         position: WalPosition,
         branch_id: BranchId,
-    ) -> object_store::Result<(Path, ReplicaGenerations)> {
+    ) -> object_store::Result<(Path, bool)> {
         let generations = self.list_intact_generations().await;
         // An empty list would look like the result of a claim. An empty object counts against every replica.
         let is_empty_disk = generations.is_empty() && self.list_own_generations().await.is_empty();
         let content =
             if is_empty_disk { PutPayload::new() } else { GENERATIONS_FORMAT.encode(&generations).into() };
-        let path = self.put_position(self.node.config.node_id, position, branch_id, content).await?;
-        Ok((path, generations))
+        let is_complete = !self.has_pending_rejoin(&generations);
+        let path =
+            self.put_position(self.node.config.node_id, position, branch_id, content, is_complete).await?;
+        Ok((path, !is_complete))
     }
 
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
@@ -320,15 +328,14 @@ impl PositionRecords {
         history: &RunHistory,
         is_owner: bool,
     ) -> object_store::Result<bool> {
-        let (path, generations) = self.put_own_position(position, branch_id).await?;
+        let (path, keeps_earlier_runs) = self.put_own_position(position, branch_id).await?;
         let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
-        let keeps_earlier_runs = self.has_pending_rejoin(&generations);
         let is_removed =
             |node| map.members.get(&node).is_some_and(|member| member.state == MemberState::Removed);
         for (&node, member) in map.members.iter().filter(|(node, _)| is_removed(**node)) {
             let position = WalPosition { run_id: REMOVAL_RUN_ID, sequence: member.version };
             if !records.iter().any(|record| (record.node, record.position) == (node, position)) {
-                let path = self.put_position(node, position, branch_id, PutPayload::new()).await?;
+                let path = self.put_position(node, position, branch_id, PutPayload::new(), false).await?;
                 records.extend(PositionRecord::parse_path(path));
             }
         }
@@ -362,10 +369,10 @@ impl PositionRecords {
         let listing = timeout(request_timeout, self.list_position_records()).await;
         let mut records = listing.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
         records.retain(|record| map.get_member_state(record.node) != MemberState::Removed);
-        let replace_record = |PositionRecord { path, node, position, branch_id }| async move {
+        let replace_record = |PositionRecord { path, node, position, branch_id, is_complete }| async move {
             let content = GENERATIONS_FORMAT.encode(&ReplicaGenerations::new());
             let requests = async {
-                self.put_position(node, position, branch_id, content.into()).await?;
+                self.put_position(node, position, branch_id, content.into(), is_complete).await?;
                 self.node.environment.object_store.delete(&path).await
             };
             let result = timeout(2 * request_timeout, requests).await;
@@ -513,17 +520,14 @@ impl PositionPublisher {
         }
     }
 
-    /// Publishes the end of the closed WAL, which reveals every copy from before a clean stop.
+    /// Publishes the end of the closed WAL, which reveals every copy from before a clean stop. Waits until the bucket answers.
     pub(crate) async fn publish_last_position(&self) {
         if self.has_voted.load(Ordering::Relaxed)
             && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
         {
             let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
-            let put = self.position_records.put_own_position(position, branch_id);
-            if !matches!(timeout(LAST_PUBLICATION_TIMEOUT, put).await, Ok(Ok(_))) {
-                tracing::warn!("cannot publish the last WAL position");
-            }
+            retry_request(|| self.position_records.put_own_position(position, branch_id)).await;
         }
     }
 

@@ -401,9 +401,23 @@ fn elect_leaders_with_old_machine_of_one_moved_node() {
 }
 
 /// Node 4 leaves a group while node 2 is down, and then runs on an empty disk, whose position does not list that group.
-fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool, keeps_other_nodes: bool) {
+fn check_backup_of_replica_that_empty_disk_omits(
+    is_undrained: bool,
+    keeps_other_nodes: bool,
+    is_waiting: bool,
+) {
     run_test(async |mut launcher| {
-        let (machines, mut processes) = grow_cluster(&mut launcher, 6).await;
+        let (mut machines, mut processes) = grow_cluster(&mut launcher, 6).await;
+        if is_waiting {
+            sleep(Duration::from_secs(3)).await;
+            processes.clear();
+            for (id, machine) in (1..).zip(&mut machines) {
+                *machine = copy_to_new_machine(machine);
+                processes.insert(id, launcher.start_node(id, machine).unwrap());
+            }
+            wait_until(async || processes[&1].node.get_bucket_ownership() == Some(Ownership::Waiting)).await;
+            sleep(Duration::from_secs(3)).await;
+        }
         let node = processes[&1].node.clone();
         let (old_map, backup) = (node.get_cluster_map().unwrap(), copy_to_new_machine(&machines[3]));
         processes.remove(&2);
@@ -453,17 +467,41 @@ fn check_backup_of_replica_that_empty_disk_omits(is_undrained: bool, keeps_other
 
 #[test]
 fn elect_no_leader_with_backup_of_node_that_was_drained_and_emptied() {
-    check_backup_of_replica_that_empty_disk_omits(false, false);
+    check_backup_of_replica_that_empty_disk_omits(false, false, false);
 }
 
 #[test]
 fn elect_no_leader_with_backup_of_replica_that_later_disk_never_had() {
-    check_backup_of_replica_that_empty_disk_omits(true, false);
+    check_backup_of_replica_that_empty_disk_omits(true, false, false);
 }
 
 #[test]
 fn elect_no_leader_with_omitted_replica_after_rejoin_of_another() {
-    check_backup_of_replica_that_empty_disk_omits(true, true);
+    check_backup_of_replica_that_empty_disk_omits(true, true, false);
+}
+
+/// The bucket retains the backup's position from before the reboot of all nodes.
+#[test]
+fn elect_no_leader_with_omitted_replica_beside_retained_position() {
+    check_backup_of_replica_that_empty_disk_omits(true, false, true);
+}
+
+/// The claim's challenge is written, and its first heartbeat is not.
+#[test]
+fn complete_claim_after_failed_heartbeat() {
+    run_test(async |mut launcher| {
+        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        assert!(processes[0].node.claim_bucket());
+        sleep(Duration::from_secs(2)).await;
+        store.state.lock().max_put_bytes = Some(0);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.last_claim, None);
+        store.state.lock().max_put_bytes = None;
+        sleep(Duration::from_secs(10)).await;
+        assert!(processes[0].node.get_cluster_status().await.last_claim.is_some());
+    });
 }
 
 /// The bucket still has the position of node 1's replaced disk when node 1 crashes beside the dead node 3.

@@ -202,6 +202,26 @@ fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
     });
 }
 
+/// The store refuses every position for the first half second of the stop. No witness outlives it.
+#[test]
+fn lead_no_group_on_backup_after_store_error_at_clean_stop() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        machines[index] = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        store.state.lock().max_put_bytes = Some(0);
+        let end_errors = async {
+            sleep(Duration::from_millis(500)).await;
+            store.state.lock().max_put_bytes = None;
+        };
+        futures::join!(processes[index].node.record_clean_stop(launcher.store_url, None), end_errors);
+        drop(processes);
+        let processes = launcher.start_nodes(&machines);
+        assert_no_quorum(&[&processes[index]]).await;
+    });
+}
+
 #[test]
 fn lead_no_group_after_lost_claim() {
     run_test(async |mut launcher| {

@@ -196,6 +196,11 @@ impl Arbiter {
         }
     }
 
+    /// Records that the PUT of an [`OwnershipAction::Heartbeat`] has succeeded. Otherwise a claim repeats its challenge.
+    pub fn finish_claim(&mut self) {
+        self.claimed_heartbeats = None;
+    }
+
     /// While release 0.1 may be running, a claim discards other heartbeats but leaves the cluster unclaimed.
     pub fn set_legacy_writer(&mut self, has_legacy_writer: bool) {
         self.has_legacy_writer = has_legacy_writer;
@@ -278,7 +283,7 @@ impl Arbiter {
         }
         lineage.remaining_delay = remaining_delay;
         lineage.add_heartbeat(self.epoch, self.session_id, discarded, listing, nonce);
-        (self.heartbeat_age, self.challenge_age, self.claimed_heartbeats) = (Duration::ZERO, None, None);
+        (self.heartbeat_age, self.challenge_age) = (Duration::ZERO, None);
         OwnershipAction::Heartbeat(lineage, ownership)
     }
 

@@ -13,10 +13,12 @@ use crate::progress::Progress;
 /// Covers the challenge of the other copy, which a slow store extends.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A cluster that was the owner at the time of `earlier` stays so during the claim.
+/// A cluster that was the owner at the time of `earlier` stays so during the claim. A later coordinator may announce
+/// the ownership of an incomplete claim.
 fn has_claim_succeeded(earlier: &ClusterStatus, status: &ClusterStatus) -> bool {
     status.bucket_ownership == Some(Ownership::Owner)
-        && (earlier.bucket_ownership.is_some_and(|ownership| ownership != Ownership::Owner)
+        && ((earlier.coordinator == status.coordinator
+            && earlier.bucket_ownership.is_some_and(|ownership| ownership != Ownership::Owner))
             || (status.last_claim.is_some() && status.last_claim != earlier.last_claim))
 }
 

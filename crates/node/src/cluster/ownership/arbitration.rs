@@ -207,9 +207,8 @@ impl Arbitration<'_> {
         let (has_foreign_heartbeat, allows_deletion) =
             (self.arbiter.has_conflict(&lineage, &listing), self.allows_deletion);
         let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion };
-        let is_claiming = self.arbiter.is_claiming();
         // A heartbeat would hide the rollback, and uploads would be lost when the bucket's latest state returns.
-        if !is_claiming && listing.heartbeats.iter().copied().max() < self.stored_heartbeat {
+        if !self.arbiter.is_claiming() && listing.heartbeats.iter().copied().max() < self.stored_heartbeat {
             return self.confirm_and_announce(build_result(Ownership::RolledBack), &lineage).await;
         }
         // Until a heartbeat shows that the restore has ended, this cluster cannot be restored itself.
@@ -261,6 +260,7 @@ impl Arbitration<'_> {
                 }
             }
             OwnershipAction::Heartbeat(mut next_lineage, ownership) => {
+                let is_claiming = self.arbiter.is_claiming();
                 if is_claiming
                     && service.ownership.get_serving_permit() == ServingPermit::Denied
                     && service.cluster.has_other_replicas()
@@ -281,6 +281,7 @@ impl Arbitration<'_> {
                     lineage.get_last_heartbeat().session_id,
                 ));
                 self.records.put_heartbeat(&lineage).await?;
+                self.arbiter.finish_claim();
                 self.heartbeat_time = Instant::now();
                 self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
                 self.announce_ownership(build_result(ownership), &lineage);
