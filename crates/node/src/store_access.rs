@@ -104,6 +104,7 @@ impl StoreMonitor {
         let catalog_timeout =
             if self.binding.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
         if self.binding.read_catalog(catalog_timeout).await != Some(true)
+            || !shared.tiering.probe_head(catalog_timeout).await
             || !shared.tiering.probe_download(OWN_PROBE_TIMEOUT).await
         {
             return false;
@@ -127,9 +128,12 @@ impl StoreMonitor {
             tiering.probe_range(range, PEER_RANGE_TIMEOUT).await
         };
         let probe = async {
-            let (has_catalog, is_range_readable) =
-                futures::join!(self.binding.read_catalog(PEER_RANGE_TIMEOUT), probe_range);
-            if has_catalog != Some(true) {
+            let (has_catalog, answers_head, is_range_readable) = futures::join!(
+                self.binding.read_catalog(PEER_RANGE_TIMEOUT),
+                tiering.probe_head(PEER_RANGE_TIMEOUT),
+                probe_range
+            );
+            if has_catalog != Some(true) || !answers_head {
                 ProbeResult::Failed
             } else if !is_range_readable {
                 ProbeResult::RangeUnreadable

@@ -16,6 +16,7 @@ use crate::backoff::Backoff;
 use crate::bucket::Bucket;
 use crate::bucket::ObjectRange;
 use crate::budget::{RateLimit, UploadWindow};
+use crate::catalog::build_catalog_path;
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
 use crate::disk_space::DiskSpace;
 use crate::metrics::RequestDurations;
@@ -188,6 +189,12 @@ impl TieringContext {
     /// Returns whether the store answers a GET of `target`, which has failed on another node, within `timeout`.
     pub async fn probe_range(&self, target: ObjectRange, timeout: Duration) -> bool {
         self.bucket.probe_range(target, timeout).await
+    }
+
+    /// Returns whether the store answers a HEAD within `timeout`.
+    pub async fn probe_head(&self, timeout: Duration) -> bool {
+        let path = build_catalog_path(self.bucket.cluster_id);
+        matches!(tokio::time::timeout(timeout, self.bucket.has_path(&path)).await, Ok(Ok(_)))
     }
 
     /// Limits the outputs of rewrites, for a bucket on the node's disk. All but small ones leave `margin_bytes` free.

@@ -212,6 +212,27 @@ fn yield_leadership_while_only_large_puts_fail() {
     });
 }
 
+/// The check after an upload and the confirmation of an object need them.
+#[test]
+fn yield_leadership_while_only_own_heads_fail() {
+    run_test(async |mut launcher| {
+        let objects = InMemory::clone(&launcher.object_store);
+        let stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, objects.clone()));
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        stores.iter().for_each(|store| store.state.lock().failed_head_path = Some(""));
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(30)).await;
+        assert!(count_led_groups(&processes[2]).await > 0);
+        stores[..2].iter().for_each(|store| store.state.lock().failed_head_path = None);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_led_groups(&processes[2]).await, 0);
+        wait_until_trimmed(&processes).await;
+        stores[2].state.lock().failed_head_path = None;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+    });
+}
+
 #[test]
 fn refuse_to_initialize_unless_majority_reads_the_catalog() {
     for (is_forbidden, expected_cause) in
