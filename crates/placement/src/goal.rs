@@ -53,8 +53,8 @@ pub fn compute_goal(map: &ClusterMap, is_up: impl Fn(NodeId) -> bool) -> Vec<Nod
     for cell in plan_cells(map, &nodes, rule, &is_up) {
         let mut layout = Layout::new(&cell.nodes, &mut voters, rule, &is_up);
         // New nodes first take their share of the resident groups, or they would only share groups with each other.
-        layout.place_groups(&cell.resident_groups);
-        layout.place_groups(&cell.incoming_groups);
+        layout.place_groups(&cell.resident_groups, &is_up);
+        layout.place_groups(&cell.incoming_groups, &is_up);
     }
     voters
 }
@@ -79,7 +79,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Adds `groups` to the cell, and balances all of its groups.
-    fn place_groups(&mut self, groups: &[usize]) {
+    fn place_groups(&mut self, groups: &[usize], is_up: impl Fn(NodeId) -> bool) {
         if groups.is_empty() {
             return;
         }
@@ -90,7 +90,7 @@ impl<'a> Layout<'a> {
                 .into_iter()
                 .for_each(|node| self.add_replica(group, node));
         }
-        groups.iter().for_each(|&group| self.repair_group(group));
+        groups.iter().for_each(|&group| self.repair_group(group, &is_up));
         // A move can enable one that its pass has skipped. Each lowers the sum of the squared excesses, so this ends.
         while self.rebalance_replicas(0) | self.rebalance_replicas(-1) {}
     }
@@ -140,9 +140,15 @@ impl<'a> Layout<'a> {
     }
 
     /// Replaces the replicas that must not stay, and restores the number of voters.
-    fn repair_group(&mut self, group: usize) {
+    fn repair_group(&mut self, group: usize, is_up: impl Fn(NodeId) -> bool) {
         let mut nodes = self.voters[group].clone();
-        nodes.sort_by_key(|&node| Reverse(self.find_holder(node).map_or(isize::MAX, Holder::get_excess)));
+        // There may be only one destination, which a dead node needs more than a draining one.
+        nodes.sort_by_key(|&node| {
+            Reverse(
+                self.find_holder(node)
+                    .map_or((isize::MAX, !is_up(node)), |holder| (holder.get_excess(), false)),
+            )
+        });
         for node in nodes {
             let exceeds_zone_share =
                 |holder: &Holder| self.count_in_zone(&self.voters[group], holder.zone) > self.rule.zone_limit;

@@ -256,6 +256,15 @@ fn rebuild_only_after_timeout_and_refill_returning_node() {
 }
 
 #[test]
+fn replace_dead_node_before_draining_one() {
+    let mut model = Model::create_cluster("aaaa", 200, 3);
+    model.down_nodes.insert(2);
+    assert_eq!(model.run_second(&[MemberChange::Drain(vec![NodeId(3)])]), [Ok(())]);
+    model.run_for(60);
+    assert_eq!([0, 1].map(|node| model.count_replicas(node)), [201, 201]);
+}
+
+#[test]
 fn delay_repair_in_mass_outage() {
     for (zones, down_nodes) in [("abcabcabcabc", &[0, 3, 6][..]), ("abcdefabcdef", &[0, 6])] {
         let mut model = Model::create_cluster(zones, 100, 3);
