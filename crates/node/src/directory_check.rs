@@ -13,6 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_replication::{DirectoryState, GroupStatus, ReplicaGenerations, VoteRestriction};
+use tailwater_storage::WalPosition;
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_types::{GroupId, Trust};
 use tokio::time::{Instant, sleep, timeout};
@@ -342,6 +343,11 @@ impl DirectoryCheck {
             positions.iter().any(|position| !self.run_history.obsolete_positions.contains(position));
         self.is_refuted_by_witness.fetch_or(is_refuted, Ordering::Relaxed);
         is_refuted
+    }
+
+    /// Returns a position of another directory of this node, if a witness knows one.
+    pub(crate) async fn find_witnessed_position(&self) -> Option<WalPosition> {
+        self.cluster.find_lacked_position(&self.run_history).await
     }
 
     /// Updates and returns [`Self::is_refuted_by_witness`].

@@ -34,6 +34,7 @@ pub(super) struct Presence {
     run_id: RunId,
     admission_version: MapVersion,
     /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
+    /// Also absent for a node that is no witness.
     position: Option<WalPosition>,
     /// False while a replica is unverified. Until then, an earlier run's position may show that it is a copy.
     replaces_earlier_runs: bool,
@@ -80,6 +81,8 @@ impl ClusterView {
             positions.retain(|earlier| earlier.run_id != position.run_id);
             positions.truncate(MAX_WITNESSED_RUN_COUNT - 1);
             positions.push(position);
+        } else if presence.replaces_earlier_runs {
+            self.witnessed_positions.lock().remove(&source);
         }
     }
 
@@ -128,6 +131,24 @@ pub(super) async fn send_presence(running: &RunningNode) {
         }
         is_verified.store(true, Ordering::Relaxed);
     };
+    // Any member may have been a witness of a replaced directory, and become one again.
+    let notify_former_witnesses = async {
+        let (predecessor, ()) =
+            futures::join!(running.directory_check.find_witnessed_position(), wait_for_vote);
+        let message = ClusterMessage::Presence(Presence {
+            run_id,
+            admission_version,
+            position: None,
+            replaces_earlier_runs: true,
+            replaces_heartbeat: false,
+        });
+        let witnesses = cluster.collect_witnesses();
+        for member in node.addresses.list_nodes().into_iter().filter(|_| predecessor.is_some()) {
+            if member != node.config.node_id && !witnesses.contains(&member) {
+                cluster.send_cluster_message(member, &message);
+            }
+        }
+    };
     let send_messages = async {
         let (mut map_version, mut witnesses, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
         let (mut sent_state, mut sent_time) = ((None, false), Instant::now());
@@ -154,5 +175,5 @@ pub(super) async fn send_presence(running: &RunningNode) {
             sleep(SEND_INTERVAL).await;
         }
     };
-    futures::join!(wait_for_vote, send_messages);
+    futures::join!(notify_former_witnesses, send_messages);
 }

@@ -454,6 +454,28 @@ fn lead_on_disk_that_was_replaced_without_store_and_witnesses() {
     restart_new_disk_before_first_publication(false, true);
 }
 
+/// Node 4 is a witness of node 3 instead of node 1 while the disk of node 3 is replaced.
+#[test]
+fn trust_new_disk_after_return_of_former_witness() {
+    run_test(async |mut launcher| {
+        let (_, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        let (node, machine) = (processes[0].node.clone(), Machine::default());
+        let _fourth = launcher.start_node(4, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        restart_node(&mut launcher, &mut processes, 2, &machine);
+        node.change_members(MemberChange::Undrain(vec![NodeId(3)])).await.unwrap();
+        sleep(PUBLICATION_DELAY).await;
+        processes.pop();
+        node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+        disconnect_store(&mut launcher);
+        let _third = launcher.start_node(3, &machine).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        node.trust_disk(NodeId(3), true).await.unwrap();
+    });
+}
+
 #[test]
 fn lead_on_real_disk_after_start_without_volume_during_drain() {
     run_test(async |mut launcher| {
