@@ -310,6 +310,19 @@ fn keep_clean_stop_through_start_with_mistyped_endpoint() {
     });
 }
 
+/// Expected to fail. See journal/bugs/changed-store-address-loses-clean-stop.md.
+#[test]
+#[should_panic(expected = "left: Unverified")]
+fn claim_clean_stop_at_another_address_of_the_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        launcher.store_endpoint = Some("http://alias");
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Verified);
+    });
+}
+
 #[test]
 fn stop_the_duplicate_that_peers_do_not_send_to() {
     run_test(async |mut launcher| {
