@@ -30,7 +30,11 @@ impl Node {
                 if own_cluster_id.is_none() && introduction.cluster_id.is_none() {
                     self.prepare_founding().await.map_err(|error| error.to_string())?;
                 }
-                cluster.inspect(|cluster| cluster.record_address(&introduction));
+                let sender = &introduction.node;
+                let is_duplicate = running.is_some_and(|running| {
+                    running.shared.incumbents.has_other_incumbent(sender.id, sender.run_id)
+                });
+                cluster.filter(|_| !is_duplicate).inspect(|cluster| cluster.record_address(&introduction));
                 codec::encode(&local.build_introduction(own_cluster_id))
             }
             ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),

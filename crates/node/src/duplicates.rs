@@ -97,10 +97,10 @@ impl Incumbents {
         self.find_incumbent(node)
     }
 
-    /// Returns whether the heartbeats of `node` come from another run than `run_id`.
+    /// Returns whether the heartbeats of `node` come from another run than `run_id`. A link reset does not end that,
+    /// because the connections of two processes replace each other.
     pub fn has_other_incumbent(&self, node: NodeId, run_id: RunId) -> bool {
-        self.find_incumbent(node)
-            .is_some_and(|incumbent| incumbent.run_id != run_id && incumbent.is_connected)
+        self.find_incumbent(node).is_some_and(|incumbent| incumbent.run_id != run_id)
     }
 
     fn has_recent_heartbeat(&self) -> bool {

@@ -71,6 +71,10 @@ impl ClusterAgent {
                 // An answer would reach its successor. The sender polls for the map instead, and then exits.
                 Ok(ClusterMessage::Report { admission_version, .. })
                     if self.cluster.get_map().is_readmitted(source, admission_version) => {}
+                // A second process must not take over the messages for a running one.
+                Ok(ClusterMessage::Report { report, .. })
+                    if incumbents.has_other_incumbent(source, report.run_id)
+                        && self.node.addresses.find_address(source).as_ref() != Some(&report.address) => {}
                 Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version, .. }) => {
                     if self.cluster.coordination.lock().is_some() {
                         self.routes.collect_routes(source, &report, endpoint, route_version);

@@ -84,6 +84,7 @@ impl ClusterView {
     pub(crate) fn record_address(&self, introduction: &Introduction) {
         let (Introduction { node, cluster_id, admission_version }, map) = (introduction, self.get_map());
         if *cluster_id == Some(self.descriptor.cluster_id)
+            && node.id != self.node.config.node_id
             && map.members.contains_key(&node.id)
             && !map.is_readmitted(node.id, *admission_version)
         {

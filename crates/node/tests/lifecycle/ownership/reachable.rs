@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
+use tailwater_node::Dispatcher;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::{Ownership, format_object_path};
-use tailwater_types::{GroupId, ObjectKey, Term};
+use tailwater_types::{GroupId, NodeId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::undetected::append_text;
@@ -22,6 +23,8 @@ pub enum Contact {
     Announcements,
     /// The copy of node 3 exchanges messages with the original of node 1.
     BesideRunningNode,
+    /// The same, while the connections of both processes replace each other.
+    ResetsLinks,
     /// The same, after the original of node 3 has stopped.
     ReplacesStoppedNode,
 }
@@ -60,7 +63,12 @@ pub async fn start_copies_with_contact(
     launcher.network.route_address(&originals[0]);
     launcher.add_faults(|faults| faults.cut_links.retain(|&link| link != (3, 1)));
     original_network.route_address(&copies[2]);
-    sleep(Duration::from_secs(1)).await;
+    for _ in 0..1000 {
+        if contact == Contact::ResetsLinks {
+            Dispatcher::new(originals[0].node.get_mailboxes().clone(), 0).report_link_reset(NodeId(3));
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
     copies[0].claim_address();
     originals.iter().for_each(Process::claim_address);
     if contact == Contact::ReplacesStoppedNode {
@@ -99,9 +107,26 @@ fn delete_nothing_in_copy_that_has_heard_its_original() {
     }
 }
 
+/// The copy has started in isolation, and then reaches node 1.
+#[test]
+fn keep_address_of_running_node_beside_its_copy() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        launcher.switch_to_new_network();
+        let copy = launcher.start_node_at(3, "copy", &copy_machines(&machines)[2]).unwrap();
+        copy.wait_for_router().await;
+        launcher.network.route_address(&originals[0]);
+        while !copy.task.is_finished() {
+            assert_eq!(originals[0].node.get_addresses().find_address(NodeId(3)).unwrap(), "a3");
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(originals.iter().all(|process| !process.task.is_finished()));
+    });
+}
+
 #[test]
 fn refuse_appends_on_copy_that_has_heard_its_original() {
-    for contact in [Contact::Announcements, Contact::BesideRunningNode] {
+    for contact in [Contact::Announcements, Contact::BesideRunningNode, Contact::ResetsLinks] {
         run_test(async |mut launcher| {
             let (originals, _, copies) = start_copies_with_contact(&mut launcher, contact).await;
             append_text(&originals[0], "new").await.unwrap();
