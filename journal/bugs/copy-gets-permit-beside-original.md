@@ -6,7 +6,7 @@
 
 **Cause.** A peer's permit applied to any process with the node's ID, and that process passed it to the other copies.
 
-**Fix** (bd5e50a). A permit names the run that has asked for it, and a peer withholds it while it hears another run of that node. A peer's session is saved only together with a permit.
+**Fix** (bd5e50a). A permit names the run that has asked for it, and a peer withholds it while it hears another run of that node. A peer's session is saved only together with a permit. Real links needed [a second fix](link-reset-gives-copy-permit.md).
 
 **Cost.** A restarted node can wait up to a second longer for its permit.
 

@@ -1,0 +1,13 @@
+# A former witness refuted a sole voter's latest directory
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A node's witnesses changed, its disk was replaced, and an earlier witness returned while it was down. It started during an outage of the store, and needed `cluster recover`.
+
+**Cause.** Only the current witnesses learned that the new disk had replaced the old one.
+
+**Fix** (38b956f). If a witness knows another directory's position at a start, the node tells all other members to drop its positions once it votes and has no unverified replica.
+
+**Cost.** Such a node connects to every member once. The message is not repeated, so a member that misses it can still [refute the disk](elections-ignore-witnesses.md).
+
+**Test.** `trust_new_disk_after_return_of_former_witness` in `crates/node/tests/lifecycle/sole_voters.rs` fails without the fix. The tester's script passes.
