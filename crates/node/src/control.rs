@@ -158,6 +158,8 @@ pub(crate) enum ControlRequest {
     GetRetention(ClusterId),
     /// Answered with an `Option<bool>`: whether a restart would find the receiver's directory outdated again.
     CheckRemainingEvidence(ClusterId),
+    /// Answered with a `bool`: whether the receiver will try to upload these missing objects from its segments.
+    RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
 }
 
 impl LocalNode {

@@ -53,6 +53,12 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::RepairObjects { cluster_id, group, objects } => {
+                let tiering = find_running(cluster_id).map(|running| &running.shared.tiering);
+                codec::encode(
+                    &tiering.is_some_and(|tiering| tiering.queue_delegated_repairs(group, &objects)),
+                )
+            }
             ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,
                 None => crate::store_access::ProbeResult::Failed,

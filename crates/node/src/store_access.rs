@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{ObjectRange, get_transfer_timeout};
 use tailwater_types::{GroupId, ObjectDescriptor};
@@ -163,14 +164,33 @@ impl StoreMonitor {
         group: GroupId,
         object: ObjectDescriptor,
     ) -> Vec<Option<bool>> {
-        let (node, map, cluster_id) =
-            (&self.node, self.cluster.get_map(), self.cluster.descriptor.cluster_id);
+        let request =
+            ControlRequest::FindObject { cluster_id: self.cluster.descriptor.cluster_id, group, object };
+        self.call_other_voters(group, &request).await
+    }
+
+    /// Returns whether each other voter of `group` has accepted [`ControlRequest::RepairObjects`].
+    pub(crate) async fn request_repairs_on_peers(
+        &self,
+        group: GroupId,
+        objects: &[ObjectDescriptor],
+    ) -> bool {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        let request = ControlRequest::RepairObjects { cluster_id, group, objects: objects.to_vec() };
+        !self.call_other_voters(group, &request).await.contains(&false)
+    }
+
+    /// A failed call has the default result.
+    async fn call_other_voters<T: DeserializeOwned + Default>(
+        &self,
+        group: GroupId,
+        request: &ControlRequest,
+    ) -> Vec<T> {
+        let (node, map) = (&self.node, self.cluster.get_map());
         let peers = map.get_group(group).voters.iter().filter(|&&voter| voter != node.config.node_id);
         let addresses: Vec<_> =
             peers.map(|&peer| node.addresses.find_address(peer).unwrap_or_default()).collect();
-        let results =
-            node.call_nodes(&addresses, &ControlRequest::FindObject { cluster_id, group, object }).await;
-        results.into_iter().map(Result::unwrap_or_default).collect()
+        node.call_nodes(&addresses, request).await.into_iter().map(Result::unwrap_or_default).collect()
     }
 
     /// Returns whether any of a few random peers reaches the store. If none does and the failed GET also fails on

@@ -158,6 +158,10 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.shared.is_cut_off_from_store.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    async fn request_repairs_on_peers(&self, group: GroupId, objects: &[ObjectDescriptor]) -> bool {
+        self.store_monitor.request_repairs_on_peers(group, objects).await
+    }
+
     async fn find_object_on_peers(&self, group: GroupId, object: ObjectDescriptor) -> Vec<Option<bool>> {
         self.store_monitor.find_object_on_peers(group, object).await
     }

@@ -18,6 +18,7 @@ use crate::bucket::ObjectRange;
 use crate::budget::{RateLimit, UploadWindow};
 use crate::catalog::build_catalog_path;
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
+use crate::delegated_repairs::DelegatedRepairs;
 use crate::disk_space::DiskSpace;
 use crate::metrics::RequestDurations;
 use crate::missing_objects::MissingObjects;
@@ -115,6 +116,7 @@ pub struct TieringContext {
     pub(crate) backoff: Backoff,
     pub(crate) restore_errors: Mutex<BTreeMap<GroupId, String>>,
     pub(crate) missing_objects: MissingObjects,
+    pub(crate) delegated_repairs: DelegatedRepairs,
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
     /// Wakes the led groups while `missing_objects` has an unrepairable one.
@@ -152,6 +154,7 @@ impl TieringContext {
             backoff,
             restore_errors,
             missing_objects: MissingObjects::default(),
+            delegated_repairs: DelegatedRepairs::default(),
             peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,
             replacement_requested: Notify::new(),

@@ -83,6 +83,15 @@ pub trait TieringHost {
         false
     }
 
+    /// Returns whether [`crate::TieringContext::queue_delegated_repairs`] has succeeded on each other voter of `group`.
+    fn request_repairs_on_peers(
+        &self,
+        _group: GroupId,
+        _objects: &[ObjectDescriptor],
+    ) -> impl Future<Output = bool> {
+        async { true }
+    }
+
     /// Returns the result of [`crate::TieringContext::find_object`] on each other voter of `group`.
     fn find_object_on_peers(
         &self,

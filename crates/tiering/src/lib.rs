@@ -16,6 +16,7 @@ mod budget;
 mod catalog;
 mod confirmation;
 mod context;
+mod delegated_repairs;
 mod disk_space;
 mod flush;
 mod history;

@@ -1,17 +1,18 @@
 //! Uploads a committed object again if the bucket lacks it and the leader still has its segments. Reports the others.
 //! The maintenance replaces one that its segments do not reproduce, such as a merge, or whose key may not be used.
 //!
-//! Candidates come from cold reads, from confirmations, and from a sample of the newest objects in each run, which
-//! an outdated copy of the bucket lacks.
+//! Candidates come from cold reads, from confirmations, and from a sample of the newest objects in each run and
+//! after each rollback, which an outdated copy of the bucket lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_streams::{Command, GroupHeader, list_objects};
-use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
+use tailwater_types::{Bytes, GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
 use tokio::time::{Instant, sleep};
 
 use crate::flush::rebuild_object;
@@ -19,6 +20,7 @@ use crate::host::propose_command;
 use crate::transfer::describe_object;
 use crate::{
     LedGroup, ProposalResult, RequestError, TieringContext, TieringHost, WriteAccess, format_object_path,
+    retry_with_limit,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -153,8 +155,13 @@ impl TieringContext {
 pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
     let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
+    let (mut rollback_count, mut delegated_ids) = (0, BTreeSet::new());
     loop {
         sleep(POLL_INTERVAL).await;
+        let current_count = context.rollback_count.load(Ordering::Relaxed);
+        if std::mem::replace(&mut rollback_count, current_count) != current_count {
+            sampled_groups.clear();
+        }
         if host.get_write_access() != WriteAccess::Upload {
             upload_only_time = Instant::now();
         }
@@ -169,11 +176,7 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
             if led_group.status.first_uncommitted_segment > SegmentId(0)
                 && sampled_groups.len() < SAMPLED_GROUP_COUNT
                 && sampled_groups.insert(group)
-                && let Some(newest) = read_manifest(context, group, SegmentId(0), usize::MAX)
-                    .await
-                    .into_iter()
-                    .filter(|object| object.key.term < led_group.term)
-                    .max_by_key(|object| object.key)
+                && let Some(newest) = sample_object(context, led_group, rollback_count > 0).await
             {
                 context.missing_objects.add_candidate(group, newest);
             }
@@ -186,14 +189,50 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
             };
         }
         if Instant::now() >= next_scan_time {
+            delegated_ids.retain(|id| objects.lock().contains_key(id));
             for &group in led_groups.keys() {
                 if !context.missing_objects.list_unrepairable_objects(group).is_empty() {
                     context.replacement_requested.notify_waiters();
                     scan_unconfirmed_objects(context, group).await;
+                    delegate_repairs(host, context, group, &mut delegated_ids).await;
                     next_scan_time = Instant::now() + SCAN_INTERVAL;
                 }
             }
         }
+    }
+}
+
+/// Returns the newest object of an earlier term. After a rollback, returns the last one that a listing lacks, because
+/// later uploads may have followed.
+async fn sample_object(
+    context: &TieringContext,
+    led_group: &LedGroup,
+    follows_rollback: bool,
+) -> Option<ObjectDescriptor> {
+    let manifest = read_manifest(context, led_group.group, SegmentId(0), usize::MAX).await;
+    if follows_rollback {
+        return retry_with_limit(|| context.list_unlisted_objects(led_group.group, &manifest))
+            .await
+            .ok()?
+            .pop();
+    }
+    manifest.into_iter().filter(|object| object.key.term < led_group.term).max_by_key(|object| object.key)
+}
+
+/// Sends the unrepairable objects of `group` to its other voters. `delegated_ids` has those that all have accepted.
+async fn delegate_repairs(
+    host: &impl TieringHost,
+    context: &TieringContext,
+    group: GroupId,
+    delegated_ids: &mut BTreeSet<(GroupId, ObjectKey)>,
+) {
+    let mut objects = context.missing_objects.list_unrepairable_objects(group);
+    objects.retain(|object| !delegated_ids.contains(&(group, object.key)));
+    if !objects.is_empty()
+        && host.get_write_access() == WriteAccess::Delete
+        && host.request_repairs_on_peers(group, &objects).await
+    {
+        delegated_ids.extend(objects.iter().map(|object| (group, object.key)));
     }
 }
 
@@ -206,7 +245,7 @@ async fn scan_unconfirmed_objects(context: &TieringContext, group: GroupId) {
     }
 }
 
-async fn read_manifest(
+pub(crate) async fn read_manifest(
     context: &TieringContext,
     group: GroupId,
     first_segment: SegmentId,
@@ -255,29 +294,47 @@ async fn repair_object(
     if host.get_write_access() < WriteAccess::Delete {
         return Some(if may_own_bucket { ObjectState::Missing } else { ObjectState::Unowned });
     }
-    let task_context = context.clone();
-    let task = move || rebuild_object(&task_context, group, object);
-    let rebuilt = context.executor.run(Priority::Background, task).await;
-    let Some((_, segment)) =
-        rebuilt.filter(|(identity, segment)| describe_object(object.key, *identity, segment) == object)
-    else {
+    let Some(bytes) = reproduce_object(context, group, object).await else {
         return Some(ObjectState::Unrepairable);
     };
     if object.key.epoch < status.epoch {
         // The lost voters' reference list calls the object an orphan. The sweep's pass replaces that list.
         context.request_sweep();
     }
-    if let Some(branch_id) = host.get_branch_id()
-        && context.restore_run_record(object.key, branch_id).await.is_err()
-    {
-        return Some(ObjectState::Missing);
+    repeat_upload(host, context, group, object.key, bytes).await.is_err().then_some(ObjectState::Missing)
+}
+
+/// Returns the bytes of `object`, if its local segments reproduce them.
+pub(crate) async fn reproduce_object(
+    context: &Arc<TieringContext>,
+    group: GroupId,
+    object: ObjectDescriptor,
+) -> Option<Bytes> {
+    let task_context = context.clone();
+    let task = move || rebuild_object(&task_context, group, object);
+    let (identity, segment) = context.executor.run(Priority::Background, task).await?;
+    (describe_object(object.key, identity, &segment) == object).then_some(segment.bytes)
+}
+
+pub(crate) async fn repeat_upload(
+    host: &impl TieringHost,
+    context: &TieringContext,
+    group: GroupId,
+    key: ObjectKey,
+    bytes: Bytes,
+) -> Result<(), RequestError> {
+    if let Some(branch_id) = host.get_branch_id() {
+        context.restore_run_record(key, branch_id).await?;
     }
-    context.bucket.put_metadata(&path, segment.bytes.into()).await.is_err().then_some(ObjectState::Missing)
+    context
+        .bucket
+        .put_metadata(&format_object_path(context.bucket.cluster_id, group, key), bytes.into())
+        .await
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::sync::atomic::AtomicBool;
 
     use super::*;
 

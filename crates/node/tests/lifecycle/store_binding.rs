@@ -356,7 +356,7 @@ fn keep_nodes_from_starting_on_outdated_copy_at_new_url() {
 }
 
 /// Reads the first `stream_count` streams concurrently.
-async fn count_failed_reads(process: &Process, stream_count: usize) -> usize {
+pub async fn count_failed_reads(process: &Process, stream_count: usize) -> usize {
     let router = process.wait_for_router().await;
     let reads = (0..stream_count).map(build_name).map(|name| {
         let start = ReadStart::Beginning;

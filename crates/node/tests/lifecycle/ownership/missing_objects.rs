@@ -13,7 +13,8 @@ use super::{copy_machines, start_copy_during_pause, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
-use crate::{build_name, create_streams};
+use crate::store_binding::count_failed_reads;
+use crate::{build_name, check_streams, create_streams};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(15);
 
@@ -95,6 +96,46 @@ fn repair_missing_object_after_all_replicas_have_moved_during_rollback() {
         sleep(REPAIR_DELAY).await;
         assert_eq!(copy_objects(&launcher, 0).await.len(), 2);
         check_suffixes(&processes[0], 0..2, "more").await;
+    });
+}
+
+#[test]
+fn repair_missing_object_on_followers_of_leader_with_new_disk() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(600);
+        let (mut machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..40).await;
+        sleep(REPAIR_DELAY).await;
+        processes.pop();
+        machines[2] = Machine::default();
+        processes.push(launcher.start_node(3, &machines[2]).unwrap());
+        sleep(2 * REPAIR_DELAY).await;
+        let objects = copy_objects(&launcher, 0).await;
+        let led_groups =
+            processes[2].node.list_group_statuses().await.into_iter().filter(|status| status.is_available);
+        for status in led_groups {
+            delete_objects(&launcher, &format!("/0/{}/", status.group)).await;
+        }
+        assert!(count_failed_reads(&processes[2], 40).await > 0);
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await, objects);
+        check_streams(&processes[2], 40).await;
+    });
+}
+
+#[test]
+fn report_cold_object_that_an_accepted_rollback_has_removed() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = create_cluster(&mut launcher).await;
+        let earlier_state = launcher.object_store.fork();
+        append_and_upload(&processes[0], 0..2, "more").await;
+        sleep(Duration::from_secs(6)).await;
+        replace_bucket(&launcher, &earlier_state).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        assert!(processes[0].node.claim_bucket());
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 1);
     });
 }
 
