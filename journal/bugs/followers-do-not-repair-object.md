@@ -1,0 +1,13 @@
+# A lost object stayed missing although two followers had its bytes
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A node got a new disk, and the bucket then lost six recent objects. The two of that node's groups were never uploaded again, and 14 of 30 streams got 503.
+
+**Cause.** Only a leader repaired, and its snapshot had omitted the confirmed segments.
+
+**Fix** (8f9b930). The leader sends the descriptors to the other voters, until all have accepted them. A voter that may delete uploads an object of its own manifest if its segments reproduce it exactly.
+
+**Cost.** A new control request. Two followers can upload the same object. They repair no merge, and nothing during the takeover delay, because a new key needs the leader's commit.
+
+**Test.** `repair_missing_object_on_followers_of_leader_with_new_disk` in `crates/node/tests/lifecycle/ownership/missing_objects.rs` fails without the fix. The tester's script passes.
