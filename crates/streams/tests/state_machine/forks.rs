@@ -97,6 +97,24 @@ fn confirm_saved_fork_by_the_message_position_of_its_publication() {
     }
 }
 
+#[test]
+fn keep_no_names_in_the_session_that_deletes_a_fork() {
+    let mut replica = Replica::new(0);
+    let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..0)));
+    let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+    let publish = ForkStep::Publish { fork_id, begin: build_begin(0..0), data: Bytes::new(), close: None };
+    execute_step(&mut replica, publish);
+    let deletion = Command::Stream(StreamCommand {
+        name: parse_name("fork"),
+        session: Some(SessionTag { session_id: 1, sequence: 0, low_water: 0, known_index: LogIndex::ZERO }),
+        condition: Some(IncarnationCondition::Equals(fork_id)),
+        operation: Operation::Delete,
+    });
+    let result = replica.execute_command(deletion.clone());
+    assert!(matches!(result, ApplyResult::Outcome(Outcome::Fork(ForkOutcome::Removed(_)))), "{result:?}");
+    assert_eq!(replica.execute_command(deletion), ApplyResult::Outcome(Outcome::Deleted));
+}
+
 /// A leader parks an append that is ahead of the next sequence number, and binds it to the incarnation.
 #[test]
 fn bind_no_append_to_a_hidden_fork() {
