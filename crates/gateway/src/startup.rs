@@ -29,6 +29,8 @@ impl AccessGuard {
     /// Completes `response` as a gateway would, so that pages and `EventSource` can retry `request`.
     pub fn build_startup_response(&self, request: &Parts, response: AdminResponse) -> http::Response<Bytes> {
         let AdminResponse { status, content_type, mut body } = response;
+        let problem =
+            (status >= 400).then(|| serde_json::from_slice::<serde_json::Value>(&body).ok()).flatten();
         let mut head = ResponseHead {
             content_type: Some(ByteString::from_static(content_type)),
             cache_policy: Some(CachePolicy::NoStore),
@@ -45,6 +47,11 @@ impl AccessGuard {
         let mut response =
             http::Response::builder().status(head.status).body(body).expect("the status is valid");
         head.write_headers(response.headers_mut());
+        if let Some(code) = problem.as_ref().and_then(|problem| problem["code"].as_str())
+            && head.status == status
+        {
+            response.headers_mut().add_bytes(Header::ErrorCode, code.as_bytes());
+        }
         response
     }
 }

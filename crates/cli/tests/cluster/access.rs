@@ -246,6 +246,8 @@ fn require_admin_token_before_a_node_has_a_cluster() {
     let url = |path| format!("{}{path}", cluster.get_node_url(0));
     assert_problem(&send_once("POST", &url("/v1/cluster/init"), &[], b"{}"), 401, "token_missing");
     assert_problem(&send_once("GET", &url("/v1/stream/chat/1"), &[], b""), 503, "not_ready");
+    let response = send_once("HEAD", &url("/v1/stream/chat/1"), &[], b"");
+    assert_eq!(response.get_header("stream-error-code"), Some("not_ready"));
     let event_source = [APP_ORIGIN, ("accept", "text/event-stream"), ("cache-control", "no-cache")];
     for (method, headers, status) in
         [("GET", &event_source[..1], 503), ("OPTIONS", &event_source[..1], 204), ("GET", &event_source, 200)]
