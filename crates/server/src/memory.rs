@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crate::Settings;
 use crate::blocking::ThreadPools;
 use crate::process::Server;
 
@@ -28,6 +29,18 @@ const HUGE_PAGE_PERCENT: u64 = 50;
 
 /// Returns the allocator's shared free pages, and those of the calling thread, to the system.
 pub type ReleaseFreeMemory = fn();
+
+/// Huge pages take about 25 MiB of an idle node, which a small budget cannot spare. Must run before the node's threads start.
+pub(crate) fn configure_huge_pages(settings: &Settings) {
+    if settings.find_required_budget().is_some() {
+        set_huge_pages_disabled(true);
+    }
+}
+
+fn set_huge_pages_disabled(_is_disabled: bool) {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(_is_disabled).ok();
+}
 
 /// Starts the thread. It has no effect on a system that does not report resident memory.
 pub(crate) fn start_memory_monitor(
@@ -54,9 +67,10 @@ pub(crate) fn start_memory_monitor(
                     release_free_memory();
                     read_resident_bytes().unwrap_or(resident_bytes)
                 });
-                if monitor.avoids_huge_pages != avoided_huge_pages {
-                    #[cfg(target_os = "linux")]
-                    rustix::thread::disable_transparent_huge_pages(monitor.avoids_huge_pages).ok();
+                if monitor.avoids_huge_pages != avoided_huge_pages
+                    && server.settings.find_required_budget().is_none()
+                {
+                    set_huge_pages_disabled(monitor.avoids_huge_pages);
                 }
                 server.node.set_memory_low(monitor.is_low);
                 for metrics in server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics()) {

@@ -127,9 +127,14 @@ fn get_max_worker_count(memory_budget_bytes: u64) -> usize {
 }
 
 impl Settings {
+    /// Returns the budget that the workers need, if `node.memory_budget` is less.
+    pub(crate) fn find_required_budget(&self) -> Option<ByteSize> {
+        Some(MIN_BUDGET_PER_WORKER * self.worker_count as u64)
+            .filter(|budget| self.memory_budget_bytes < budget.as_u64())
+    }
+
     pub(crate) fn warn_about_small_budget(&self) {
-        let required_budget = MIN_BUDGET_PER_WORKER * self.worker_count as u64;
-        if self.memory_budget_bytes < required_budget.as_u64() {
+        if let Some(required_budget) = self.find_required_budget() {
             tracing::warn!(
                 "node.memory_budget is below {required_budget}, so {} workers may exceed it under load",
                 self.worker_count
