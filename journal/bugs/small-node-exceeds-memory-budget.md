@@ -21,6 +21,21 @@ These are the highest peaks of three nodes under the test's load, with a debug b
 So the minimums explain little on a node with one worker. An idle one with 48 groups already has 55-57 MiB in a release build, of which 21 MiB are mapped files. The owner of the rest
 was not identified, and the change was not kept.
 
+**A second attempt failed too,** but found the owners. Huge pages were 25 MiB of an idle node. Since 499dbe7, such a node starts without them, and has 37-38 MiB instead of 60-63 MiB in a debug build.
+`start_without_huge_pages_below_the_budget_for_each_worker` in `crates/cli` fails without that. Under load, a heap profile showed no single owner. The largest one outside the budgets was
+an upload, which reserves a quarter of its share but decodes a whole segment. These are the highest peaks, in one run each, with each change added to those above it:
+
+| Change | 96 MiB | 128 MiB |
+|---|---|---|
+| None | 148 MiB | |
+| No huge pages | 131 MiB | |
+| Caches, log, unsaved changes and segments shrink with the square of the budget; a longer run | 136 MiB | 141 MiB |
+| The router admits a quarter or a fifth as many small writes | 118 MiB | 147 MiB in a still longer run |
+| Segments of 256 or 512 KiB, and threads release their pages every 200 ms | 112 MiB | 135 MiB |
+
+Only the first change was kept. With all of them, nodes still exceeded the budget, and two producers of 8 MiB appends still took them to 146 of 128 MiB. Beside those producers,
+the p99 of small appends rose from 0.08 to 0.51 s.
+
 Refusing to start would stop nodes that run with a documented setting today, and within their budget under a light load.
 
 **Test.** `tests/known-bugs/small_node_exceeds_memory_budget.py` is expected to fail.
