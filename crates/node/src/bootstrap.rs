@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{
@@ -73,6 +74,8 @@ pub enum InitError {
 #[derive(Clone)]
 pub(crate) struct EmptyNode {
     node: Arc<LocalNode>,
+    /// The clusters that this run has tried to create. None has started, but each may have left a catalog.
+    attempted_cluster_ids: Arc<Mutex<BTreeSet<ClusterId>>>,
 }
 
 impl EmptyNode {
@@ -85,7 +88,7 @@ impl EmptyNode {
             result => result.map_err(NodeError::wrap_io_error("list the WAL files"))?,
         };
         if rows.is_empty() && wal_files.is_empty() {
-            return Ok(Self { node: node.clone() });
+            return Ok(Self { node: node.clone(), attempted_cluster_ids: Arc::default() });
         }
         Err(NodeError::Identity(
             "it is missing, but the directory holds replicas; empty the directory".into(),
@@ -140,10 +143,27 @@ impl EmptyNode {
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
         let nodes = self.collect_empty_nodes(replica_count).await?;
-        let mut selection = find_restore_source(&self.node.environment.object_store, options).await?;
+        let mut selection = self.select_restore_source(options).await?;
         let last_epoch = self.load_last_epoch(selection.source.cluster_id).await?;
         selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
         self.bootstrap_cluster(nodes, selection.group_count, replica_count, Some(selection)).await
+    }
+
+    /// The catalogs of this run's failed attempts do not make the default source ambiguous.
+    async fn select_restore_source(&self, options: RestoreOptions) -> Result<RestoreSelection, CatalogError> {
+        let store = &self.node.environment.object_store;
+        let mut result = find_restore_source(store, options).await;
+        if let Err(CatalogError::Selection { cluster_ids, .. }) = &mut result {
+            cluster_ids.retain(|cluster_id| !self.attempted_cluster_ids.lock().contains(cluster_id));
+            if let (None, &[cluster_id]) = (options.cluster_id, &cluster_ids[..]) {
+                return find_restore_source(
+                    store,
+                    RestoreOptions { cluster_id: Some(cluster_id), ..options },
+                )
+                .await;
+            }
+        }
+        result
     }
 
     async fn load_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, CatalogError> {
@@ -200,6 +220,7 @@ impl EmptyNode {
         if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
             return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
         }
+        self.attempted_cluster_ids.lock().insert(cluster_id);
         self.create_shared_catalog(&descriptor, selection).await?;
 
         let build_request = |requires_initial_voter| ControlRequest::Join {

@@ -102,6 +102,27 @@ fn ignore_put_that_completes_after_its_streams_are_erased() {
 }
 
 #[test]
+fn repeat_restore_beside_catalog_of_failed_attempt() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let store = crate::ownership::disconnect_store(&mut launcher);
+        launcher.node_stores.remove(&1);
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0].node.restore_cluster(RestoreOptions::default(), None).await.unwrap_err();
+        store.state.lock().is_down = false;
+        processes[0].node.restore_cluster(RestoreOptions::default(), None).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(
+            get_stream_info(&processes[0], 0).await.tail_offset.0,
+            build_name(0).as_str().len() as u64
+        );
+    });
+}
+
+#[test]
 fn ignore_orphans_from_before_a_forced_recovery() {
     run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
