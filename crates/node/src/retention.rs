@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::MemberState;
 use tailwater_storage::FileFormat;
-use tailwater_types::Priority;
+use tailwater_types::{NodeId, Priority};
 use tokio::time::sleep;
 
 use crate::JoinedNode;
@@ -28,6 +28,8 @@ const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
 /// One node's retention, in milliseconds.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RetentionReport {
+    /// Another node may have the address of a stopped member.
+    node_id: NodeId,
     configured_ms: u64,
     effective_ms: Option<u64>,
 }
@@ -65,7 +67,11 @@ impl RetentionAgreement {
 
     pub(crate) fn build_report(&self) -> RetentionReport {
         let configured_ms = self.node.config.lifecycle.get_retention_ms();
-        RetentionReport { configured_ms, effective_ms: *self.effective_ms.lock() }
+        RetentionReport {
+            node_id: self.node.config.node_id,
+            configured_ms,
+            effective_ms: *self.effective_ms.lock(),
+        }
     }
 
     /// Returns once this node's own setting is in effect.
@@ -104,12 +110,16 @@ impl RetentionAgreement {
             })
             .collect();
         let results = self.node.call_nodes::<Option<RetentionReport>>(&addresses, &request).await;
+        let results: Vec<_> = peers
+            .iter()
+            .zip(results)
+            .map(|((node, _), result)| result.ok()?.filter(|report| report.node_id == *node))
+            .collect();
         let used_nodes = map.list_used_nodes();
         let lacks_only_drained_members = peers.iter().zip(&results).all(|((node, member), result)| {
-            matches!(result, Ok(Some(_)))
-                || (member.state == MemberState::Draining && !used_nodes.contains(node))
+            result.is_some() || (member.state == MemberState::Draining && !used_nodes.contains(node))
         });
-        let reports: Vec<RetentionReport> = results.into_iter().filter_map(|result| result.ok()?).collect();
+        let reports: Vec<RetentionReport> = results.into_iter().flatten().collect();
         if reports.len() == addresses.len() {
             return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
         }

@@ -69,6 +69,22 @@ fn shorten_retention_only_once_stopped_member_has_the_value() {
 }
 
 #[test]
+fn count_no_new_node_as_the_stopped_member_whose_address_it_has() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(2)).await;
+        let address = processes[2].node.get_config().address.clone();
+        drop(processes);
+        launcher.lifecycle.retention = SHORT_RETENTION;
+        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        let _successor = launcher.start_node_at(4, &address, &Machine::default()).unwrap();
+        sleep(4 * SHORT_RETENTION).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
 fn ignore_short_retention_of_majority_after_upgrade() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;

@@ -25,6 +25,8 @@ pub(crate) struct DirectoryReport {
     /// Absent while a replica depends on an answer that the bucket has not given yet.
     suspected_replicas: Option<SuspectedReplicas>,
     pub(super) group_epochs: GroupEpochMap,
+    /// Another node may have the address of a stopped member.
+    node_id: NodeId,
 }
 
 impl OwnershipService {
@@ -36,6 +38,7 @@ impl OwnershipService {
                 || self.directory_check.is_refuted_without_bucket(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
             group_epochs: self.ownership.fences.get_group_epochs(),
+            node_id: self.node.config.node_id,
         }
     }
 
@@ -64,9 +67,12 @@ impl OwnershipService {
             })
             .unzip();
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes(&addresses, &request).await;
+        let results = self.node.call_nodes::<Option<DirectoryReport>>(&addresses, &request).await;
         let reports = peers.into_iter().zip(results).filter_map(|(node, result)| Some((node, result.ok()?)));
-        reports.chain([(own_node, Some(self.build_directory_report()))]).collect()
+        reports
+            .filter(|(node, report)| report.as_ref().is_none_or(|report| report.node_id == *node))
+            .chain([(own_node, Some(self.build_directory_report()))])
+            .collect()
     }
 
     /// Returns whether a majority of some group's voters is outdated, or `None` while a pending check may show that.
