@@ -30,8 +30,8 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 ///
 /// No such attempt is stored after a read in this process: a new reader and [`Stream::get_metadata`] first send
 /// the appends with an unknown outcome again, or fence the producer if it has been dropped. If a proxy's copy of a
-/// refused append follows the read, the next producer fails with `stale_read`. That producer fences this one, whose
-/// `retry_append` then fails with `stale_epoch` if it has an explicit ID.
+/// refused append follows the read, new producers fail with `stale_read` until the next read. They fence this
+/// one, whose `retry_append` then fails with `stale_epoch` if it has an explicit ID.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
@@ -386,7 +386,7 @@ impl Producer {
             // This body is valid for every content type.
             let probe = Request { body: "0".into(), ..request.clone_unsent() }
                 .add_condition(INCARNATION_HEADER, &condition);
-            self.refused_append = Some(RefusedAppend::register_append(settlement, probe));
+            self.refused_append = Some(RefusedAppend::register_append(settlement, probe, self.has_random_id));
         }
         Some(())
     }

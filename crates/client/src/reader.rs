@@ -61,7 +61,7 @@ impl Reader {
     /// Returns the next page, or `None` at the end. After an error or a cancellation, call it again.
     pub async fn read_page(&mut self) -> Result<Option<Page>, ClientError> {
         if !self.has_settled_producers {
-            self.stream.settle_producers().await?;
+            self.stream.prepare_read().await?;
             self.has_settled_producers = true;
         }
         while self.close_reason.is_none() && (self.is_live || !self.is_up_to_date) {

@@ -1,8 +1,8 @@
 //! Checks a refused append before another producer continues from a read that did not settle it.
 //!
 //! A proxy's copy of the append may be stored after that read. The read cannot fence the producer if no token
-//! allows that, and does not fence one that still exists. The next producer's first append therefore fences it,
-//! and fails if the copy is stored.
+//! allows that, and does not fence an explicit ID that is still in use. The next producer's first append therefore
+//! fences it. If the copy is stored, every new producer fails until the next read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tailwater_types::{OffsetToken, StreamName};
 
 use crate::error::ClientError;
 use crate::message::Request;
-use crate::settlement::Settlement;
+use crate::settlement::{OPTIONAL_FENCE_TIMEOUT, Settlement};
 use crate::stream::Stream;
 
 /// Its lock also orders the changes of each append's flags.
@@ -25,14 +25,23 @@ pub(crate) struct RefusedAppend {
     settlement: Settlement,
     /// Has the append's producer headers. After the fence, its refusal has an offset if the append is stored.
     probe: Request,
+    /// Whether the producer can continue under another ID after a fence.
+    has_random_id: bool,
     precedes_read: AtomicBool,
+    is_copy_stored: AtomicBool,
     is_fence_started: AtomicBool,
 }
 
 impl RefusedAppend {
-    pub fn register_append(settlement: Settlement, probe: Request) -> Arc<Self> {
-        let append =
-            Arc::new(Self { settlement, probe, precedes_read: false.into(), is_fence_started: false.into() });
+    pub fn register_append(settlement: Settlement, probe: Request, has_random_id: bool) -> Arc<Self> {
+        let append = Arc::new(Self {
+            settlement,
+            probe,
+            has_random_id,
+            precedes_read: false.into(),
+            is_copy_stored: false.into(),
+            is_fence_started: false.into(),
+        });
         REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
         append
     }
@@ -51,7 +60,7 @@ impl RefusedAppend {
         }
     }
 
-    /// Records a completed fence of the dropped producer.
+    /// Records a completed fence of the producer.
     pub fn record_fence(&self) {
         self.remove_unless(&self.precedes_read);
     }
@@ -87,6 +96,37 @@ impl Stream {
         }
     }
 
+    /// Tries to fence the random IDs whose refused appends no read has followed. After a failure, the read
+    /// proceeds, and [`Self::detect_stale_read`] applies.
+    pub(crate) async fn fence_refused_appends(&self) {
+        for append in list_refused_appends(&self.name) {
+            if !append.has_random_id || append.precedes_read.load(Ordering::SeqCst) {
+                continue;
+            }
+            let send_fence = async {
+                if append.settlement.is_in_cluster_of(self).await? {
+                    self.send_request(&append.settlement.fence).await?.require_no_content()?;
+                    append.record_fence();
+                }
+                Ok::<_, ClientError>(())
+            };
+            _ = tokio::time::timeout(OPTIONAL_FENCE_TIMEOUT, send_fence).await;
+        }
+    }
+
+    /// Like [`Self::settle_producers`], for a read. That includes each copy that has caused a `stale_read`.
+    pub(crate) async fn prepare_read(&self) -> Result<(), ClientError> {
+        self.settle_producers().await?;
+        for append in list_refused_appends(&self.name) {
+            if append.is_copy_stored.load(Ordering::SeqCst)
+                && append.settlement.is_in_cluster_of(self).await?
+            {
+                append.remove_unless(&false.into());
+            }
+        }
+        Ok(())
+    }
+
     /// Records that a read follows the refused appends of this name.
     pub(crate) fn record_unsettled_read(&self) {
         for append in REFUSED_APPENDS.lock().get(&self.name).into_iter().flatten() {
@@ -96,19 +136,18 @@ impl Stream {
 
     /// For the first append of a producer. Returns whether a read may have missed an append.
     pub(crate) async fn detect_stale_read(&self) -> Result<bool, ClientError> {
-        let appends = REFUSED_APPENDS.lock().get(&self.name).cloned().unwrap_or_default();
-        for append in appends {
+        for append in list_refused_appends(&self.name) {
             if !append.precedes_read.load(Ordering::SeqCst)
                 || !append.settlement.is_in_cluster_of(self).await?
                 || !self.start_fence(&append)
             {
                 continue;
             }
-            let is_stored = append.fence_and_probe(self).await?;
-            append.remove_unless(&false.into());
-            if is_stored {
+            if append.fence_and_probe(self).await? {
+                append.is_copy_stored.store(true, Ordering::SeqCst);
                 return Ok(true);
             }
+            append.remove_unless(&false.into());
         }
         Ok(false)
     }
@@ -121,6 +160,10 @@ impl Stream {
         append.is_fence_started.fetch_or(is_registered, Ordering::SeqCst);
         is_registered
     }
+}
+
+fn list_refused_appends(name: &StreamName) -> Vec<Arc<RefusedAppend>> {
+    REFUSED_APPENDS.lock().get(name).cloned().unwrap_or_default()
 }
 
 /// Returns the stored names that start with `prefix` and have refused appends.

@@ -23,7 +23,7 @@ use crate::stream::Stream;
 
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits a read's wait for the producer's client, whose endpoints may have failed permanently.
-const OPTIONAL_FENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const OPTIONAL_FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 static PENDING_SETTLEMENTS: Mutex<BTreeMap<StreamName, Vec<Arc<Settlement>>>> = Mutex::new(BTreeMap::new());
 
@@ -158,6 +158,7 @@ impl Stream {
     /// Returns when no failed or dropped producer of this process can change what a read has shown.
     pub(crate) async fn settle_producers(&self) -> Result<(), ClientError> {
         self.complete_settlements(|_| true).await?;
+        self.fence_refused_appends().await;
         self.record_unsettled_read();
         Ok(())
     }

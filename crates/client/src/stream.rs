@@ -134,7 +134,7 @@ impl Stream {
 
     /// Returns the stream's current state, without renewing its `Stream-TTL`.
     pub async fn get_metadata(&self) -> Result<StreamMetadata, ClientError> {
-        self.settle_producers().await?;
+        self.prepare_read().await?;
         let (response, _) = self.send_head().await?;
         Ok(StreamMetadata {
             content_type: response.get_content_type()?.to_owned(),

@@ -341,7 +341,7 @@ fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
             };
             let mut producer = open_producer(0).await;
             let late_append = refuse_copy(&proxy, &mut producer, TOKEN_EXPIRED).await;
-            proxy.refuses_fences.store(case == "unauthorized", Ordering::SeqCst);
+            proxy.refuses_fences.store(matches!(case, "random" | "unauthorized"), Ordering::SeqCst);
             let _kept_producer = (case != "unauthorized").then_some(producer);
             assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4);
             if is_copy_early {
@@ -355,6 +355,14 @@ fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
             let is_refused =
                 matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read");
             assert_eq!((is_refused, result.is_ok()), (is_copy_early, !is_copy_early), "{name}: {result:?}");
+            if is_copy_early {
+                let result = stream.open_producer().await.unwrap().append_bytes("two ").await;
+                assert!(
+                    matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read"),
+                    "{name}: a second producer got {result:?}"
+                );
+                stream.get_metadata().await.unwrap();
+            }
             open_producer(2).await.append_bytes("three").await.unwrap();
             late_append.send_to_node();
             assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
@@ -392,20 +400,32 @@ fn retry_with_an_explicit_id_after_a_read_and_another_producers_append() {
     retry_after_another_producer(false);
 }
 
-/// See journal/bugs/refused-copy-skips-fence.md.
-#[test]
-#[should_panic(expected = "an append followed the read")]
-fn settle_a_kept_producer_whose_copy_was_refused() {
+fn read_beside_a_refused_copy(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
         let stream = open_stream(&proxy.url, "kept-copy");
         create_stream(&stream, "one ").await;
-        let mut producer = create_producer(&stream);
+        let mut producer =
+            if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
         let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
         let tail = stream.get_metadata().await.unwrap().tail;
         late_append.send_to_node();
         assert_eq!(stream.get_metadata().await.unwrap().tail, tail, "an append followed the read");
+        producer.retry_append().await.unwrap();
+        assert_eq!(proxy.read_stream("kept-copy").1, "one two ");
     });
+}
+
+#[test]
+fn fence_a_kept_random_id_whose_copy_was_refused() {
+    read_beside_a_refused_copy(true);
+}
+
+/// See journal/bugs/refused-copy-skips-fence.md.
+#[test]
+#[should_panic(expected = "an append followed the read")]
+fn settle_a_kept_producer_whose_copy_was_refused() {
+    read_beside_a_refused_copy(false);
 }
 
 #[test]
