@@ -259,9 +259,23 @@ async def test_repeat_no_copy_after_read_without_write_token(endpoints, transpor
         await other_stream.create()
         with pytest.raises(TailwaterError, match="stale_read") if is_copy_early else nullcontext():
             await other_stream.create_producer().append(" two")
+        if is_copy_early:
+            with pytest.raises(TailwaterError, match="stale_read"):
+                await other_stream.create_producer().append(" two")
+            await read_state(stream)
         await other_stream.create_producer().append(" three")
         await transport.deliver_first_request()
         assert await read_state(stream) == ("old text one two three", None)
+
+
+async def test_leave_no_gap_after_refused_value(handles):
+    producer = handles[1].create_producer()
+    await asyncio.gather(*map(producer.append, [" one", 2, " three"]), return_exceptions=True)
+    assert await read_state(handles[1]) == ("old text one", None)
+    with pytest.raises(TypeError):
+        await producer.append(2)
+    await producer.append(" two")
+    assert await read_state(handles[1]) == ("old text one two", None)
 
 
 async def test_refuse_producer_after_skipped_fence_that_proxy_refuses(endpoints, transport, handles):

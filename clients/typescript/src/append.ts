@@ -89,7 +89,7 @@ export class AppendSource extends Abortable implements RoutedStream {
     const incarnation = await fetchIncarnation(this.connection, this.name, signal);
     await completeFences(this.connection, signal);
     await rejectStaleRead(this.connection, signal).catch((error) => {
-      // A later binding would succeed, because only one producer gets this error.
+      // A later binding would succeed after any read.
       if (error instanceof TailwaterError && error.code === "stale_read") this.abort(error);
       throw error;
     });

@@ -21,10 +21,12 @@ interface Fence {
   readonly request: HttpRequest;
   /** Set if every attempt of the append with this number was refused. A read then proceeds if no token allows the fence. */
   readonly refusedSequence: number | undefined;
+  /** Whether a producer has found a copy of that append in the stream. */
+  isCopyStored?: boolean;
 }
 
 const fencesByName = new SetMap<string, Fence>();
-/** The fences without which a read has proceeded, until a producer has checked their appends. */
+/** The fences without which a read has proceeded, until a producer finds no copy, or a read follows it. */
 const skippedFences = new SetMap<string, Fence>();
 /** The fences that each client sends in the background, one at a time. */
 const backgroundQueues = new SetMap<Transport, Fence>();
@@ -51,6 +53,16 @@ export async function completeFences(
   await undefined;
   for (const fence of fencesByName.getValues(getStoredName(name))) {
     if (await isSameCluster(fence, connection, signal)) await completeFence(fence, connection, signal);
+  }
+}
+
+/** Like `completeFences`, for a read. That includes each copy that has caused a `stale_read`. */
+export async function prepareRead(connection: Connection, signal?: AbortSignal): Promise<void> {
+  await completeFences(connection, signal);
+  const storedName = getStoredName(connection.name);
+  for (const fence of skippedFences.getValues(storedName)) {
+    if (fence.isCopyStored && (await isSameCluster(fence, connection, signal)))
+      skippedFences.deleteValue(storedName, fence);
   }
 }
 
@@ -102,11 +114,11 @@ export async function rejectStaleRead(connection: Connection, signal?: AbortSign
     // Unlike a read, a producer must not proceed without the fence.
     if (fencesByName.getValues(storedName).has(fence))
       await sendFence(fence, connection, new RetryState(connection, signal), signal);
-    const isStored = await probeFencedAppend(fence, connection, signal);
-    skippedFences.deleteValue(storedName, fence);
+    fence.isCopyStored = await probeFencedAppend(fence, connection, signal);
     const detail =
       "a failed producer's append may have been stored after the last read; read the stream again";
-    if (isStored) throw new TailwaterError("stale_read", detail);
+    if (fence.isCopyStored) throw new TailwaterError("stale_read", detail);
+    skippedFences.deleteValue(storedName, fence);
   }
 }
 

@@ -2,7 +2,7 @@
 
 import type { Connection } from "./connection.js";
 import { isAbsentStream } from "./errors.js";
-import { completeFences, completePrefixFences } from "./fences.js";
+import { completePrefixFences, prepareRead } from "./fences.js";
 import { parseIncarnation } from "./incarnation.js";
 import {
   buildStreamPath,
@@ -65,7 +65,7 @@ export async function fetchMetadata(connection: Connection, signal: AbortSignal 
     expiresAt: parseTime(headers.get("Stream-Expires-At")),
     writerTimeoutSeconds: parseSeconds(headers.get("Stream-Writer-Timeout")),
   });
-  await completeFences(connection, signal);
+  await prepareRead(connection, signal);
   try {
     return await connection.sendRequest(
       { method: "HEAD", path: buildStreamPath(name), signal },

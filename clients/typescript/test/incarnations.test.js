@@ -220,6 +220,10 @@ test("incarnations", TEST_OPTIONS, async (context) => {
       await otherStream.create();
       const continuation = otherStream.createProducer().append(" two");
       await (isCopyEarly ? assert.rejects(continuation, { code: "stale_read" }) : continuation);
+      if (isCopyEarly) {
+        await assert.rejects(otherStream.createProducer().append(" two"), { code: "stale_read" });
+        await readState(stream);
+      }
       await otherStream.createProducer().append(" three");
       await network.deliverFirstRequest();
       assert.equal(await readState(stream), "old text one two three: open");

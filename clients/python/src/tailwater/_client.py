@@ -15,7 +15,7 @@ from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
-from ._fences import complete_fences, complete_prefix_fences, send_final_fences
+from ._fences import complete_fences, complete_prefix_fences, prepare_read, send_final_fences
 from ._incarnation import add_condition, send_creation, send_to_incarnation
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
@@ -118,7 +118,7 @@ class AsyncStream:
 
     async def get_info(self) -> StreamInfo | None:
         """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
-        await complete_fences(self._connection, self.name)
+        await prepare_read(self._connection)
         try:
             return await self._connection.send_request(Request("HEAD", self._path, {}), self._parse_info)
         except ResponseError as error:

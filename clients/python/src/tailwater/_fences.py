@@ -42,10 +42,12 @@ class Fence:
     """The `time.monotonic` before which only a read or another producer sends the fence."""
     background_tasks: list[asyncio.Task[None]] = field(default_factory=list)
     """The task that sends the fence with the producer's token provider, if one was started."""
+    copy_detection: threading.Event = field(default_factory=threading.Event)
+    """Set when a producer has found a copy of the refused append in the stream."""
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
-# The fences without which a read has proceeded, until a producer has checked their appends.
+# The fences without which a read has proceeded, until a producer finds no copy, or a read follows it.
 skipped_fences_by_name: dict[str, frozenset[Fence]] = {}
 # Guards changes of both. Each blocking client has its own thread.
 fences_lock = threading.Lock()
@@ -148,6 +150,14 @@ async def complete_fences(connection: Connection, name: str) -> None:
             await wait_for_background_fence(fence, connection)
 
 
+async def prepare_read(connection: Connection) -> None:
+    """Like `complete_fences`, for a read. That includes each copy that has caused a `stale_read`."""
+    await complete_fences(connection, connection.name)
+    for fence in skipped_fences_by_name.get(get_stored_name(connection.name), ()):
+        if fence.copy_detection.is_set() and await is_same_cluster(fence, connection):
+            remove_fence(skipped_fences_by_name, fence)
+
+
 async def complete_prefix_fences(connection: Connection, prefix: str) -> None:
     """Like `complete_fences`, for every stream whose stored name starts with `prefix`."""
     with fences_lock:
@@ -186,11 +196,11 @@ async def reject_stale_read(connection: Connection) -> None:
             continue
         # Unlike a read, a producer must not proceed without the fence.
         await send_fence(fence, connection)
-        is_stored = await probe_fenced_append(fence, connection)
-        remove_fence(skipped_fences_by_name, fence)
-        if is_stored:
+        if await probe_fenced_append(fence, connection):
+            fence.copy_detection.set()
             detail = "a failed producer's append may have been stored after the last read; read again"
             raise TailwaterError("stale_read", detail)
+        remove_fence(skipped_fences_by_name, fence)
 
 
 async def probe_fenced_append(fence: Fence, connection: Connection) -> bool:

@@ -101,6 +101,8 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
+        # The task and the error of a value that was refused in this iteration of the event loop.
+        self._refusal: tuple[object, Exception] | None = None
         self._is_closing = False
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
@@ -223,7 +225,19 @@ class AsyncProducer(Generic[T]):
             raise self._error
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
-        self._enqueue_bytes(self._encoder.encode_value(value))
+        # Another task, as of `gather`, cannot know of the refusal yet, and its value would follow a gap.
+        if self._refusal and self._refusal[0] is not asyncio.current_task():
+            raise self._refusal[1]
+        try:
+            data = self._encoder.encode_value(value)
+        except Exception as error:
+            self._refusal = (asyncio.current_task(), error)
+            asyncio.get_running_loop().call_soon(self._clear_refusal)
+            raise
+        self._enqueue_bytes(data)
+
+    def _clear_refusal(self) -> None:
+        self._refusal = None
 
     def _enqueue_bytes(self, data: bytes) -> None:
         appends = self._appends
@@ -260,7 +274,7 @@ class AsyncProducer(Generic[T]):
         try:
             await reject_stale_read(connection)
         except TailwaterError as error:
-            # A later binding would succeed, because only one producer gets this error.
+            # A later binding would succeed after any read.
             if error.code == "stale_read":
                 self._record_failure(error)
             raise
