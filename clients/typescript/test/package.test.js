@@ -16,17 +16,24 @@ test("the package installs beside ai 6 and 7, with its README and license", TEST
     execFileSync("npm", [...options, "--offline", "--ignore-scripts", "--loglevel=error"], {
       cwd,
       encoding: "utf8",
+      stdio: "pipe",
     });
   const packDirectory = (path) => join(directory, runNpm(directory, "pack", path).trim());
   const archives = [PACKAGE_DIRECTORY, join(PACKAGE_DIRECTORY, "node_modules/hash-wasm")].map(packDirectory);
-  for (const version of ["6.0.0", "7.0.0"]) {
+  const installWithSdk = async (version) => {
     const projectDirectory = join(directory, version);
     const sdkDirectory = join(projectDirectory, "sdk");
     await mkdir(sdkDirectory, { recursive: true });
     await writeFile(join(projectDirectory, "package.json"), "{}");
     await writeFile(join(sdkDirectory, "package.json"), JSON.stringify({ name: "ai", version }));
     runNpm(projectDirectory, "install", "--no-audit", packDirectory(sdkDirectory), ...archives);
-    const fileNames = await readdir(join(projectDirectory, "node_modules/@tailwater/client"));
-    assert.deepEqual(fileNames.sort(), ["LICENSE", "README.md", "dist", "package.json"]);
-  }
+    // Some versions of npm only warn of a conflict among archives, and omit the SDK.
+    runNpm(projectDirectory, "ls", "ai");
+    return (await readdir(join(projectDirectory, "node_modules/@tailwater/client"))).sort();
+  };
+  for (const version of ["6.0.304", "7.0.138"])
+    assert.deepEqual(await installWithSdk(version), ["LICENSE", "README.md", "dist", "package.json"]);
+  // Resumptions have known faults with these.
+  for (const version of ["6.0.200", "7.0.0"])
+    await assert.rejects(installWithSdk(version), /ERESOLVE|npm ls ai/);
 });
