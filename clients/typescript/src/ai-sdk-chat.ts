@@ -9,9 +9,12 @@ import type { Stream } from "./stream.js";
 
 export interface Chat {
   readonly id: string;
+  readonly status: string;
   readonly messages: readonly UIMessage[];
   /** The SDK's private state of the last request. */
   activeResponse?: { state: { message: UIMessage }; abortController: AbortController } | undefined;
+  /** Private in version 7, which sets it at the end of an aborted request. */
+  isQueuePaused?: boolean | undefined;
   setStatus(change: { status: string }): void;
 }
 

@@ -39,6 +39,8 @@ export interface ChatResponse extends ResponseHistory {
   initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
   /** The earlier response whose resumption the SDK has aborted for this one, until it is read to its end. */
   unreadPredecessor: ChatResponse | undefined;
+  /** The response that the chat was reading when a lookup named this one. It continues if this one is ignored. */
+  fallbackResponse: ChatResponse | undefined;
 }
 
 export interface ResponseReadOptions {
@@ -47,6 +49,8 @@ export interface ResponseReadOptions {
   /** Whether the read of a later response follows in the same resumption. */
   isPredecessor?: boolean;
   abortSignal: AbortSignal | undefined;
+  /** The chat's unfinished calls of `reconnectToStream`. */
+  lookups: ReadonlySet<Promise<void>>;
   /** The application's option. */
   getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
   /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
@@ -143,7 +147,8 @@ export class ResponseRead implements ChatView {
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     addReadSignal(response, this.#signal);
-    if (isResumption && !(getMessages && abortSignal))
+    const mayReplaceRead = response.initialRead ?? response.fallbackResponse?.initialRead;
+    if (isResumption && (mayReplaceRead || !(getMessages && abortSignal)))
       this.#search = search ?? new ChatSearch(chatId, "submitted");
     this.#replay = new ResponseReplay(response, isResumption, this, this.#signal);
   }
@@ -237,6 +242,8 @@ export class ResponseRead implements ChatView {
         this.#search?.endSearch();
         this.#cancellation.abort();
         await chunks.return(undefined);
+        // A generator that has not started runs no `finally`.
+        this.#end.resolve();
       },
     };
     return new ReadableStream(source, { highWaterMark: 0 });
@@ -263,7 +270,7 @@ export class ResponseRead implements ChatView {
       this.#search?.endSearch();
       if (signal.aborted) this.response.readSignals.delete(this.#signal);
       else this.response.readSignals.clear();
-      if (this.#replacedRead) this.#replacedRead.#replacementEnd.resolve();
+      void this.#endReplacedReadAfterSuccessors();
       if (this.response.initialRead?.read === this) this.response.initialRead = undefined;
       this.#end.resolve();
     }
@@ -278,6 +285,11 @@ export class ResponseRead implements ChatView {
       this.#isChatFoundAtStart = this.#search?.chat !== undefined;
       this.#followStop();
       this.#replaceInitialRead();
+      const fallbackResponse = await this.#selectFallback(signal);
+      if (fallbackResponse) {
+        const options = { ...this.options, abortSignal: this.#signal };
+        return yield* new ResponseRead(fallbackResponse, options, this.#search).#generateChunks();
+      }
       yield* this.#readPredecessor();
     }
     let isAccepted = !this.options.isResumption;
@@ -287,8 +299,7 @@ export class ResponseRead implements ChatView {
       : stream.readMessages<UIMessageChunk>({ signal });
     for await (const { data, offset, closeReason } of chunks) {
       if (!isAccepted && (data.length > 0 || closeReason)) {
-        const continuation = (data.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
-        isAccepted = this.options.acceptResponse(response, continuation, this.getChatMessages());
+        isAccepted = this.#acceptResponse(data);
         if (!isAccepted) throw buildAbortError();
       }
       if (!response.isOriginKnown) {
@@ -314,6 +325,24 @@ export class ResponseRead implements ChatView {
         throw buildAbortError();
       }
     }
+  }
+
+  #acceptResponse(firstChunks: UIMessageChunk[]): boolean {
+    const continuation = (firstChunks.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
+    return this.options.acceptResponse(this.response, continuation, this.getChatMessages());
+  }
+
+  /** Returns `fallbackResponse` if the chat ignores this response. */
+  async #selectFallback(signal: AbortSignal): Promise<ChatResponse | undefined> {
+    const { fallbackResponse, stream } = this.response;
+    if (!fallbackResponse) return undefined;
+    for await (const { data, closeReason } of readUntilIdle(stream, signal)) {
+      if (data.length === 0 && !closeReason) continue;
+      if (this.#acceptResponse(data)) break;
+      return (await fetchResponseMetadata(fallbackResponse, signal)) && fallbackResponse;
+    }
+    this.response.fallbackResponse = undefined;
+    return undefined;
   }
 
   /** Without this, the message of the earlier response would stay truncated. */
@@ -355,11 +384,24 @@ export class ResponseRead implements ChatView {
   async #endReplacedReadBeforeCompletion(): Promise<void> {
     if (!this.#replacedRead) return;
     const chat = this.#search?.chat;
-    const activeResponse = chat?.activeResponse;
+    const [activeResponse, wasQueuePaused] = [chat?.activeResponse, chat?.isQueuePaused];
     this.#replacedRead.#replacementEnd.resolve();
-    for (let index = 0; index < ABORT_MICROTASK_COUNT; index++) await undefined;
+    for (let index = 0; index < ABORT_MICROTASK_COUNT && chat?.status !== "ready"; index++) await undefined;
     // An older SDK clears this at the end of any request.
     if (chat) chat.activeResponse ??= activeResponse;
+    if (chat?.isQueuePaused && !this.#signal.aborted) chat.isQueuePaused = wasQueuePaused;
+  }
+
+  /** The end of the replaced read makes the chat `ready`, so it waits for each resumption that aborts this one. */
+  async #endReplacedReadAfterSuccessors(): Promise<void> {
+    if (!this.#replacedRead) return;
+    let read: ResponseRead | undefined;
+    while (read !== this.response.chat) {
+      read = this.response.chat as ResponseRead;
+      await read.#end.promise;
+      for (const lookup of this.options.lookups) await lookup;
+    }
+    this.#replacedRead.#replacementEnd.resolve();
   }
 
   /** In the other order, the end of the replaced read would clear the chat's error. */

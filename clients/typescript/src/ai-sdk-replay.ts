@@ -19,13 +19,19 @@ type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
  */
 export const CONTINUATION_TYPE = "data-tailwater-continuation";
 
+export interface MessageVersion {
+  id: string;
+  /** Covers the text, the file names and the types of other parts. */
+  textHash: number;
+  /** Covers the URLs of files and the values of data parts, which a database may change. */
+  attachmentHash: number;
+}
+
 /** The fields of the chunk with `CONTINUATION_TYPE`. All are absent if the stream has no such chunk. */
 export interface Continuation {
   id?: string;
-  /** The `hashMessage` of the message with `id`, if that is a user message. An edit changes it. */
-  hash?: number;
-  /** Whether the request may have changed that message. */
-  mayBeEdit?: boolean;
+  /** The request's last user message. An edit keeps its ID. */
+  userMessage?: MessageVersion;
   data?: unknown;
 }
 
@@ -113,6 +119,7 @@ export class ResponseReplay {
   readonly #callCounts = new Map<string, number>();
   readonly #restoredCallKeys = new Set<string>();
   readonly #restoredApprovalIds = new Set<string>();
+  readonly #answeredApprovalIds = new Set<string>();
   /** The stream's messages, until `#canReplaceMessage` holds. */
   #deferredMessages: UIMessageChunk[] | undefined;
   #chatMessage: UIMessage | undefined;
@@ -248,6 +255,7 @@ export class ResponseReplay {
 
   #convertChunk(chunk: UIMessageChunk, index: number): UIMessageChunk[] {
     if (chunk.type === "tool-approval-request" && this.#restoredApprovalIds.has(chunk.approvalId)) return [];
+    if ("approvalId" in chunk && this.#answeredApprovalIds.has(chunk.approvalId)) return [];
     if (!chunk.type.startsWith("tool-input-") || !("toolCallId" in chunk)) return [chunk];
     const { toolCallId } = chunk;
     const callCount = this.#callCounts.get(toolCallId) ?? 0;
@@ -271,7 +279,10 @@ export class ResponseReplay {
     const partIndex = findToolParts(this.history.continuedMessage, chunk.toolCallId).length + callCount;
     call.part = findToolParts(this.#chatMessage, chunk.toolCallId)[partIndex] ?? call.part;
     const part = call.part ?? buildToolPart(chunk);
-    if ("approval" in part && part.approval) this.#restoredApprovalIds.add(part.approval.id);
+    if ("approval" in part && part.approval) {
+      this.#restoredApprovalIds.add(part.approval.id);
+      if (part.approval.approved !== undefined) this.#answeredApprovalIds.add(part.approval.id);
+    }
     return buildRestoringChunks([part], this.messageId ?? "");
   }
 

@@ -4,32 +4,37 @@
  */
 
 import type { UIMessage } from "ai";
-import type { Continuation } from "./ai-sdk-replay.js";
+import type { Continuation, MessageVersion } from "./ai-sdk-replay.js";
 
 /** A request for a response. The SDK may change its messages in place afterwards. */
 export interface SentRequest {
   readonly lastMessageId: string | undefined;
   /** An edit or a tool's output changes a message, but not its ID. */
   readonly lastMessageJson: string | undefined;
-  readonly lastMessageHash: number;
-  readonly userMessageId: string | undefined;
+  readonly userMessage: MessageVersion | undefined;
 }
 
 export function findLastUserMessage(messages: readonly UIMessage[]): UIMessage | undefined {
   return messages.filter(({ role }) => role === "user").at(-1);
 }
 
-/** Returns a 32-bit FNV-1a hash of a user message. It omits what a database may change, such as the order of keys. */
-export function hashMessage(message: UIMessage | undefined): number {
-  const json = JSON.stringify(
-    message?.parts?.map((part) =>
-      part.type === "text" ? part.text : part.type === "file" ? part.filename : part.type,
-    ) ?? [],
-  );
+/** Returns a 32-bit FNV-1a hash. */
+function hashValues(values: unknown[]): number {
+  const json = JSON.stringify(values);
   let hash = 0x811c9dc5;
   for (let index = 0; index < json.length; index++)
     hash = Math.imul(hash ^ json.charCodeAt(index), 0x01000193);
   return hash;
+}
+
+export function computeVersion(message: UIMessage | undefined): MessageVersion | undefined {
+  if (!message?.id) return undefined;
+  const { id, parts = [] } = message;
+  const texts = parts.map((part) =>
+    part.type === "text" ? part.text : part.type === "file" ? part.filename : part.type,
+  );
+  const attachments = parts.map((part) => (part.type === "file" ? part.url : "data" in part && part.data));
+  return { id, textHash: hashValues(texts), attachmentHash: hashValues(attachments) };
 }
 
 /** The requests of one chat. */
@@ -54,8 +59,7 @@ export class RequestHistory {
     this.#lastRequest = {
       lastMessageId: messages.at(-1)?.id,
       lastMessageJson: JSON.stringify(messages.at(-1)),
-      lastMessageHash: hashMessage(messages.at(-1)),
-      userMessageId: findLastUserMessage(messages)?.id,
+      userMessage: computeVersion(findLastUserMessage(messages)),
     };
     this.#unansweredRequests.add(this.#lastRequest);
     return this.#lastRequest;
@@ -71,23 +75,34 @@ export class RequestHistory {
    * `messages` are the chat's.
    */
   isResponseOutdated(continuation: Continuation, messages: readonly UIMessage[]): boolean {
-    const { id: answeredId, hash, mayBeEdit, data: continuedMessage } = continuation;
+    const { id: answeredId, userMessage, data: continuedMessage } = continuation;
     const index = messages.findIndex(({ id }) => id === answeredId);
     if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
     // Another device's response is not the answer to a message that still lacks one.
     if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
-    // Other responses are not compared, because a route may have changed the text of its request.
-    if (mayBeEdit && index >= 0 && hash !== hashMessage(messages[index])) return true;
+    const chatVersion = computeVersion(messages.find(({ id }) => id === userMessage?.id));
+    if (chatVersion && chatVersion.textHash !== userMessage?.textHash) return true;
     const lastRequest = this.#lastRequest;
-    // The application may have loaded the later messages of another device.
-    if (!lastRequest || lastRequest.userMessageId !== findLastUserMessage(messages)?.id) return false;
+    const [sentVersion, lastVersion] = [
+      lastRequest?.userMessage,
+      computeVersion(findLastUserMessage(messages)),
+    ];
+    // The application may have loaded the later messages or the edit of another device.
+    if (
+      !lastRequest ||
+      sentVersion?.id !== lastVersion?.id ||
+      sentVersion?.textHash !== lastVersion?.textHash
+    )
+      return false;
     const isAnswered = !this.#unansweredRequests.has(lastRequest);
     // All steps of a message have the same `answeredId`.
     if (!isAnswered && continuedMessage && JSON.stringify(continuedMessage) === lastRequest.lastMessageJson)
       return false;
-    if (hash !== undefined && answeredId === lastRequest.lastMessageId) {
-      if (hash !== lastRequest.lastMessageHash) return true;
-      if (!isAnswered) return false;
+    if (userMessage && answeredId === userMessage.id && answeredId === lastRequest.lastMessageId) {
+      if (!isAnswered)
+        return (
+          answeredId === this.#editedMessageId && userMessage.attachmentHash !== sentVersion?.attachmentHash
+        );
     } else if (this.#editedMessageId !== undefined && this.#editedMessageId === lastRequest.lastMessageId) {
       if (answeredId === undefined ? !isAnswered : answeredId === this.#editedMessageId) return true;
     }

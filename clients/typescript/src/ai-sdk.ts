@@ -17,10 +17,11 @@ import {
   recordStoppedCalls,
 } from "./ai-sdk-read.js";
 import { CONTINUATION_TYPE, type Continuation, cloneJson } from "./ai-sdk-replay.js";
-import { findLastUserMessage, hashMessage, RequestHistory } from "./ai-sdk-requests.js";
+import { computeVersion, findLastUserMessage, RequestHistory } from "./ai-sdk-requests.js";
 import type { Client } from "./client.js";
+import { RetryTimeoutError } from "./errors.js";
 import type { Closure } from "./protocol.js";
-import { raceWithSignal } from "./signals.js";
+import { createDeferred, raceWithSignal } from "./signals.js";
 
 type SendOptions<M extends UIMessage> = Parameters<ChatTransport<M>["sendMessages"]>[0];
 type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconnectToStream"]>[0];
@@ -44,6 +45,8 @@ interface ChatState {
   readonly supersededResponses: Map<string, ChatResponse>;
   /** The last resumption, if the SDK is too old to pass a signal to it. */
   unabortableRead?: ResponseRead | undefined;
+  /** The unfinished calls of `reconnectToStream`. */
+  readonly lookups: Set<Promise<void>>;
   /** The last request that starts a response. */
   sendRequest?: Promise<ChatResponse>;
   /** Whether `sendRequest` is unanswered or has failed. */
@@ -55,20 +58,21 @@ interface ChatState {
 }
 
 /**
- * For the route that writes a response. Before `chunks`, this stores the ID and a hash of the request's last
- * message, and the assistant message that the response continues, as after a tool approval or a client tool's
- * output. Any device can then resume the response, and shows it only as the answer to that request.
+ * For the route that writes a response. Before `chunks`, this stores the ID of the request's last message,
+ * hashes of its last user message, and the assistant message that the response continues, as after a tool
+ * approval or a client tool's output. Any device can then resume the response, and shows it only as the
+ * answer to that request.
  */
 export async function* includeContinuedMessage(
   request: { messages: readonly UIMessage[]; messageId?: string | undefined; trigger?: string },
   chunks: AsyncIterable<UIMessageChunk>,
 ): AsyncGenerator<UIMessageChunk> {
   const [message, data] = [request.messages.at(-1), findContinuedMessage(request) ?? null];
-  const mayBeEdit = request.messageId === message?.id || request.trigger === "regenerate-message";
-  const version = message?.role === "user" && { hash: hashMessage(message), mayBeEdit };
+  const userMessage = computeVersion(findLastUserMessage(request.messages));
   yield {
     type: CONTINUATION_TYPE,
-    ...(message?.id && { id: message.id, ...version }),
+    ...(message?.id && { id: message.id }),
+    ...(userMessage && { userMessage }),
     data,
     transient: true,
   };
@@ -150,6 +154,7 @@ function setResponse(chat: ChatState, response: ChatResponse): void {
   const previous = chat.response;
   chat.response = response;
   if (response === previous || !previous?.readSignals.size || isSuperseded(chat, previous)) return;
+  response.fallbackResponse = previous;
   if (previous.initialRead?.read.isReplaced() ?? true) response.unreadPredecessor = previous;
 }
 
@@ -166,8 +171,12 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
 async function findUnreadResponse(chat: ChatState, signal?: AbortSignal): Promise<ChatResponse | undefined> {
   const { response } = chat;
   if (!response?.readSignals.size || isSuperseded(chat, response)) return undefined;
-  const metadata = await fetchResponseMetadata(response, signal);
-  return metadata && response.readSignals.size > 0 ? response : undefined;
+  const mayExist = await fetchResponseMetadata(response, signal).then(Boolean, (error) => {
+    // The read outlasts any outage.
+    if (error instanceof RetryTimeoutError) return true;
+    throw error;
+  });
+  return mayExist && response.readSignals.size > 0 ? response : undefined;
 }
 
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
@@ -222,14 +231,17 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const { abortSignal } = options;
     const interruptedResponse = chat.response;
     if (abortSignal && interruptedResponse?.readSignals.size) addReadSignal(interruptedResponse, abortSignal);
-    if (interruptedResponse?.readSignals.size === 0) interruptedResponse.unreadPredecessor = undefined;
+    if (interruptedResponse?.readSignals.size === 0)
+      Object.assign(interruptedResponse, { unreadPredecessor: undefined, fallbackResponse: undefined });
+    const lookup = createDeferred<void>();
+    chat.lookups.add(lookup.promise);
     try {
       for (;;) {
         const { sendRequest } = chat;
         let response = await this.#findResponse(chat, options).catch(async (error) => {
           abortSignal?.throwIfAborted();
-          // The read of a send survives an error, after which the SDK would send a tool's output twice.
-          const unreadResponse = chat.response?.initialRead && (await findUnreadResponse(chat, abortSignal));
+          // After an error, the SDK would send a tool's output twice, or drop the rest of a resumed response.
+          const unreadResponse = await findUnreadResponse(chat, abortSignal);
           if (!unreadResponse) throw error;
           return unreadResponse;
         });
@@ -248,6 +260,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     } finally {
       // A read adds its own signal, and the SDK never aborts `abortSignal` after a failure.
       if (abortSignal) interruptedResponse?.readSignals.delete(abortSignal);
+      chat.lookups.delete(lookup.promise);
+      lookup.resolve();
     }
   }
 
@@ -284,6 +298,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const chat = this.#chats.get(chatId) ?? {
       supersededResponses: new Map(),
       requests: new RequestHistory(),
+      lookups: new Set(),
     };
     this.#chats.set(chatId, chat);
     return chat;
@@ -305,6 +320,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       stoppedCallIds: new Set(),
       initialRead: undefined,
       unreadPredecessor: undefined,
+      fallbackResponse: undefined,
       toolCalls: new Map(),
     };
   }
@@ -373,6 +389,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       chatId,
       isResumption,
       abortSignal,
+      lookups: chat.lookups,
       getMessages: this.#getMessages,
       getSentMessages: () => chat.sendOptions?.messages ?? [],
       acceptResponse: (...parameters) => acceptResponse(chat, ...parameters),

@@ -31,7 +31,16 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   /** Sends a message, and appends `chunks` to its response. Without `laterRouteGate`, later responses fail. */
   async function startChat(
     chunks,
-    { nodeFetch, chatSdk = sdk, laterRouteGate, resumptionGate, omitsClosedResponse, ...options } = {},
+    {
+      nodeFetch,
+      chatSdk = sdk,
+      laterRouteGate,
+      resumptionGate,
+      omitsClosedResponse,
+      retryTimeoutMs,
+      sharesMessages,
+      ...options
+    } = {},
   ) {
     const [streams, lookupFailures] = [[], []];
     const answerRoute = async (_, { method }) => {
@@ -47,10 +56,11 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       if (method !== "POST" && resumptionGate) await Object.assign(resumptionGate, { isAwaited: true });
       return answer;
     };
-    const client = new Client({ endpoints, fetch: nodeFetch });
+    const client = new Client({ endpoints, fetch: nodeFetch, retryTimeoutMs });
+    const getMessages = sharesMessages ? () => chat.messages : undefined;
     const createChat = () =>
       createMemoryChat(chatSdk, {
-        transport: new TailwaterChatTransport({ client, fetch: answerRoute }),
+        transport: new TailwaterChatTransport({ client, fetch: answerRoute, getMessages }),
         ...options,
       });
     const chat = createChat();
@@ -370,6 +380,51 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual(texts, ["b", "a", "b,Re: b"]);
   });
 
+  for (const isReloaded of [false, true]) {
+    const name = `a resumption shows no answer to a replaced file, isReloaded = ${isReloaded}`;
+    const todo = isReloaded && "journal/bugs/resumption-answers-replaced-file.md";
+    await context.test(name, { todo }, async () => {
+      const routes = createEchoRoutes([502, 429]);
+      let chat = routes.createChat();
+      const buildFiles = (content) => [{ type: "file", mediaType: "image/png", url: `data:,${content}` }];
+      await chat.sendMessage({ files: buildFiles("a") });
+      await chat.sendMessage({ files: buildFiles("b"), messageId: chat.messages[0].id });
+      if (isReloaded) chat = routes.createChat(chat.messages);
+      await chat.resumeStream();
+      assert.equal(chat.messages.length, 1);
+    });
+  }
+
+  await context.test("a reload after a failed edit resumes no earlier answer", async () => {
+    const routes = createEchoRoutes([200, 429]);
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    await chat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+    assert.equal(await resumeTexts(routes.createChat(chat.messages)), "b");
+  });
+
+  /** Returns a chat with an answered message, and another that has edited that message. */
+  async function editOnOtherDevice(resumedIndex) {
+    const routes = Object.assign(createEchoRoutes([200, 200, 200]), { resumedIndex });
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    const otherChat = routes.createChat(chat.messages);
+    await otherChat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+    return [chat, otherChat];
+  }
+
+  await context.test("a chat follows another device's edit of its message", async () => {
+    const [chat, otherChat] = await editOnOtherDevice(1);
+    chat.messages = otherChat.messages.slice(0, 1);
+    assert.equal(await resumeTexts(chat), "b,Re: b");
+  });
+
+  await context.test("a resumption shows no later step of another version's answer", async () => {
+    const [chat, otherChat] = await editOnOtherDevice(2);
+    await otherChat.sendMessage();
+    assert.equal(await resumeTexts(chat), "a,Re: a");
+  });
+
   await context.test("a chat follows another device's regeneration of its edit", async () => {
     const routes = Object.assign(createEchoRoutes([200, 200, 200]), { resumedIndex: 2 });
     const chat = routes.createChat();
@@ -406,26 +461,162 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two."]);
   });
 
-  // This version's `stop` has no effect while the status is `error`.
-  const ignoresStop = process.env.AI_SDK_ALIAS === "ai-6-0-90";
-  await context.test(
-    "a stopped read is not continued after a failed lookup",
-    { todo: ignoresStop },
-    async () => {
+  /** Returns after the lookup of a resumption, which may continue. */
+  async function startResumption(chat) {
+    const lookupMock = context.mock.method(chat.transport, "reconnectToStream").mock;
+    const resumption = chat.resumeStream();
+    await waitUntil("the lookup has started", () => lookupMock.callCount() > 0);
+    await lookupMock.calls[0].result.catch(() => {});
+    lookupMock.restore();
+    return { resumption };
+  }
+
+  /** Returns when a resumption has replaced the last message, or has ended. */
+  async function startReplay(chat) {
+    const { lastMessage } = chat;
+    let hasEnded = false;
+    const resumption = chat.resumeStream().then(() => {
+      hasEnded = true;
+    });
+    await waitUntil("the resumption has an outcome", () => hasEnded || chat.lastMessage !== lastMessage);
+    return { resumption };
+  }
+
+  for (const losesCluster of [false, true]) {
+    await context.test(`a failed lookup continues a resumption, losesCluster = ${losesCluster}`, async () => {
+      let isOffline = false;
       const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
+        nodeFetch: (url, request) =>
+          isOffline ? Promise.reject(new TypeError("fetch failed")) : fetch(url, request),
         omitsClosedResponse: true,
+        retryTimeoutMs: losesCluster ? 0 : undefined,
       });
       const chat = createChat();
-      chat.resumeStream();
-      await waitForText(chat, "One.");
+      await startReplay(chat);
       lookupFailures.push(new Response(null, { status: 502 }));
+      isOffline = losesCluster;
+      const { resumption } = await startResumption(chat);
+      isOffline = false;
+      await Promise.all([resumption, producer.pipeFrom(buildText("Two."))]);
       await chat.resumeStream();
-      await chat.stop();
-      await producer.pipeFrom(buildText("Two."));
-      await chat.resumeStream();
-      assert.equal(chat.getResponseText(), "One.");
-    },
-  );
+      assert.equal(chat.getResponseText(), "One.Two.");
+    });
+  }
+
+  await context.test("a second resumption does not make the chat ready", async () => {
+    const { chat, completion, producer } = await startChat(buildText("One."));
+    await waitForText(chat, "One.");
+    await startReplay(chat);
+    let hasSendEnded = false;
+    completion.then(() => {
+      hasSendEnded = true;
+    });
+    const { resumption } = await startResumption(chat);
+    for (const chunk of buildText("Two.")) await producer.append(chunk);
+    await waitForText(chat, "One.Two.");
+    const hasEndedEarly = hasSendEnded;
+    await Promise.all([producer.close(), resumption, completion]);
+    assert.equal(hasEndedEarly, false, "the end of the send sets the status ready");
+  });
+
+  for (const isResumed of [false, true]) {
+    await context.test(
+      `an ignored response does not end the active one, isResumed = ${isResumed}`,
+      async () => {
+        const routes = Object.assign(createEchoRoutes([502, 200]), {
+          keepsStreamsOpen: true,
+          resumedIndex: 1,
+        });
+        const chat = routes.createChat();
+        await chat.sendMessage({ text: "a" });
+        const completion = chat.regenerate();
+        await waitForText(chat, "Re: a");
+        if (isResumed) await startReplay(chat);
+        await waitForText(chat, "Re: a");
+        routes.resumedIndex = 0;
+        const { resumption } = await startReplay(chat);
+        const wasReady = chat.status === "ready";
+        await Promise.all([routes.streams[1].close("failed"), completion, resumption]);
+        assert.deepEqual([wasReady, chat.status, chat.getResponseText()], [false, "error", "Re: a"]);
+      },
+    );
+  }
+
+  if (process.env.AI_SDK_ALIAS === "ai-7") {
+    await context.test("a resumption keeps the output of an automatically approved tool", async () => {
+      const { chat, producer } = await startChat([
+        ...START_CHUNKS,
+        buildCall("a"),
+        { type: "tool-approval-request", approvalId: "approval", toolCallId: "a" },
+        { type: "tool-approval-response", approvalId: "approval", approved: true },
+        ...buildText("One."),
+      ]);
+      await waitForText(chat, "One.");
+      await addOutput(chat, "a");
+      const { resumption } = await startReplay(chat);
+      await Promise.all([producer.close(), resumption]);
+      assert.equal(chat.lastMessage.parts[1].state, "output-available");
+    });
+
+    for (const sharesMessages of [false, true]) {
+      await context.test(
+        `a queued message follows a resumption, sharesMessages = ${sharesMessages}`,
+
+        async () => {
+          const { chat, completion, producer } = await startChat(buildText("One."), {
+            experimental_queue: true,
+            sharesMessages,
+          });
+          await waitForText(chat, "One.");
+          await chat.sendMessage({ text: "b" });
+          const { resumption } = await startReplay(chat);
+          await Promise.all([producer.close(), resumption, completion]);
+          await new Promise(setImmediate);
+          assert.equal(chat.experimental_queuedMessages.length, 0);
+        },
+      );
+    }
+  }
+
+  for (const sharesMessages of [false, true]) {
+    const name = `an output at the end of a replaced read is sent once, sharesMessages = ${sharesMessages}`;
+    await context.test(name, async () => {
+      const onFinish = async ({ isAbort }) => {
+        for (let index = 0; index < 300; index++) await undefined;
+        if (isAbort) addOutput(chat, "a");
+      };
+      const chunks = [...START_CHUNKS, buildCall("a"), ...buildText("One.")];
+      const { chat, completion, producer } = await startChat(chunks, {
+        onFinish,
+        sendAutomaticallyWhen,
+        sharesMessages,
+      });
+      await waitForText(chat, "One.");
+      const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
+      const { resumption } = await startReplay(chat);
+      await Promise.all([producer.close(), resumption, completion]);
+      await waitUntil("the next response has failed", () => chat.status === "error");
+      await Promise.allSettled(sendMock.calls.map(({ result }) => result));
+      assert.equal(sendMock.callCount(), 1);
+    });
+  }
+
+  await context.test("a stopped read is not continued after a failed lookup", async () => {
+    const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
+      omitsClosedResponse: true,
+    });
+    const chat = createChat();
+    chat.resumeStream();
+    await waitForText(chat, "One.");
+    lookupFailures.push(new Response(null, { status: 502 }));
+    const { resumption } = await startReplay(chat);
+    await waitForText(chat, "One.");
+    await chat.stop();
+    await resumption;
+    await producer.pipeFrom(buildText("Two."));
+    await chat.resumeStream();
+    assert.equal(chat.getResponseText(), "One.");
+  });
 
   await context.test("no queued tool starts after another device's cancellation", async () => {
     const [callIds, toolGate] = [[], createGate()];
@@ -523,11 +714,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     await chat.sendMessage({ text: "a" });
     const completion = chat.sendMessage({ text: "b" });
     await waitForText(chat, "Re: b");
-    let isIgnored = false;
-    chat.resumeStream().then(() => {
-      isIgnored = true;
-    });
-    await waitUntil("the resumption has an outcome", () => isIgnored || chat.messages.length > 3);
+    await startReplay(chat);
     await chat.transport.cancelResponse(chat.id);
     for (const stream of routes.streams) assert.equal((await stream.close()).closeReason, "cancelled");
     await completion;
