@@ -677,3 +677,14 @@ No checker or fault harness changed, nor did a seed or a time limit. All verdict
 
 Not yet checked by somebody else. bfa7771 restores the two expected failures that 4d36eac removed, and the explicit ID's retry as an expected failure. The skip for `ai` 6.0.90 is an expected failure too.
 The tests of an unread response now store its rest before the lookup is answered, so that they do not depend on speed. Their assertions are the same, and they have two more cases.
+
+## Client tests changed with `stale_read` and resumptions
+
+Not yet checked by somebody else.
+
+| Commit | Test | Change |
+|---|---|---|
+| ebe1dd4c, 394c3b84 | The three clients' tests of a repeated refused copy | A second producer must fail too, and a read precedes the last append. Rust's case `random` refuses the read's new fence |
+| cecaebaa | `package.test.js` | Requires the narrower peer range |
+| a3042f94 | "a stopped read is not continued after a failed lookup" | Stops the resumption, which now continues, before it awaits it. With `ai` 6.0.90, it is no longer an expected failure |
+| a3042f94 | "cancelResponse closes an ignored response and that of the last message" | Also proceeds when the active response is replayed |

@@ -8,17 +8,16 @@
 
 **Cause.** The transport replays a response from its first chunk, and relied on the SDK to empty the message first, which it does from 6.0.304 and 7.0.138.
 
-**Fix** (bd734d3, 0c68d5c). If the SDK does not read `resumeStreamIsReplay`, the transport empties the message in the SDK's private state. It also ends a resumption to which the SDK passes no signal, and replays no message but the last. 6321454 had only narrowed the peer range, which is restored.
+**Fix** (bd734d3, 0c68d5c). If the SDK does not read `resumeStreamIsReplay`, the transport empties the message in the SDK's private state. It also ends a resumption to which the SDK passes no signal, and replays no message but the last. Because the faults below remain, cecaebaa excludes these versions from the peer range. `package.test.js` fails without that.
 
 **Cost.** With these versions, the transport wraps `setStatus` despite `getMessages`, and with two copies of `ai` a replay over existing parts ends with an error.
 
-**Still open.**
+**Still open,** if the range is overridden:
 
 | Versions | Fault | Why |
 |---|---|---|
 | Before 6.0.90 | Without `getMessages`, a resumption can show the response to an earlier message. One that overlaps another request, or follows a client tool's call, can end with an error or incomplete. With 6.0.0, 19 of 66 tests failed at bd734d3 | The SDK starts its request before `reconnectToStream`, so the transport finds the chat only after its first change |
-| 6.0.90, 6.0.100, 6.0.200 and 7.0.0, but not 6.0.300 and 7.0.100 | A read continues after a failed lookup and `stop` | The SDK's `stop` has no effect while the status is `error` |
 | 6.0.90 | A resumption beside a send sent a tool's output twice, in 1 of 599 random chats | Not diagnosed, and without a test |
 | 7.0.0 | Without `includeContinuedMessage`, another device shows the response after a denial as a second message | Not diagnosed, and without a test |
 
-**Tests.** `clients/typescript/test/ai-sdk-6-0-0.test.js` fails without the fix. It and `ai-sdk-6-0-90.test.js` have an expected failure each, for the first two rows.
+**Tests.** `clients/typescript/test/ai-sdk-6-0-0.test.js` fails without the fix. It has an expected failure for the first row.

@@ -27,8 +27,13 @@ producer then fails with `stale_read`. A fenced Rust producer with a random ID m
 **Cost.** An explicit ID has no free epoch, so its `retry_append` then fails with `stale_epoch`, also without a proxy. A new ID would escape the fence of its real successor, and the next epoch
 would collide with it. The refusal is kept, because the alternative is a repeated value. `retry_with_an_explicit_id_after_a_read_and_another_producers_append` is expected to fail.
 
-**Still open.** The copy can still follow such a read, and only the next new producer of that process is told. If that is an unrelated one, the successor repeats the value, as another tester showed.
-Reporting it to every producer until the next read was not built: it would stop writers that never read, and an unrelated read would end it too.
+**Fix** (ebe1dd4c, 394c3b84). Another tester showed that an unrelated producer took the only `stale_read`, after which the successor repeated the value. In all three clients, every new producer now gets it until the next read.
+A Rust read also fences a random ID that still exists. `fence_a_kept_random_id_whose_copy_was_refused` and the tests in the table's last column fail without this.
+
+**Cost.** After a stored copy, a writer that never reads is refused until its process reads. The first Rust read after a refusal waits up to 2 s for the fence.
+
+**Still open.** The copy can follow a read whose fence fails, or one beside a Rust producer with an explicit ID. If another task then gets `stale_read` and reads again, the successor is not told.
+An explicit ID's retry and its late copy are the same request, so no client can make a node accept only one. That needs a fence within an epoch, in the nodes' stored state, which was not built.
 "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` are expected to fail.
 
 **Tests.** These fail without their fixes:

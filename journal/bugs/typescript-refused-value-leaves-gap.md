@@ -6,7 +6,6 @@
 
 **Cause.** The refusal rejected only that value's promise.
 
-**Fix** (7986d0c). A value that follows a refused one before its promise can be observed fails the producer. Python is unchanged: its call raises
-before the caller can make the next one.
+**Fix** (7986d0c). A value that follows a refused one before its promise can be observed fails the producer. Python had [the same fault](python-refused-value-leaves-gap.md).
 
 **Tests.** "a value that follows a refused one without a wait fails the producer" in `clients/typescript/test/producer.test.js` fails without it.
