@@ -191,7 +191,12 @@ fn describe_leaderless_groups<'a>(
         };
         let placement = map.get_group(group);
         let mut lost_nodes = placement.list_nodes();
-        lost_nodes.retain(|node| reports.get(node).is_some_and(is_lost));
+        // A node that has yet to load its replicas may be the sole voter, whose replica the others copy.
+        let has_starting_node = lost_nodes
+            .iter()
+            .filter_map(|node| reports.get(node))
+            .any(|report| report.usage.worker_count == 0);
+        lost_nodes.retain(|node| !has_starting_node && reports.get(node).is_some_and(is_lost));
         LeaderlessGroup { voters: &placement.voters, lost_nodes }
     };
     groups.filter(|group| !sole_voter_groups.contains(group)).map(describe_group).collect()
@@ -278,10 +283,8 @@ impl StatusCollector {
         let leaderless_groups = describe_leaderless_groups(groups, map, reports);
         let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes, &leaderless_groups) };
         remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
-        // A node that has yet to load its replicas may be a sole voter.
-        let is_node_starting = reports.values().any(|report| report.usage.worker_count == 0);
         // A superseded cluster has no leaders either, and its ownership names the remedy.
-        if remedies.is_empty() && !is_node_starting && !self.ownership.is_superseded_by_heartbeat() {
+        if remedies.is_empty() && !self.ownership.is_superseded_by_heartbeat() {
             remedies.extend(describe_lost_majority(&nodes, &leaderless_groups));
         }
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));

@@ -298,3 +298,17 @@ fn advise_no_second_recovery_for_lost_replicas_of_other_groups() {
         assert_no_recovery_advice(&processes[0]).await;
     });
 }
+
+#[test]
+fn name_lost_majority_beside_node_that_waits_for_its_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = crate::membership::grow_cluster(&mut launcher, 5).await;
+        processes.retain(|&id, _| id == 1);
+        disconnect_store(&mut launcher);
+        launcher.store_url = "s3://mistyped";
+        let _waiting = launcher.start_node(3, &machines[2]).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let status = processes[&1].node.get_cluster_status().await;
+        assert!(status.remedies.concat().contains("lack a majority"), "{status:?}");
+    });
+}
