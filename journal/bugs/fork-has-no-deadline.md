@@ -12,3 +12,5 @@ by itself, because a restarted attempt could create the fork again after its cli
 **Cost.** A client must repeat a fork that takes longer.
 
 **Tests.** `answer_long_fork_in_time_and_continue_it_when_repeated` in `crates/gateway/tests/http/deadlines.rs` fails without it.
+
+The deadline is in the gateway, which is not simulated. One of 1,000 later `membership` seeds therefore failed for a fork of 30.6 s. The check is unchanged.
