@@ -99,7 +99,7 @@ impl Context {
     }
 
     pub(crate) fn get_fitness(&self) -> Fitness {
-        if self.health.is_disk_stalled() {
+        if self.health.is_disk_stalled() || self.health.is_hot_read_stalled() {
             Fitness::Unfit
         } else if self.health.depends_on_relays() {
             self.condition.fitness.min(Fitness::Degraded)

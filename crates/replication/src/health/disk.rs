@@ -19,6 +19,7 @@ pub(super) struct DiskSpeed {
     wait: Duration,
     recent_delay: Duration,
     is_stalled: bool,
+    is_hot_read_stalled: bool,
 }
 
 impl FailureDetector {
@@ -28,8 +29,23 @@ impl FailureDetector {
         self.disk = DiskSpeed {
             wait,
             recent_delay: wait.min(HANG_TIMEOUT).max(decayed_delay),
-            is_stalled: wait >= STALL_TIMEOUT.max(self.get_min_peer_disk_delay() * STALL_DELAY_FACTOR),
+            is_stalled: self.exceeds_stall_timeout(wait),
+            ..self.disk
         };
+    }
+
+    /// Records the age of the oldest unfinished read of a hot file. Runs in each tick.
+    pub(crate) fn note_hot_read_wait(&mut self, wait: Duration) {
+        self.disk.is_hot_read_stalled = self.exceeds_stall_timeout(wait);
+    }
+
+    /// Only lowers the fitness. The WAL may work, so this node can have the longest log, and must then campaign.
+    pub(crate) fn is_hot_read_stalled(&self) -> bool {
+        self.disk.is_hot_read_stalled
+    }
+
+    fn exceeds_stall_timeout(&self, wait: Duration) -> bool {
+        wait >= STALL_TIMEOUT && wait >= self.get_min_peer_disk_delay() * STALL_DELAY_FACTOR
     }
 
     /// Returns the recent delay of the fastest disk among the live peers, or zero.

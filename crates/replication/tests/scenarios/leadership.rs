@@ -43,6 +43,21 @@ fn transfer_leadership_when_only_a_read_of_a_hot_file_hangs() {
 }
 
 #[test]
+fn elect_leader_when_node_with_hung_hot_read_has_the_longest_log() {
+    let mut cluster = TestCluster::create();
+    let condition =
+        tailwater_replication::NodeCondition { oldest_hot_read_id: Some(0), ..Default::default() };
+    cluster[2].shard.set_condition(condition);
+    cluster.advance_time(Duration::from_secs(5));
+    cluster.drop_packets(|packet| packet.destination == 3);
+    cluster.append_bytes(1, 0, 10);
+    cluster.drop_packets(|packet| packet.source == 1 || packet.destination == 1);
+    cluster.advance_time(Duration::from_secs(15));
+    assert_eq!(cluster.find_leader(&[2, 3]), Some(3));
+    cluster.append_bytes(3, 1, 10);
+}
+
+#[test]
 fn transfer_leadership_when_stored_read_hangs_with_the_disk_of_an_idle_leader() {
     let mut cluster = TestCluster::create();
     cluster.append_bytes(1, 0, 10);
