@@ -12,3 +12,6 @@
 
 **Tests.** `transfer_leadership_when_only_a_read_of_a_hot_file_hangs` in `crates/replication/tests/scenarios/leadership.rs` and `report_read_while_it_is_blocked` in `crates/replica-store/src/hot_files.rs`
 fail without their parts of the fix. Both of the tester's scripts pass.
+
+**A regression.** A tester (a model) showed that one stuck read and another node's power loss left groups without a leader. A node with a stalled disk does not campaign, but this one's WAL worked, so it had the longest log.
+Since 4b62783, the read only lowers the node's fitness. `elect_leader_when_node_with_hung_hot_read_has_the_longest_log` fails without that, and all three scripts pass.
