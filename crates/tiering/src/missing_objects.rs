@@ -312,7 +312,7 @@ pub(crate) async fn reproduce_object(
 ) -> Option<Bytes> {
     let task_context = context.clone();
     let task = move || rebuild_object(&task_context, group, object);
-    let (identity, segment) = context.executor.run(Priority::Background, task).await?;
+    let (identity, segment) = context.executor.run(Priority::Background, task).await.ok()??;
     (describe_object(object.key, identity, &segment) == object).then_some(segment.bytes)
 }
 

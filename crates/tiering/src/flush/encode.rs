@@ -64,16 +64,20 @@ pub(super) fn encode_object(
     Ok(EncodedObject { identity, segment: writer.finish() })
 }
 
-/// Encodes the segments of `object`, if all are local and fit in memory. Blocks on disk.
+/// Encodes the segments of `object`, if all are local, intact and fit in memory. An error may be transient. Blocks on disk.
 pub(crate) fn rebuild_object(
     context: &TieringContext,
     group: GroupId,
     object: ObjectDescriptor,
-) -> Option<(SegmentIdentity, EncodedSegment)> {
+) -> Result<Option<(SegmentIdentity, EncodedSegment)>, StoreError> {
     let max_bytes = context.config.upload_budget_bytes / 4;
-    let EncodedObject { identity, segment } =
-        encode_object(context, group, object.first_segment, Some(object.last_segment), max_bytes).ok()?;
-    (identity.last_segment == object.last_segment).then_some((identity, segment))
+    match encode_object(context, group, object.first_segment, Some(object.last_segment), max_bytes) {
+        Ok(EncodedObject { identity, segment }) => {
+            Ok((identity.last_segment == object.last_segment).then_some((identity, segment)))
+        }
+        Err(EncodeError::Store(error)) if !error.is_corruption() => Err(error),
+        Err(_) => Ok(None),
+    }
 }
 
 fn estimate_memory_bytes(run: &StreamRun) -> usize {

@@ -39,7 +39,10 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             let _turn = task.limits.merge_turns.acquire_slot().await;
             let context = task.context.clone();
             let rebuild = move || rebuild_object(&context, group, object);
-            let rebuilt = task.context.executor.run(Priority::Background, rebuild).await;
+            let Ok(rebuilt) = task.context.executor.run(Priority::Background, rebuild).await else {
+                task.context.metrics.local_read_failures.add(1);
+                continue;
+            };
             let Some((identity, segment)) = rebuilt.filter(|(identity, segment)| {
                 object.first_segment >= get_first_unerased_segment(&self.erasure)
                     || describe_object(object.key, *identity, segment) == object

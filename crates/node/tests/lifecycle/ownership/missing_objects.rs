@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use tailwater_placement::MemberChange;
+use tailwater_storage::DiskOperation;
 use tailwater_tiering::Ownership;
 use tailwater_types::{NodeId, Operation};
 use tokio::time::sleep;
@@ -136,6 +137,23 @@ fn report_cold_object_that_an_accepted_rollback_has_removed() {
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 1);
+    });
+}
+
+#[test]
+fn replace_missing_object_after_transient_read_errors() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(600);
+        let (machines, _) = create_cluster(&mut launcher).await;
+        delete_objects(&launcher, "/0/0/").await;
+        let machines = copy_machines(&machines);
+        let processes = launcher.start_nodes(&machines);
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+        machines.iter().for_each(|machine| machine.disk.inject_error(DiskOperation::Read, 0));
+        wait_until(async || machines.iter().any(|machine| machine.disk.get_injected_error_count() > 0)).await;
+        machines.iter().for_each(|machine| machine.disk.clear_errors());
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), 1);
     });
 }
 
