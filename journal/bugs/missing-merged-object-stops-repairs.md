@@ -15,3 +15,6 @@ Trimming them would lose readable bytes. Keeping only them needs a new format of
 
 **Tests.** In `crates/node/tests/lifecycle/ownership/missing_objects.rs`, `repair_missing_object_before_takeover_delay_has_passed` fails without the replacement, `repair_missing_object_behind_unrepairable_one` without the listing, and
 `upload_no_erased_bytes_in_place_of_missing_object` without the check of erasure. The tester's script is lost. A new one shows the missing repair on real processes before the fix, and passes after it.
+
+**A gap.** A tester (a model) saw by reading that one failed local read ended the replacement until the leader changed. Since a014149 only corruption does, so a lasting I/O error costs an attempt every 10 s.
+`replace_missing_object_after_transient_read_errors` fails without that.
