@@ -58,7 +58,8 @@ pub(crate) fn plan_stream_read(
         Ok(offset) => offset,
         Err(rejection) => return ReadPlan::Ready(Err(rejection)),
     };
-    let needs_renewal = stream.get_visibility() == Visibility::SoftDeleted || stream.needs_renewal(time);
+    let needs_renewal =
+        stream.get_visibility() == Visibility::SoftDeleted || stream.needs_renewal_for_read(time);
     if request.renews_ttl && needs_renewal {
         return ReadPlan::Propose(Command::Renew { name: request.name.clone() });
     }

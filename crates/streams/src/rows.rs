@@ -237,8 +237,18 @@ impl StreamRow {
 
     /// Returns whether less than one `Stream-TTL` remains.
     pub fn needs_renewal(&self, time: GroupTime) -> bool {
+        self.expires_within(time, 100)
+    }
+
+    /// Returns whether less than 107% of `Stream-TTL` remains. A tail or a download continues for 5% of the TTL and
+    /// a round trip before its next renewal, which a crash of its node can prevent.
+    pub fn needs_renewal_for_read(&self, time: GroupTime) -> bool {
+        self.expires_within(time, 107)
+    }
+
+    fn expires_within(&self, time: GroupTime, ttl_percent: u64) -> bool {
         matches!(self.expiry, Expiry::IdleSeconds(seconds)
-            if self.idle_deadline < time.get_timer_bounds().get_latest().saturating_add(seconds.saturating_mul(1000)))
+            if self.idle_deadline < time.get_timer_bounds().get_latest().saturating_add(seconds.saturating_mul(10 * ttl_percent)))
     }
 
     /// Moves the deadline to one `Stream-TTL` plus 10% after `time`, so that most reads need no renewal.

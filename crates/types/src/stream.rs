@@ -111,6 +111,13 @@ pub enum Expiry {
     At(UnixMillis),
 }
 
+impl Expiry {
+    /// Returns the time between the renewals of a tail or a download: 5% of `ttl_seconds`, and at least 50 ms.
+    pub fn compute_renewal_interval_ms(ttl_seconds: u64) -> u64 {
+        ttl_seconds.max(1).saturating_mul(50)
+    }
+}
+
 /// Why a stream was closed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CloseReason {

@@ -239,6 +239,22 @@ fn renew_ttl_at_fence_and_repeated_closure() {
     }
 }
 
+/// The node of a tail or a download can crash just before its next renewal, which is due after 5% of the TTL.
+#[test]
+fn keep_stream_for_one_ttl_after_the_next_renewal_is_due() {
+    for read_delay_percent in [1, 2, 4, 6, 9, 50] {
+        let mut cluster = start_timer(Timer::Ttl);
+        cluster.advance_time(TIMEOUT * read_delay_percent / 100);
+        let Request::Read(mut read) = build_read("stream", false) else { unreachable!() };
+        read.renews_ttl = true;
+        cluster.call_node(1, Request::Read(read));
+        cluster.advance_time(TIMEOUT * 106 / 100);
+        assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry after a read at {read_delay_percent}%");
+        cluster.advance_time(TIMEOUT * 4 / 100 + Duration::from_millis(300));
+        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry after a read at {read_delay_percent}%");
+    }
+}
+
 fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
     let names = vec![build_name(name)];
     cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, is_write, names });

@@ -24,7 +24,7 @@ pub(super) enum FinalRenewal {
 }
 
 impl Tails {
-    /// A read counts until its end, at which the last periodic renewal can be a third of the TTL old.
+    /// A read counts until its end, at which the next periodic renewal can be overdue.
     pub(super) fn request_final_renewal(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         if subscription.reader_slots.is_empty() && matches!(subscription.info.expiry, Expiry::IdleSeconds(_))

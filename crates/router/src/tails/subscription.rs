@@ -18,7 +18,6 @@ const LINGER_TIME: Millis = 2_000;
 /// Bytes stay in a window for one to two of these intervals.
 const SWEEP_INTERVAL: Millis = 2_000;
 const MAX_TIMERS_PER_TICK: usize = 2048;
-const MIN_RENEWAL_INTERVAL: Millis = 100;
 /// The delay between reads of a stream that has expired on this clock, but not yet on a quorum of clocks.
 const EXPIRY_CHECK_INTERVAL: Millis = 1_000;
 pub(super) const NEVER: Millis = Millis::MAX;
@@ -274,12 +273,12 @@ impl Tails {
         }
     }
 
-    /// Schedules the next renewal of `Stream-TTL`, after a third of the TTL, or a read at
+    /// Schedules the next renewal of `Stream-TTL`, after 5% of the TTL, or a read at
     /// `Stream-Expires-At`. That read makes the leader check the deadline, and so ends waiting tails.
     pub(super) fn schedule_renewal(&mut self, requests: &Requests, slot: usize) {
         let delay = match self.subscriptions[slot].info.expiry {
             Expiry::Retention => return,
-            Expiry::IdleSeconds(seconds) => (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL),
+            Expiry::IdleSeconds(seconds) => Expiry::compute_renewal_interval_ms(seconds),
             Expiry::At(deadline) => {
                 deadline.saturating_distance_from(requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
             }

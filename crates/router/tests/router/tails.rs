@@ -227,8 +227,12 @@ fn renew_ttl_while_attached() {
     }
 }
 
-fn open_tails_with_ttl(harness: &mut Harness, tail_count: usize) -> (StreamInfo, Vec<impl Sized + use<>>) {
-    let info = StreamInfo { expiry: Expiry::IdleSeconds(30), ..build_info(1, StreamOffset::ZERO) };
+fn open_tails_with_ttl(
+    harness: &mut Harness,
+    ttl_seconds: u64,
+    tail_count: usize,
+) -> (StreamInfo, Vec<Task<Tail>>) {
+    let info = StreamInfo { expiry: Expiry::IdleSeconds(ttl_seconds), ..build_info(1, StreamOffset::ZERO) };
     let tails = open_tails(harness, "s", &info, tail_count);
     (info, tails)
 }
@@ -237,7 +241,7 @@ fn open_tails_with_ttl(harness: &mut Harness, tail_count: usize) -> (StreamInfo,
 fn renew_ttl_after_the_last_reader_has_left() {
     for has_earlier_renewal in [false, true] {
         let mut harness = Harness::new();
-        let (info, mut tails) = open_tails_with_ttl(&mut harness, 2);
+        let (info, mut tails) = open_tails_with_ttl(&mut harness, 200, 2);
         let build_reply = || build_page(info.clone(), StreamOffset::ZERO, "");
         tails.pop();
         harness.advance_time(if has_earlier_renewal { 10_000 } else { 5_000 });
@@ -255,15 +259,24 @@ fn renew_ttl_after_the_last_reader_has_left() {
     }
 }
 
-/// Expected to fail. See journal/bugs/ttl-ignores-end-of-live-read.md.
 #[test]
-#[should_panic(expected = "a crash now would shorten the TTL")]
 fn renew_ttl_within_its_margin_in_case_of_a_crash() {
     let mut harness = Harness::new();
-    let _tails = open_tails_with_ttl(&mut harness, 1);
+    let _tails = open_tails_with_ttl(&mut harness, 30, 1);
     // A renewal sets the deadline to 110% of the TTL.
     harness.advance_time(3_100);
     assert!(!harness.take_requests().is_empty(), "a crash now would shorten the TTL");
+}
+
+/// Expected to fail. See journal/bugs/ttl-shortened-by-crash-during-read.md.
+#[test]
+#[should_panic(expected = "the tail outlasts its last renewal")]
+fn end_tail_within_the_ttl_margin_while_cut_off() {
+    let mut harness = Harness::new();
+    let (_, mut tails) = open_tails_with_ttl(&mut harness, 5, 1);
+    harness.responsive_nodes.clear();
+    harness.advance_time(500);
+    assert!(tails[0].poll_item().is_some(), "the tail outlasts its last renewal by 10% of the TTL");
 }
 
 #[test]

@@ -214,11 +214,11 @@ fn bound_the_outcomes_of_a_session_whose_low_water_does_not_advance() {
 }
 
 #[test]
-fn renew_ttl_only_when_less_than_one_ttl_remains() {
+fn renew_ttl_only_when_less_than_107_percent_remains() {
     let mut replica = create_replica_with_stream("a", Expiry::IdleSeconds(10));
     let request = ReadRequest { renews_ttl: true, ..build_read("a", ReadStart::Tail, 0) };
     let renew = Command::Renew { name: parse_name("a") };
-    replica.time.wall.earliest += 1000;
+    replica.time.wall.earliest += 300;
     assert!(matches!(replica.read_page(&request), ReadPlan::Ready(Ok(_))));
     replica.time.wall.earliest += 1;
     assert_eq!(replica.read_page(&request), ReadPlan::Propose(renew.clone()));
