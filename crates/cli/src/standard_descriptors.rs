@@ -1,10 +1,12 @@
-//! Detects standard input and output that were closed when the process started.
+//! Detects standard input and output that were closed when the process started, or have the wrong access mode.
 //!
-//! Before `main`, the Rust runtime replaces them with `/dev/null`, which discards output and ends input
-//! without an error.
+//! Before `main`, the Rust runtime replaces closed ones with `/dev/null`, which discards output and ends input
+//! without an error. The standard library treats `EBADF` in the same way.
 
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::fs::OFlags;
 
 /// Indexed by file descriptor.
 static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
@@ -28,10 +30,25 @@ fn require_open_descriptor(descriptor: RawFd, name: &str) -> anyhow::Result<()> 
     Ok(())
 }
 
+fn allows_access_mode(descriptor: impl AsFd, required_mode: OFlags) -> anyhow::Result<bool> {
+    let mode = rustix::fs::fcntl_getfl(descriptor)? & OFlags::RWMODE;
+    Ok(mode == required_mode || mode == OFlags::RDWR)
+}
+
 pub fn require_open_input() -> anyhow::Result<()> {
-    require_open_descriptor(0, "input")
+    require_open_descriptor(0, "input")?;
+    anyhow::ensure!(
+        allows_access_mode(std::io::stdin(), OFlags::RDONLY)?,
+        "standard input is not open for reading"
+    );
+    Ok(())
 }
 
 pub fn require_open_output() -> anyhow::Result<()> {
-    require_open_descriptor(1, "output")
+    require_open_descriptor(1, "output")?;
+    anyhow::ensure!(
+        allows_access_mode(std::io::stdout(), OFlags::WRONLY)?,
+        "standard output is not open for writing"
+    );
+    Ok(())
 }

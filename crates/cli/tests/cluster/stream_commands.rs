@@ -168,6 +168,9 @@ fn refuse_closed_standard_input_and_output() {
         ("read chat >&-", "standard output is closed"),
         ("list >&-", "standard output is closed"),
         ("append chat --close <&-", "standard input is closed"),
+        ("cluster recover --export >&-", "standard output is closed"),
+        ("read chat 1</dev/null", "standard output is not open for writing"),
+        ("append chat --close 0>/dev/null", "standard input is not open for reading"),
     ] {
         let mut command = Command::new("sh");
         command

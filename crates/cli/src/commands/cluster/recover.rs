@@ -69,6 +69,7 @@ impl ClusterClient {
 
     /// Prints each saved operation once, although the objects of one group can overlap.
     pub(super) fn export_unconfirmed(&self) -> anyhow::Result<()> {
+        crate::standard_descriptors::require_open_output()?;
         let get_body = |suffix: &str| {
             let url = format!("{}/recover/unconfirmed{suffix}", self.base_url);
             read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))
