@@ -9,7 +9,7 @@ import {
   type ResponseHistory,
   ResponseReplay,
 } from "./ai-sdk-replay.js";
-import { RetryTimeoutError } from "./errors.js";
+import { isAbsentStream, RetryTimeoutError } from "./errors.js";
 import type { StreamMetadata } from "./metadata.js";
 import type { Chunk } from "./reader.js";
 import { createDeferred, raceWithSignal, sleep } from "./signals.js";
@@ -357,9 +357,9 @@ export class ResponseRead implements ChatView {
       try {
         yield* read.#generateChunks();
       } catch (error) {
-        // A cancelled or ignored predecessor does not end this read.
-        if (abortSignal.aborted || !(error instanceof DOMException && error.name === "AbortError"))
-          throw error;
+        // A cancelled, ignored or deleted predecessor does not end this read.
+        const isAbort = error instanceof DOMException && error.name === "AbortError";
+        if (abortSignal.aborted || !(isAbort || isAbsentStream(error))) throw error;
       }
       this.#previousMessageId = read.#replay.messageId ?? read.#previousMessageId;
     }

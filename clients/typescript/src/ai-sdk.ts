@@ -51,7 +51,10 @@ interface ChatState {
   sendRequest?: Promise<ChatResponse>;
   /** Whether `sendRequest` is unanswered or has failed. */
   isSendUnanswered?: boolean;
-  /** Whether the last request to a route is unanswered or has failed, so that `response` may be stale. */
+  /**
+   * Whether the last request to a route is unanswered or has failed, so that `response` may be stale. It is
+   * `undefined` before the first send or resumption.
+   */
   isResponseUnknown?: boolean;
   /** The options of `sendRequest`. Except in React, the SDK keeps updating their `messages` in place. */
   sendOptions?: { messages: readonly UIMessage[] };
@@ -271,6 +274,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
    */
   async cancelResponse(chatId: string): Promise<void> {
     const chat = this.#getChat(chatId);
+    if (chat.isResponseUnknown === undefined) return this.#cancelBeforeFirstRequest(chat, chatId);
     // The response to a message that is sent after this call must continue.
     const { sendRequest, isSendUnanswered, isResponseUnknown, response: lastResponse } = chat;
     const sentResponse = isSendUnanswered ? await sendRequest?.catch(() => undefined) : undefined;
@@ -279,14 +283,30 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     if (sentResponse || !isResponseUnknown) return;
     const findActiveResponse = async () => {
       const response = chat.sendRequest === sendRequest && (await this.#findResponse(chat, { chatId }));
-      if (response !== undefined && chat.sendRequest !== sendRequest)
-        throw new Error(`a later message was sent before ${this.api} named the response to cancel`);
+      if (response !== undefined && chat.sendRequest !== sendRequest) throw this.#buildLaterMessageError();
       return response;
     };
     const response = await findActiveResponse().catch((error) => {
       if (closure?.closeReason !== "cancelled") throw error;
     });
     if (response && response !== knownResponse) await closeResponse(response);
+  }
+
+  /** Leaves `chat` unchanged, because a send or a resumption may start during the lookup. */
+  async #cancelBeforeFirstRequest(chat: ChatState, chatId: string): Promise<void> {
+    const body = await super.reconnectToStream({ chatId });
+    if (!body) return;
+    const response = await this.#parseAnswer(body);
+    if (chat.sendRequest) {
+      const sentResponse = await chat.sendRequest.catch(() => undefined);
+      if (sentResponse?.stream.name !== response.stream.name) throw this.#buildLaterMessageError();
+    } else {
+      await closeResponse(response);
+    }
+  }
+
+  #buildLaterMessageError(): Error {
+    return new Error(`a later message was sent before ${this.api} named the response to cancel`);
   }
 
   /** Passes the body through the base class unparsed, for `#parseAnswer`. */

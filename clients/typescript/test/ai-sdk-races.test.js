@@ -666,6 +666,38 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  await context.test("the deletion of the unread response does not fail a later one", async () => {
+    const { chat, streams, resumption } = await resumeLaterResponse();
+    await waitUntil("the resumption shows text", () => chat.getResponseText().startsWith("One.Two."));
+    await Promise.all([resumption, streams[0].delete()]);
+    assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two.Three."]);
+  });
+
+  await context.test("cancelResponse of a new transport closes the chat's active response", async () => {
+    const { chat, completion, streams, createChat } = await startChat(buildText("One."));
+    await waitForText(chat, "One.");
+    await createChat().transport.cancelResponse(chat.id);
+    assert.equal((await streams[0].close()).closeReason, "cancelled");
+    await completion;
+  });
+
+  await context.test("cancelResponse of a new transport keeps the response to a later message", async () => {
+    const routes = Object.assign(createEchoRoutes([200]), { keepsStreamsOpen: true });
+    const chat = routes.createChat();
+    const [{ fetch: answerRoute }, lookupGate] = [chat.transport, createGate()];
+    chat.transport.fetch = async (url, request) => {
+      if (request.method !== "POST") await lookupGate;
+      return answerRoute(url, request);
+    };
+    const cancellation = chat.transport.cancelResponse(chat.id);
+    const completion = chat.sendMessage({ text: "a" });
+    await waitForText(chat, "Re: a");
+    lookupGate.resolve();
+    await cancellation;
+    assert.equal((await routes.streams[0].close()).closeReason, "completed");
+    await completion;
+  });
+
   await context.test("a resumption of a later step repeats no part of the unread one", async () => {
     const parts = ["One.", "Two."].map((text) => ({ type: "text", text }));
     const { chat, producer, resumption } = await resumeLaterResponse(({ lastMessage }) =>
