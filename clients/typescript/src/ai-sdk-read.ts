@@ -147,6 +147,7 @@ export class ResponseRead implements ChatView {
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     addReadSignal(response, this.#signal);
+    if (response.fallbackResponse) addReadSignal(response.fallbackResponse, this.#signal);
     const mayReplaceRead = response.initialRead ?? response.fallbackResponse?.initialRead;
     if (isResumption && (mayReplaceRead || !(getMessages && abortSignal)))
       this.#search = search ?? new ChatSearch(chatId, "submitted");
@@ -339,8 +340,12 @@ export class ResponseRead implements ChatView {
     for await (const { data, closeReason } of readUntilIdle(stream, signal)) {
       if (data.length === 0 && !closeReason) continue;
       if (this.#acceptResponse(data)) break;
-      return (await fetchResponseMetadata(fallbackResponse, signal)) && fallbackResponse;
+      const metadata = await fetchResponseMetadata(fallbackResponse, signal);
+      // If the read of its send has ended meanwhile, a replay would repeat the SDK's automatic request.
+      if (!fallbackResponse.readSignals.has(this.#signal)) throw buildAbortError();
+      return metadata && fallbackResponse;
     }
+    fallbackResponse.readSignals.delete(this.#signal);
     this.response.fallbackResponse = undefined;
     return undefined;
   }

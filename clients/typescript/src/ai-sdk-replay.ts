@@ -21,8 +21,9 @@ export const CONTINUATION_TYPE = "data-tailwater-continuation";
 
 export interface MessageVersion {
   id: string;
-  /** Covers the text, the file names and the types of other parts. */
   textHash: number;
+  /** Absent if no file has a name. */
+  fileNameHash?: number;
   /** Covers the URLs of files and the values of data parts, which a database may change. */
   attachmentHash: number;
 }

@@ -30,11 +30,22 @@ function hashValues(values: unknown[]): number {
 export function computeVersion(message: UIMessage | undefined): MessageVersion | undefined {
   if (!message?.id) return undefined;
   const { id, parts = [] } = message;
-  const texts = parts.map((part) =>
-    part.type === "text" ? part.text : part.type === "file" ? part.filename : part.type,
-  );
+  const text = parts.map((part) => (part.type === "text" ? part.text : "")).join("");
+  const fileNames = parts.flatMap((part) => (part.type === "file" && part.filename) || []);
   const attachments = parts.map((part) => (part.type === "file" ? part.url : "data" in part && part.data));
-  return { id, textHash: hashValues(texts), attachmentHash: hashValues(attachments) };
+  return {
+    id,
+    textHash: hashValues([text]),
+    ...(fileNames.length > 0 && { fileNameHash: hashValues(fileNames) }),
+    attachmentHash: hashValues(attachments),
+  };
+}
+
+/** An application may save a message without its files or their names. */
+function hasSameContent(first: MessageVersion | undefined, second: MessageVersion | undefined): boolean {
+  if (first?.textHash !== second?.textHash) return false;
+  const [firstHash, secondHash] = [first?.fileNameHash, second?.fileNameHash];
+  return firstHash === undefined || secondHash === undefined || firstHash === secondHash;
 }
 
 /** The requests of one chat. */
@@ -81,18 +92,14 @@ export class RequestHistory {
     // Another device's response is not the answer to a message that still lacks one.
     if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
     const chatVersion = computeVersion(messages.find(({ id }) => id === userMessage?.id));
-    if (chatVersion && chatVersion.textHash !== userMessage?.textHash) return true;
+    if (chatVersion && !hasSameContent(chatVersion, userMessage)) return true;
     const lastRequest = this.#lastRequest;
     const [sentVersion, lastVersion] = [
       lastRequest?.userMessage,
       computeVersion(findLastUserMessage(messages)),
     ];
     // The application may have loaded the later messages or the edit of another device.
-    if (
-      !lastRequest ||
-      sentVersion?.id !== lastVersion?.id ||
-      sentVersion?.textHash !== lastVersion?.textHash
-    )
+    if (!lastRequest || sentVersion?.id !== lastVersion?.id || !hasSameContent(sentVersion, lastVersion))
       return false;
     const isAnswered = !this.#unansweredRequests.has(lastRequest);
     // All steps of a message have the same `answeredId`.

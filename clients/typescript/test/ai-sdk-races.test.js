@@ -395,6 +395,22 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  for (const [description, savedFields, expectedCount] of [
+    ["no file", undefined, 2],
+    ["an unnamed file", {}, 2],
+    ["another file", { filename: "b.png" }, 1],
+  ]) {
+    await context.test(`a resumption compares a question that is saved with ${description}`, async () => {
+      const routes = createEchoRoutes([200]);
+      const [sender, file] = [routes.createChat(), { type: "file", mediaType: "image/png", url: "data:,a" }];
+      await sender.sendMessage({ text: "a", files: [{ ...file, filename: "a.png" }] });
+      const parts = [...(savedFields ? [{ ...file, ...savedFields }] : []), { type: "text", text: "a" }];
+      const chat = routes.createChat([{ ...sender.messages[0], parts }]);
+      await chat.resumeStream();
+      assert.equal(chat.messages.length, expectedCount);
+    });
+  }
+
   await context.test("a reload after a failed edit resumes no earlier answer", async () => {
     const routes = createEchoRoutes([200, 429]);
     const chat = routes.createChat();
@@ -542,7 +558,41 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  await context.test("an ignored response replays none that has ended during its check", async () => {
+    const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
+    const readGate = createGate();
+    const nodeFetch = async (url, request) => {
+      if (`${url}`.includes(routes.streams[0].name)) await readGate;
+      return fetch(url, request);
+    };
+    const client = new Client({ endpoints, fetch: nodeFetch });
+    const transport = new TailwaterChatTransport({ client, fetch: routes.createChat().transport.fetch });
+    const sendAutomaticallyWhen = context.mock.fn(() => false);
+    const chat = createMemoryChat(sdk, { transport, sendAutomaticallyWhen });
+    await chat.sendMessage({ text: "a" });
+    const completion = chat.regenerate();
+    await waitForText(chat, "Re: a");
+    const { resumption } = await startResumption(chat);
+    sendAutomaticallyWhen.mock.resetCalls();
+    await Promise.all([routes.streams[1].close(), completion]);
+    readGate.resolve();
+    await resumption;
+    assert.deepEqual([chat.getResponseText(), sendAutomaticallyWhen.mock.callCount()], ["Re: a", 1]);
+  });
+
   if (process.env.AI_SDK_ALIAS === "ai-7") {
+    const todo = "journal/bugs/second-resumption-pauses-queue.md";
+    await context.test("a queued message follows two resumptions", { todo }, async () => {
+      const { chat, completion, producer } = await startChat(buildText("One."), { experimental_queue: true });
+      await waitForText(chat, "One.");
+      await chat.sendMessage({ text: "b" });
+      await startReplay(chat);
+      const { resumption } = await startResumption(chat);
+      await Promise.all([producer.close(), resumption, completion]);
+      await new Promise(setImmediate);
+      assert.equal(chat.experimental_queuedMessages.length, 0);
+    });
+
     await context.test("a resumption keeps the output of an automatically approved tool", async () => {
       const { chat, producer } = await startChat([
         ...START_CHUNKS,
