@@ -12,6 +12,6 @@
 
 **Cost.** If a route changes a file's URL, the lost answer to an edit is not resumed.
 
-**Still open.** After a reload, only the first hash is compared. Saved messages often have other URLs than their request, so the second would refuse right answers. The case `isReloaded = true` is expected to fail.
+**Still open.** After a reload, only the text is compared, and the file names if both versions have any. Saved messages often have other URLs than their request, so the second hash would refuse right answers. The case `isReloaded = true` is expected to fail.
 
 **Test.** "a resumption shows no answer to a replaced file" in `clients/typescript/test/ai-sdk-races.test.js` fails without the fix.
