@@ -41,6 +41,8 @@ pub(crate) enum ProbeResult {
     /// The peer reaches the store, but the sender's failed GET fails there too.
     RangeUnreadable,
     Succeeded,
+    /// Only the peer's HEAD fails, so it can still upload.
+    HeadFailed,
 }
 
 /// Probes this node's access to the object store.
@@ -72,9 +74,11 @@ impl StoreMonitor {
             let has_failed = failure_count != checked_failure_count
                 || shared.tiering.get_failed_put_bytes() > 0
                 || shared.tiering.has_failed_get();
-            if (self.binding.is_catalog_verified() && !has_failed) || self.probe_store().await {
+            let needs_probe = !self.binding.is_catalog_verified() || has_failed;
+            let can_transfer = !needs_probe || self.probe_store().await;
+            if !needs_probe || (can_transfer && shared.tiering.probe_head(OWN_PROBE_TIMEOUT).await) {
                 (checked_failure_count, failed_probe_count) = (failure_count, 0);
-            } else if self.probe_store_on_peers().await {
+            } else if self.probe_store_on_peers(can_transfer).await {
                 failed_probe_count = MIN_FAILED_PROBE_COUNT.min(failed_probe_count + 1);
             } else if failed_probe_count < MIN_FAILED_PROBE_COUNT {
                 failed_probe_count = 0;
@@ -105,7 +109,6 @@ impl StoreMonitor {
         let catalog_timeout =
             if self.binding.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
         if self.binding.read_catalog(catalog_timeout).await != Some(true)
-            || !shared.tiering.probe_head(catalog_timeout).await
             || !shared.tiering.probe_download(OWN_PROBE_TIMEOUT).await
         {
             return false;
@@ -129,12 +132,9 @@ impl StoreMonitor {
             tiering.probe_range(range, PEER_RANGE_TIMEOUT).await
         };
         let probe = async {
-            let (has_catalog, answers_head, is_range_readable) = futures::join!(
-                self.binding.read_catalog(PEER_RANGE_TIMEOUT),
-                tiering.probe_head(PEER_RANGE_TIMEOUT),
-                probe_range
-            );
-            if has_catalog != Some(true) || !answers_head {
+            let (has_catalog, is_range_readable) =
+                futures::join!(self.binding.read_catalog(PEER_RANGE_TIMEOUT), probe_range);
+            if has_catalog != Some(true) {
                 ProbeResult::Failed
             } else if !is_range_readable {
                 ProbeResult::RangeUnreadable
@@ -144,7 +144,10 @@ impl StoreMonitor {
                 ProbeResult::Failed
             }
         };
-        timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(ProbeResult::Failed)
+        match futures::join!(timeout(PEER_PROBE_TIMEOUT, probe), tiering.probe_head(PEER_PROBE_TIMEOUT)) {
+            (Ok(ProbeResult::Succeeded), false) => ProbeResult::HeadFailed,
+            (result, _) => result.unwrap_or(ProbeResult::Failed),
+        }
     }
 
     /// Answers [`ControlRequest::FindObject`].
@@ -155,6 +158,9 @@ impl StoreMonitor {
     ) -> Option<bool> {
         let result =
             timeout(PEER_PROBE_TIMEOUT, self.shared.tiering.find_object(group, object)).await.ok()?;
+        if result == Some(false) {
+            self.shared.tiering.report_missing_object(group, object);
+        }
         result.filter(|_| self.binding.is_catalog_verified())
     }
 
@@ -195,7 +201,8 @@ impl StoreMonitor {
 
     /// Returns whether any of a few random peers reaches the store. If none does and the failed GET also fails on
     /// one of them, its cause is the object and not this node.
-    async fn probe_store_on_peers(&self) -> bool {
+    /// `requires_head` is set if only this node's HEAD has failed.
+    async fn probe_store_on_peers(&self, requires_head: bool) -> bool {
         let mut addresses = self.node.addresses.list_peer_addresses(self.node.config.node_id);
         let first_index = self.node.generate_random_number() as usize % addresses.len().max(1);
         addresses.rotate_left(first_index);
@@ -204,7 +211,9 @@ impl StoreMonitor {
         let results =
             self.node.call_nodes(&addresses, &ControlRequest::ProbeStore(failed_range.clone())).await;
         let results: Vec<ProbeResult> = results.into_iter().flatten().collect();
-        if results.contains(&ProbeResult::Succeeded) {
+        if results.contains(&ProbeResult::Succeeded)
+            || (!requires_head && results.contains(&ProbeResult::HeadFailed))
+        {
             return true;
         }
         if let Some(range) = failed_range.filter(|_| results.contains(&ProbeResult::RangeUnreadable)) {

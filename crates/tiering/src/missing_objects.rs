@@ -1,7 +1,7 @@
 //! Uploads a committed object again if the bucket lacks it and the leader still has its segments. Reports the others.
 //! The maintenance replaces one that its segments do not reproduce, such as a merge, or whose key may not be used.
 //!
-//! Candidates come from cold reads, from confirmations, and from a sample of the newest objects in each run and
+//! Candidates come from cold reads, from any voter's confirmations, and from a sample of the newest objects in each run and
 //! after each rollback, which an outdated copy of the bucket lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,6 +92,11 @@ impl TieringContext {
     /// Returns how many objects of the led groups are known to be missing from the bucket.
     pub fn count_missing_objects(&self) -> usize {
         self.missing_objects.0.lock().values().filter(|(_, state)| *state != ObjectState::Candidate).count()
+    }
+
+    /// Has this node verify and repair `object` if it leads `group`. The peer that has missed it may have its segments.
+    pub fn report_missing_object(&self, group: GroupId, object: ObjectDescriptor) {
+        self.missing_objects.add_candidate(group, object);
     }
 
     /// Returns an object of `manifest` that the bucket lacks.

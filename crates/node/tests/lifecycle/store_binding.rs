@@ -234,6 +234,22 @@ fn yield_leadership_while_only_own_heads_fail() {
 }
 
 #[test]
+fn yield_leadership_without_store_beside_peers_whose_heads_fail() {
+    run_test(async |mut launcher| {
+        let objects = InMemory::clone(&launcher.object_store);
+        let stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, objects.clone()));
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        sleep(Duration::from_secs(10)).await;
+        stores.iter().for_each(|store| store.state.lock().failed_head_path = Some(""));
+        stores[2].state.lock().is_down = true;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_led_groups(&processes[2]).await, 0);
+    });
+}
+
+#[test]
 fn refuse_to_initialize_unless_majority_reads_the_catalog() {
     for (is_forbidden, expected_cause) in
         [(true, "injected 403"), (false, "the nodes [2, 3] use another bucket")]

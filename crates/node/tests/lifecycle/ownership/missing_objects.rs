@@ -100,17 +100,39 @@ fn repair_missing_object_after_all_replicas_have_moved_during_rollback() {
     });
 }
 
+/// Returns a cluster with two objects in each group, of whose segments node 3 has none.
+async fn create_cluster_with_new_disk(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    launcher.hot_retention = Duration::from_secs(600);
+    let (mut machines, mut processes) = launcher.create_cluster().await;
+    for indexes in [0..40, 40..80] {
+        create_streams(&processes[0], indexes).await;
+        sleep(REPAIR_DELAY).await;
+    }
+    processes.pop();
+    machines[2] = Machine::default();
+    processes.push(launcher.start_node(3, &machines[2]).unwrap());
+    sleep(2 * REPAIR_DELAY).await;
+    (machines, processes)
+}
+
+#[test]
+fn repair_older_objects_that_only_followers_miss() {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_cluster_with_new_disk(&mut launcher).await;
+        let object_count = copy_objects(&launcher, 0).await.len();
+        for path in copy_objects(&launcher, 0).await.keys() {
+            launcher.object_store.delete(path).await.unwrap();
+        }
+        let _processes = launcher.start_nodes(&machines);
+        sleep(3 * REPAIR_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), object_count);
+    });
+}
+
 #[test]
 fn repair_missing_object_on_followers_of_leader_with_new_disk() {
     run_test(async |mut launcher| {
-        launcher.hot_retention = Duration::from_secs(600);
-        let (mut machines, mut processes) = launcher.create_cluster().await;
-        create_streams(&processes[0], 0..40).await;
-        sleep(REPAIR_DELAY).await;
-        processes.pop();
-        machines[2] = Machine::default();
-        processes.push(launcher.start_node(3, &machines[2]).unwrap());
-        sleep(2 * REPAIR_DELAY).await;
+        let (_machines, processes) = create_cluster_with_new_disk(&mut launcher).await;
         let objects = copy_objects(&launcher, 0).await;
         let led_groups =
             processes[2].node.list_group_statuses().await.into_iter().filter(|status| status.is_available);
