@@ -11,3 +11,6 @@
 **Cost.** One more request for each probe.
 
 **Test.** `yield_leadership_while_only_own_heads_fail` in `crates/node/tests/lifecycle/store_binding.rs` fails without the fix. The tester's script passes.
+
+**A regression.** A tester (a model) showed that if HEADs failed on all nodes, one that lost the whole store kept its groups. Since a42f72a, a peer's failed HEAD counts only if the asking node has no other failure.
+`yield_leadership_without_store_beside_peers_whose_heads_fail` fails without that, and both scripts pass.

@@ -11,3 +11,6 @@
 **Cost.** A new control request. Two followers can upload the same object. They repair no merge, and nothing during the takeover delay, because a new key needs the leader's commit.
 
 **Test.** `repair_missing_object_on_followers_of_leader_with_new_disk` in `crates/node/tests/lifecycle/ownership/missing_objects.rs` fails without the fix. The tester's script passes.
+
+**Only the newest object was repaired.** A tester (a model) showed that such a leader never looked for the older ones, so 6 of 24 stayed missing and unreported. Since a42f72a, an object for which a follower's confirmation asks
+is a candidate of the leader too. `repair_older_objects_that_only_followers_miss` fails without that, and the script passes.
