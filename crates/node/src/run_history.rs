@@ -55,6 +55,9 @@ const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const CONCURRENT_REPLACEMENT_COUNT: usize = 64;
+/// A stop sends another PUT after each such delay, in case the earlier ones are never answered.
+const LAST_PUBLICATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const LAST_PUBLICATION_CONCURRENCY: u32 = 4;
 
 /// What the data directory records about its earlier runs.
 pub(crate) struct RunHistory {
@@ -527,7 +530,13 @@ impl PositionPublisher {
         {
             let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
-            retry_request(|| self.position_records.put_own_position(position, branch_id)).await;
+            let attempts = (0..LAST_PUBLICATION_CONCURRENCY).map(|index| {
+                Box::pin(async move {
+                    sleep(LAST_PUBLICATION_HEDGE_DELAY * index).await;
+                    retry_request(|| self.position_records.put_own_position(position, branch_id)).await
+                })
+            });
+            futures::future::select_all(attempts).await;
         }
     }
 

@@ -65,6 +65,9 @@ pub struct ClusterStatus {
     pub map_version: u64,
     /// The leader of the metadata group.
     pub coordinator: Option<u32>,
+    /// Its term, which changes with each election.
+    #[serde(default)]
+    pub coordinator_term: Option<u64>,
     /// Number of groups.
     pub groups_total: usize,
     /// Groups that a reachable node leads.
@@ -264,7 +267,8 @@ impl StatusCollector {
         let mut leaders: BTreeMap<GroupId, (NodeId, &GroupReport)> =
             claims.into_iter().map(|(node, report)| (report.group, (node, report))).collect();
         let metadata_group = map.get_metadata_group();
-        let coordinator = leaders.remove(&metadata_group).map(|(node, _)| node.0);
+        let (coordinator, coordinator_term) =
+            leaders.remove(&metadata_group).map(|(node, report)| (node.0, report.term.0)).unzip();
         let (waiting_groups, leaders): (BTreeMap<_, _>, BTreeMap<_, _>) =
             leaders.into_iter().partition(|(_, (node, _))| reports[node].usage.awaits_permit);
         let is_under_replicated = |report: &GroupReport| {
@@ -324,6 +328,7 @@ impl StatusCollector {
             cluster_id: Some(self.cluster.descriptor.cluster_id.to_string()),
             map_version: map.version,
             coordinator,
+            coordinator_term,
             groups_total: stream_groups.len(),
             groups_available: leaders.len(),
             groups_unavailable: unavailable_ids.len(),

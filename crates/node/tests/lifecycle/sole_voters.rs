@@ -202,9 +202,19 @@ fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
     });
 }
 
-/// The store refuses every position for the first half second of the stop. No witness outlives it.
 #[test]
 fn lead_no_group_on_backup_after_store_error_at_clean_stop() {
+    check_backup_after_store_fault_at_clean_stop(false);
+}
+
+#[test]
+fn lead_no_group_on_backup_after_unanswered_put_at_clean_stop() {
+    check_backup_after_store_fault_at_clean_stop(true);
+}
+
+/// The store refuses every position for the first half second of the stop, and with `stalls_retry` never answers
+/// one retry. No witness outlives the stop.
+fn check_backup_after_store_fault_at_clean_stop(stalls_retry: bool) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
@@ -212,7 +222,10 @@ fn lead_no_group_on_backup_after_store_error_at_clean_stop() {
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         store.state.lock().max_put_bytes = Some(0);
         let end_errors = async {
-            sleep(Duration::from_millis(500)).await;
+            sleep(Duration::from_millis(100)).await;
+            store.state.lock().is_stalled = stalls_retry;
+            sleep(Duration::from_millis(400)).await;
+            store.state.lock().is_stalled = false;
             store.state.lock().max_put_bytes = None;
         };
         futures::join!(processes[index].node.record_clean_stop(launcher.store_url, None), end_errors);

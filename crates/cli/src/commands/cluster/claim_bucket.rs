@@ -13,11 +13,15 @@ use crate::progress::Progress;
 /// Covers the challenge of the other copy, which a slow store extends.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
+fn get_leadership(status: &ClusterStatus) -> Option<(u32, Option<u64>)> {
+    Some((status.coordinator?, status.coordinator_term))
+}
+
 /// A cluster that was the owner at the time of `earlier` stays so during the claim. A later coordinator may announce
 /// the ownership of an incomplete claim.
 fn has_claim_succeeded(earlier: &ClusterStatus, status: &ClusterStatus) -> bool {
     status.bucket_ownership == Some(Ownership::Owner)
-        && ((earlier.coordinator == status.coordinator
+        && ((get_leadership(earlier) == get_leadership(status)
             && earlier.bucket_ownership.is_some_and(|ownership| ownership != Ownership::Owner))
             || (status.last_claim.is_some() && status.last_claim != earlier.last_claim))
 }
@@ -32,8 +36,8 @@ impl ClusterClient {
             if status_at_claim.as_ref().is_some_and(|earlier| has_claim_succeeded(earlier, &status)) {
                 return Ok(status);
             }
-            // Only the coordinator's memory holds a claim.
-            if status.coordinator.is_some() && status.coordinator != coordinator {
+            // Only the coordinator's memory holds a claim, for one term.
+            if status.coordinator.is_some() && get_leadership(&status) != coordinator {
                 let request =
                     self.agent.post(&url).config().timeout_global(Some(BULK_REQUEST_TIMEOUT)).build();
                 let (body, request_time) =
@@ -45,7 +49,7 @@ impl ClusterClient {
                 last_result = read_body(result).map(drop).with_context(|| format!("POST {url} failed"));
                 match last_result {
                     Ok(()) => {
-                        coordinator = status.coordinator;
+                        coordinator = get_leadership(&status);
                         status_at_claim.get_or_insert(status);
                         // The claim starts after the listing of the objects.
                         start_time += request_time.elapsed();
@@ -62,5 +66,24 @@ impl ClusterClient {
             "the bucket was not claimed: another copy of the cluster is running, release 0.1 has uploaded \
              in the last 10 flush intervals, the object store is unreachable, or there is no coordinator"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_new_last_claim_after_reelection_of_coordinator() {
+        let build_status = |term, ownership| ClusterStatus {
+            coordinator: Some(1),
+            coordinator_term: Some(term),
+            bucket_ownership: Some(ownership),
+            ..ClusterStatus::default()
+        };
+        let (earlier, mut status) = (build_status(2, Ownership::Waiting), build_status(3, Ownership::Owner));
+        assert!(!has_claim_succeeded(&earlier, &status));
+        status.last_claim = Some("heartbeat".into());
+        assert!(has_claim_succeeded(&earlier, &status));
     }
 }
