@@ -1,8 +1,8 @@
 //! The idempotent producer.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use http::Method;
@@ -76,8 +76,8 @@ struct AppendSender {
     stream: Stream,
     id: String,
     progress: watch::Sender<Progress>,
-    /// Fails every append. See [`Stream::detect_stale_read`].
-    follows_stale_read: AtomicBool,
+    /// The result of [`Stream::detect_stale_read`] before the first append. If true, it fails every append.
+    follows_stale_read: OnceLock<bool>,
 }
 
 #[derive(Debug, Clone)]
@@ -97,16 +97,17 @@ fn generate_producer_id() -> String {
 impl AppendSender {
     fn new(stream: Stream, id: String, incarnation: Option<Incarnation>) -> Arc<Self> {
         let progress = watch::Sender::new(Progress { incarnation, stored_count: 0, cancellation_count: 0 });
-        Arc::new(Self { stream, id, progress, follows_stale_read: false.into() })
+        Arc::new(Self { stream, id, progress, follows_stale_read: OnceLock::new() })
     }
 
     async fn reject_stale_read(&self) -> Result<(), ClientError> {
-        if !self.follows_stale_read.load(Ordering::SeqCst)
-            && !self.stream.detect_stale_read().await.map_err(ClientError::clear_unknown_outcome)?
-        {
+        let is_stale = match self.follows_stale_read.get() {
+            Some(&is_stale) => is_stale,
+            None => self.stream.detect_stale_read().await.map_err(ClientError::clear_unknown_outcome)?,
+        };
+        if !self.follows_stale_read.get_or_init(|| is_stale) {
             return Ok(());
         }
-        self.follows_stale_read.store(true, Ordering::SeqCst);
         let detail = "a failed producer's append may have been stored after the last read; read again, and use a new producer";
         Err(ClientError::Rejected { status: 409, code: "stale_read".to_owned(), detail: detail.to_owned() })
     }
@@ -408,7 +409,11 @@ impl Producer {
             self.sender.record_stored_append(*sequence);
             return Ok(end);
         }
-        self.sender = AppendSender::new(stream, generate_producer_id(), Some(incarnation));
+        let sender = AppendSender::new(stream, generate_producer_id(), Some(incarnation));
+        if let Some(&is_stale) = self.sender.follows_stale_read.get() {
+            sender.follows_stale_read.get_or_init(|| is_stale);
+        }
+        self.sender = sender;
         self.next_sequence = 0;
         for mut append in std::mem::take(&mut self.pending) {
             append.abort_task();

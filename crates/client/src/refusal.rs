@@ -30,6 +30,7 @@ pub(crate) struct RefusedAppend {
     precedes_read: AtomicBool,
     is_copy_stored: AtomicBool,
     is_fence_started: AtomicBool,
+    is_fence_completed: AtomicBool,
 }
 
 impl RefusedAppend {
@@ -41,6 +42,7 @@ impl RefusedAppend {
             precedes_read: false.into(),
             is_copy_stored: false.into(),
             is_fence_started: false.into(),
+            is_fence_completed: false.into(),
         });
         REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
         append
@@ -62,6 +64,7 @@ impl RefusedAppend {
 
     /// Records a completed fence of the producer.
     pub fn record_fence(&self) {
+        self.is_fence_completed.store(true, Ordering::SeqCst);
         self.remove_unless(&self.precedes_read);
     }
 
@@ -96,11 +99,11 @@ impl Stream {
         }
     }
 
-    /// Tries to fence the random IDs whose refused appends no read has followed. After a failure, the read
+    /// Tries to fence the random IDs that have refused appends and no fence yet. After a failure, the read
     /// proceeds, and [`Self::detect_stale_read`] applies.
     pub(crate) async fn fence_refused_appends(&self) {
         for append in list_refused_appends(&self.name) {
-            if !append.has_random_id || append.precedes_read.load(Ordering::SeqCst) {
+            if !append.has_random_id || append.is_fence_completed.load(Ordering::SeqCst) {
                 continue;
             }
             let send_fence = async {

@@ -370,6 +370,44 @@ fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
     });
 }
 
+/// Returns a producer with a random ID and the copy of its refused append, after a read whose fence has failed.
+async fn skip_refusal_fence(proxy: &RecordingProxy, stream: &Stream) -> (Producer, RecordedRequest) {
+    create_stream(stream, "one ").await;
+    let mut producer = stream.open_producer().await.unwrap();
+    let late_append = refuse_copy(proxy, &mut producer, NO_LEADER).await;
+    proxy.refuses_fences.store(true, Ordering::SeqCst);
+    stream.get_metadata().await.unwrap();
+    proxy.refuses_fences.store(false, Ordering::SeqCst);
+    (producer, late_append)
+}
+
+#[test]
+fn repeat_a_failed_fence_at_the_next_read() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "second-read");
+        let (_producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
+        stream.get_metadata().await.unwrap();
+        late_append.send_to_node();
+        assert_eq!(proxy.read_stream("second-read").1, "one ");
+    });
+}
+
+#[test]
+fn retry_the_append_that_has_caused_a_stale_read() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "owner");
+        let (mut producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
+        late_append.send_to_node();
+        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
+        assert_eq!(producer.retry_append().await.unwrap().offset.0, 8);
+        producer.append_bytes("three").await.unwrap();
+        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
+        assert_eq!(proxy.read_stream("owner").1, "one two three");
+    });
+}
+
 fn retry_after_another_producer(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
