@@ -6,8 +6,11 @@
 
 **Cause.** The arbiter forgot the claim when it planned the heartbeat. The committed lineage still made the cluster `owner`, but no node learned that copies were discarded.
 
-**Fix** (0aa363f). A claim lasts until its heartbeat is stored. After a change of the coordinator, the command requires a new `last_claim`; no test covers that part.
+**Fix** (0aa363f). A claim lasts until its heartbeat is stored. After a change of the coordinator, the command requires a new `last_claim`.
+Another tester (a model) showed that it missed a reelection of the same node, so it also compares the new field `coordinator_term` (938fcc7). Repeating the request periodically was rejected:
+each one lists all objects, and gives a running copy another challenge to miss.
 
 **Cost.** Each such error repeats the challenge.
 
-**Test.** `complete_claim_after_failed_heartbeat` in `crates/node/tests/lifecycle/outdated_directories.rs` fails without the fix. The tester's script passes.
+**Test.** `complete_claim_after_failed_heartbeat` in `crates/node/tests/lifecycle/outdated_directories.rs` fails without the first fix, and
+`require_new_last_claim_after_reelection_of_coordinator` without the second. Both testers' scripts pass.

@@ -467,20 +467,36 @@ fn lead_on_disk_that_was_replaced_without_store_and_witnesses() {
     restart_new_disk_before_first_publication(false, true);
 }
 
-/// Node 4 is a witness of node 3 instead of node 1 while the disk of node 3 is replaced.
 #[test]
 fn trust_new_disk_after_return_of_former_witness() {
+    check_new_disk_beside_former_witness(false);
+}
+
+/// Expected to fail. See journal/bugs/former-witness-refutes-new-disk.md.
+#[test]
+#[should_panic(expected = "which a peer has heard of")]
+fn trust_new_disk_beside_former_witness_after_restart_of_current_ones() {
+    check_new_disk_beside_former_witness(true);
+}
+
+/// Node 4 is a witness of node 3 instead of node 1 while the disk of node 3 is replaced.
+fn check_new_disk_beside_former_witness(restarts_witnesses: bool) {
     run_test(async |mut launcher| {
-        let (_, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        let (machines, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
         let (node, machine) = (processes[0].node.clone(), Machine::default());
-        let _fourth = launcher.start_node(4, &Machine::default()).unwrap();
+        let fourth_machine = Machine::default();
+        processes.push(launcher.start_node(4, &fourth_machine).unwrap());
         sleep(Duration::from_secs(10)).await;
         node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
         sleep(Duration::from_secs(10)).await;
+        if restarts_witnesses {
+            restart_node(&mut launcher, &mut processes, 1, &machines[1]);
+            restart_node(&mut launcher, &mut processes, 3, &fourth_machine);
+        }
         restart_node(&mut launcher, &mut processes, 2, &machine);
         node.change_members(MemberChange::Undrain(vec![NodeId(3)])).await.unwrap();
         sleep(PUBLICATION_DELAY).await;
-        processes.pop();
+        processes.remove(2);
         node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
         disconnect_store(&mut launcher);
         let _third = launcher.start_node(3, &machine).unwrap();
