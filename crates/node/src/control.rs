@@ -158,7 +158,7 @@ pub(crate) enum ControlRequest {
     GetRetention(ClusterId),
     /// Answered with an `Option<bool>`: whether a restart would find the receiver's directory outdated again.
     CheckRemainingEvidence(ClusterId),
-    /// Answered with a `bool`: whether the receiver will try to upload these missing objects from its segments.
+    /// Asks the receiver to upload these missing objects from its segments. Answered with `()`.
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
 }
 

@@ -54,10 +54,10 @@ impl Node {
                 })
             }
             ControlRequest::RepairObjects { cluster_id, group, objects } => {
-                let tiering = find_running(cluster_id).map(|running| &running.shared.tiering);
-                codec::encode(
-                    &tiering.is_some_and(|tiering| tiering.queue_delegated_repairs(group, &objects)),
-                )
+                if let Some(running) = find_running(cluster_id) {
+                    running.shared.tiering.queue_delegated_repairs(group, &objects);
+                }
+                codec::encode(&())
             }
             ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,

@@ -175,15 +175,11 @@ impl StoreMonitor {
         self.call_other_voters(group, &request).await
     }
 
-    /// Returns whether each other voter of `group` has accepted [`ControlRequest::RepairObjects`].
-    pub(crate) async fn request_repairs_on_peers(
-        &self,
-        group: GroupId,
-        objects: &[ObjectDescriptor],
-    ) -> bool {
+    /// Sends [`ControlRequest::RepairObjects`] to the other voters of `group`.
+    pub(crate) async fn request_repairs_on_peers(&self, group: GroupId, objects: &[ObjectDescriptor]) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let request = ControlRequest::RepairObjects { cluster_id, group, objects: objects.to_vec() };
-        !self.call_other_voters(group, &request).await.contains(&false)
+        self.call_other_voters::<()>(group, &request).await;
     }
 
     /// A failed call has the default result.

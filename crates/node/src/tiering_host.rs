@@ -158,7 +158,7 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.shared.is_cut_off_from_store.load(std::sync::atomic::Ordering::Relaxed)
     }
 
-    async fn request_repairs_on_peers(&self, group: GroupId, objects: &[ObjectDescriptor]) -> bool {
+    async fn request_repairs_on_peers(&self, group: GroupId, objects: &[ObjectDescriptor]) {
         self.store_monitor.request_repairs_on_peers(group, objects).await
     }
 

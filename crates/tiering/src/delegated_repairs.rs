@@ -6,27 +6,47 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::missing_objects::{read_manifest, repeat_upload, reproduce_object};
 use crate::{TieringContext, TieringHost, WriteAccess};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A voter may have missed a request, or lost its queue in a restart.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_GROUPS: usize = 16;
 const MAX_OBJECT_COUNT: usize = 1024;
 
 pub(crate) type DelegatedRepairs = Mutex<BTreeMap<(GroupId, ObjectKey), ObjectDescriptor>>;
 
 impl TieringContext {
-    /// Queues `objects`, which the leader of `group` has found missing. Returns false if the queue is full.
-    pub fn queue_delegated_repairs(&self, group: GroupId, objects: &[ObjectDescriptor]) -> bool {
+    /// Queues `objects`, which the leader of `group` has found missing. Ignores those that do not fit.
+    pub fn queue_delegated_repairs(&self, group: GroupId, objects: &[ObjectDescriptor]) {
         let mut queue = self.delegated_repairs.lock();
-        let has_capacity = queue.len() + objects.len() <= MAX_OBJECT_COUNT;
-        if has_capacity {
-            queue.extend(objects.iter().map(|&object| ((group, object.key), object)));
+        let objects = objects.iter().take(MAX_OBJECT_COUNT - queue.len());
+        queue.extend(objects.map(|&object| ((group, object.key), object)));
+    }
+}
+
+/// Sends the unrepairable objects of the led groups to their other voters. Never returns.
+pub(crate) async fn delegate_repairs(host: &impl TieringHost, context: &TieringContext) {
+    let mut request_times = BTreeMap::<_, Instant>::new();
+    loop {
+        sleep(POLL_INTERVAL).await;
+        request_times.retain(|_, time| time.elapsed() < REPEAT_INTERVAL);
+        let mut requests = Vec::new();
+        for group in context.missing_objects.list_groups() {
+            let mut objects = context.missing_objects.list_unrepairable_objects(group);
+            objects.retain(|object| !request_times.contains_key(&(group, object.key)));
+            if !objects.is_empty() && host.get_write_access() == WriteAccess::Delete {
+                request_times.extend(objects.iter().map(|object| ((group, object.key), Instant::now())));
+                requests.push(async move { host.request_repairs_on_peers(group, &objects).await });
+            }
         }
-        has_capacity
+        stream::iter(requests).buffer_unordered(MAX_CONCURRENT_GROUPS).collect::<()>().await;
     }
 }
 

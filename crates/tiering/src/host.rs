@@ -83,13 +83,13 @@ pub trait TieringHost {
         false
     }
 
-    /// Returns whether [`crate::TieringContext::queue_delegated_repairs`] has succeeded on each other voter of `group`.
+    /// Calls [`crate::TieringContext::queue_delegated_repairs`] on each other reachable voter of `group`.
     fn request_repairs_on_peers(
         &self,
         _group: GroupId,
         _objects: &[ObjectDescriptor],
-    ) -> impl Future<Output = bool> {
-        async { true }
+    ) -> impl Future<Output = ()> {
+        async {}
     }
 
     /// Returns the result of [`crate::TieringContext::find_object`] on each other voter of `group`.

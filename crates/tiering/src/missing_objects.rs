@@ -70,6 +70,10 @@ impl MissingObjects {
         }
     }
 
+    pub fn list_groups(&self) -> BTreeSet<GroupId> {
+        self.0.lock().keys().map(|&(group, _)| group).collect()
+    }
+
     /// Returns the objects that cannot be uploaded under their keys.
     pub fn list_unrepairable_objects(&self, group: GroupId) -> Vec<ObjectDescriptor> {
         let objects = self.0.lock();
@@ -160,7 +164,7 @@ impl TieringContext {
 pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
     let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
-    let (mut rollback_count, mut delegated_ids) = (0, BTreeSet::new());
+    let mut rollback_count = 0;
     loop {
         sleep(POLL_INTERVAL).await;
         let current_count = context.rollback_count.load(Ordering::Relaxed);
@@ -194,12 +198,10 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
             };
         }
         if Instant::now() >= next_scan_time {
-            delegated_ids.retain(|id| objects.lock().contains_key(id));
             for &group in led_groups.keys() {
                 if !context.missing_objects.list_unrepairable_objects(group).is_empty() {
                     context.replacement_requested.notify_waiters();
                     scan_unconfirmed_objects(context, group).await;
-                    delegate_repairs(host, context, group, &mut delegated_ids).await;
                     next_scan_time = Instant::now() + SCAN_INTERVAL;
                 }
             }
@@ -222,23 +224,6 @@ async fn sample_object(
             .pop();
     }
     manifest.into_iter().filter(|object| object.key.term < led_group.term).max_by_key(|object| object.key)
-}
-
-/// Sends the unrepairable objects of `group` to its other voters. `delegated_ids` has those that all have accepted.
-async fn delegate_repairs(
-    host: &impl TieringHost,
-    context: &TieringContext,
-    group: GroupId,
-    delegated_ids: &mut BTreeSet<(GroupId, ObjectKey)>,
-) {
-    let mut objects = context.missing_objects.list_unrepairable_objects(group);
-    objects.retain(|object| !delegated_ids.contains(&(group, object.key)));
-    if !objects.is_empty()
-        && host.get_write_access() == WriteAccess::Delete
-        && host.request_repairs_on_peers(group, &objects).await
-    {
-        delegated_ids.extend(objects.iter().map(|object| (group, object.key)));
-    }
 }
 
 /// Adds the candidates that confirmations do not reach, because they stop at the first missing object.

@@ -14,7 +14,7 @@ use tailwater_types::{GroupId, SegmentId, Term};
 use tokio::time::{Instant, sleep};
 
 use crate::confirmation::confirm_objects;
-use crate::delegated_repairs::run_delegated_repairs;
+use crate::delegated_repairs::{delegate_repairs, run_delegated_repairs};
 use crate::flush::{SealPolicy, SealTimer, Uploader};
 use crate::host::propose_command;
 use crate::maintenance::Maintenance;
@@ -37,6 +37,7 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
         schedule_jobs(&host, &context),
         confirm_objects(&host, &context),
         repair_missing_objects(&host, &context),
+        delegate_repairs(&host, &context),
         run_delegated_repairs(&host, &context)
     );
 }

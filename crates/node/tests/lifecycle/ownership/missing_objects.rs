@@ -14,7 +14,7 @@ use super::{copy_machines, start_copy_during_pause, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
-use crate::store_binding::count_failed_reads;
+use crate::store_binding::{connect_faulty_store, count_failed_reads};
 use crate::{build_name, check_streams, create_streams};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(15);
@@ -106,7 +106,7 @@ async fn create_cluster_with_new_disk(launcher: &mut Launcher) -> ([Machine; 3],
     let (mut machines, mut processes) = launcher.create_cluster().await;
     for indexes in [0..40, 40..80] {
         create_streams(&processes[0], indexes).await;
-        sleep(REPAIR_DELAY).await;
+        sleep(Duration::from_secs(6)).await;
     }
     processes.pop();
     machines[2] = Machine::default();
@@ -126,6 +126,29 @@ fn repair_older_objects_that_only_followers_miss() {
         let _processes = launcher.start_nodes(&machines);
         sleep(3 * REPAIR_DELAY).await;
         assert_eq!(copy_objects(&launcher, 0).await.len(), object_count);
+    });
+}
+
+#[test]
+fn delegate_repairs_again_after_followers_restart() {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_cluster_with_new_disk(&mut launcher).await;
+        let objects = copy_objects(&launcher, 0).await;
+        for path in objects.keys() {
+            launcher.object_store.delete(path).await.unwrap();
+        }
+        let store = connect_faulty_store(&mut launcher);
+        store.state.lock().dropped_put_path = Some("/0/");
+        let mut processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(20)).await;
+        for id in [1, 2] {
+            processes.remove(0);
+            processes.push(launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            sleep(Duration::from_secs(5)).await;
+        }
+        store.state.lock().dropped_put_path = None;
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), objects.len());
     });
 }
 
