@@ -688,3 +688,8 @@ Not yet checked by somebody else.
 | cecaebaa | `package.test.js` | Requires the narrower peer range |
 | a3042f94 | "a stopped read is not continued after a failed lookup" | Stops the resumption, which now continues, before it awaits it. With `ai` 6.0.90, it is no longer an expected failure |
 | a3042f94 | "cancelResponse closes an ignored response and that of the last message" | Also proceeds when the active response is replayed |
+
+## Witnesses, snapshot messages and repairs
+
+Not yet checked by somebody else. cb2115d adds a case to `refuse_to_trust_copy_that_has_rejoined_other_groups`, which [passed without its fix](bugs/rejoined-copy-replaces-witnessed-position.md).
+Since c8a6006, `refuse_unknown_protocol_version` uses snapshot version 5. The setup of `repair_missing_object_on_followers_of_leader_with_new_disk` now uploads two objects for each group, and waits 6 s for each. All assertions stay.

@@ -14,3 +14,6 @@
 
 **Only the newest object was repaired.** A tester (a model) showed that such a leader never looked for the older ones, so 6 of 24 stayed missing and unreported. Since a42f72a, an object for which a follower's confirmation asks
 is a candidate of the leader too. `repair_older_objects_that_only_followers_miss` fails without that, and the script passes.
+
+**Two more gaps.** The same tester showed that a restart of the followers dropped their queues for good, and that a silent voter delayed the leader's repair loop by 2 s for each group. Since e6e3348, another loop
+sends the requests, and repeats them every 30 s while an object is missing. `delegate_repairs_again_after_followers_restart` fails without the repetition. Only the tester's script covers the delay: the status is clear after 4 s instead of 59 s.
