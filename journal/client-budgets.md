@@ -87,7 +87,7 @@ would, and was not tried.
 
 ## Open
 
-- An overload exceeded the budget, with 103% in one of three runs. It [still can](memory-budget.md#open-replicas-that-lag-in-an-overload).
+- An overload exceeded the budget, with 103% in one of three runs. See the [later runs and fixes](memory-budget.md#replicas-that-lag-in-an-overload).
 - An 8 MiB append is one log entry and one peer message, which small appends wait behind.
 - Fairness is by connection, so a client with many connections gets many shares.
 - A worker paces large writes only if it sees live traffic itself.

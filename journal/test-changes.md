@@ -675,12 +675,12 @@ No checker or fault harness changed, nor did a seed or a time limit. All verdict
 
 ## Restored client tests
 
-Not yet checked by somebody else. bfa7771 restores the two expected failures that 4d36eac removed, and the explicit ID's retry as an expected failure. The skip for `ai` 6.0.90 is an expected failure too.
+[Checked](#independent-check-of-the-changes-after-005963b). bfa7771 restores the two expected failures that 4d36eac removed, and the explicit ID's retry as an expected failure. The skip for `ai` 6.0.90 is an expected failure too.
 The tests of an unread response now store its rest before the lookup is answered, so that they do not depend on speed. Their assertions are the same, and they have two more cases.
 
 ## Client tests changed with `stale_read` and resumptions
 
-Not yet checked by somebody else.
+[Checked](#independent-check-of-the-changes-after-005963b).
 
 | Commit | Test | Change |
 |---|---|---|
@@ -691,5 +691,32 @@ Not yet checked by somebody else.
 
 ## Witnesses, snapshot messages and repairs
 
-Not yet checked by somebody else. cb2115d adds a case to `refuse_to_trust_copy_that_has_rejoined_other_groups`, which [passed without its fix](bugs/rejoined-copy-replaces-witnessed-position.md).
+[Checked](#independent-check-of-the-changes-after-005963b). cb2115d adds a case to `refuse_to_trust_copy_that_has_rejoined_other_groups`, which [passed without its fix](bugs/rejoined-copy-replaces-witnessed-position.md).
 Since c8a6006, `refuse_unknown_protocol_version` uses snapshot version 5. The setup of `repair_missing_object_on_followers_of_leader_with_new_disk` now uploads two objects for each group, and waits 6 s for each. All assertions stay.
+
+## Independent check of the changes after 005963b
+
+An independent reviewer (a model) that wrote none of them read every change to existing tests, the simulator and CI from 005963b to ecb7816.
+No checker, simulator scenario or fault harness changed, nor did a seed. All verdicts come from reading: no test was run.
+
+| Weaker | Was the old test wrong? | Now |
+|---|---|---|
+| cecaeba: `package.test.js` requires that `ai` 6.0.200 and 7.0.0 are refused. Before, 6.0.0 and 7.0.0 had to install | No. The package promises less, and [the faults with those versions](bugs/older-ai-sdk-repeats-text.md) are not fixed | The known issue and its expected failure stay, and the changelog has the upgrade step |
+| 40d8626: in `become_unready_without_replicas_only_while_cut_off`, two voters return before the node must be ready, instead of one | Yes: one peer without a coordinator looks like a neighbor on the same side of a partition | [The cost](bugs/cut-off-node-without-replicas-stays-ready.md) is recorded. The checks before the return are unchanged |
+
+| Other change | Verdict |
+|---|---|
+| bfa7771: the expected failures for refused copies and for an explicit ID's retry | Restored, with their known issues |
+| bfa7771: the tests of an unread response | The same exact comparisons, with two more cases. The rest of the response no longer races with the lookup |
+| ebe1dd4, 394c3b8: a read precedes the last append after a refused copy | The old tests were wrong: they required that a second producer succeeds without a read, which repeats a value. Stricter. `fence_a_kept_random_id_whose_copy_was_refused` covers the fence that the case `random` refuses |
+| a3042f9: "a stopped read is not continued after a failed lookup" | The old wait required the resumption to end, which [truncated the response](bugs/failed-lookup-truncates-resumed-response.md). The comparison is the same, and must now pass with `ai` 6.0.90 too |
+| a3042f9: "cancelResponse closes an ignored response and that of the last message" | As strict: both streams must be cancelled |
+| 4606e64: a read renews a TTL of 10 s after 300 ms instead of 1 s, and a tail's test has a TTL of 200 s instead of 30 s | The old thresholds [shortened the TTL](bugs/ttl-shortened-by-crash-during-read.md). As strict: the boundary is exact, and the tail's interval is still 10 s |
+| f546c61, e0caf00, 4606e64: three expected failures must now pass | Stricter, with the same workloads |
+| 42cab08, cb2115d, 0aa363f, 938fcc7, d99bf34, 24126c0, 6a538c5: more cases or assertions | Stricter: the earlier cases stay |
+| a42f72a, e6e3348: the setup of `repair_missing_object_on_followers_of_leader_with_new_disk` | As strict: a read must still fail first, and all objects must return within the same 15 s |
+| c8a6006, f546c61: unknown versions 5 and 6, and `requested_offset`. 4bb09c0: `count_renewals` | As strict |
+| 504c97a: CI installs strace earlier | No step is lost |
+| The simulator's freshness marker stores a displaced position | No check changed. Unlike `store_position`, that write is no crash point |
+
+`docs/guarantees.md` is unchanged. The TypeScript README now also requires saved messages to keep their text, and gives up on an earlier response after 5 s without a chunk.

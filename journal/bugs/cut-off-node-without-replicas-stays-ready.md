@@ -15,7 +15,7 @@ The first version also counted the answers to polls for the map. Those go to a r
 only if it names a live coordinator, or while a third of the members answered their last request. The script gives 0 of 60, with either kind of neighbor. Requests go to eight members
 in each round, so a large cluster needs more rounds to notice such a partition.
 
-**Cost.** One counter, and a set of silent nodes. The node also ends its SSE responses, like any that is cut off.
+**Cost.** One counter, and a set of silent nodes. The node also ends its SSE responses, like any that is cut off. The return of one of its six peers no longer makes it ready.
 
 **Tests.** `become_unready_without_replicas_only_while_cut_off` in `crates/node` fails without the first fix, and `become_unready_without_replicas_while_cut_off_with_a_neighbor`
 without the second. Both also require that the node stays ready while all voters of the metadata group are down.
