@@ -1,4 +1,6 @@
-# A fenced idle producer kept renewing the writer timeout
+# A fenced idle producer keeps renewing the writer timeout
+
+**Status: open.**
 
 **Found by** an independent tester (a model), as a lead for Python. A developer (a model) reproduced it, also in TypeScript. The Rust client sends no renewals.
 
@@ -7,11 +9,10 @@ open when the test ended after 60 s.
 
 **Cause.** `Stream-Keep-Alive` names no producer, and an idle producer sent nothing that a fence refuses.
 
-**Fix** (1338ce77). After each renewal, a producer with an explicit identity sends an append with an unreachable sequence number. A node answers 403 if the epoch is fenced, and the renewals
-then end. The append has a content type of its own, so that a current epoch is refused at once instead of after the 1 s wait for a predecessor. Renewals do not wait for it.
+**Failed attempt** (1338ce77, reverted). After each renewal, a producer with an explicit identity sent an append with an unreachable sequence number, and stopped renewing at a 403. That ended
+the renewals. It assumed, without a measurement, that a node refuses a wrong content type at once. A tester found that the node holds that append for 1 s too. The probes filled the client's
+request slots, and the writer timeout closed the streams of 287 of 300 healthy Python producers.
 
-An epoch in the renewal itself would be atomic, but changes what a log entry does, and released nodes refuse those headers. It was not tried.
+**Left to try.** An epoch in the renewal itself. That changes what a log entry does, and released nodes refuse those headers.
 
-**Cost.** One more request, normally refused with 409, for each renewal of a producer with an explicit identity. One renewal can follow the fence, and more while the probes fail.
-
-**Tests.** `test_stop_renewals_when_idle_producer_is_fenced` in `clients/python/tests/test_renewal.py` and `clients/typescript/test/renewal.test.js` fail without the fix.
+**Tests.** `test_stop_renewals_when_idle_producer_is_fenced` in `clients/python/tests/test_renewal.py` and `clients/typescript/test/renewal.test.js` are expected to fail.

@@ -1,12 +1,11 @@
 /** The requests of a producer that has nothing to append, as during a tool call. */
 
-import { type AppendSource, UNREACHABLE_SEQUENCE } from "./append.js";
+import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
-import { FencedError, isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
+import { isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
 import { hasPendingFences } from "./fences.js";
 import { parseIncarnation } from "./incarnation.js";
 import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
-import { RetryState } from "./retry.js";
 import { Abortable, startBackgroundTimer } from "./signals.js";
 
 const MAX_PROBE_INTERVAL_MS = 1000;
@@ -17,8 +16,6 @@ const ASSUMED_WRITER_TIMEOUT_SECONDS = 10;
 const MAX_PROBE_COUNT = 600;
 /** The resolution of the checks' times, which are rounded down. */
 const TICK_MS = 32;
-/** With the stream's own content type, a node would hold an epoch probe for 1 s. */
-const EPOCH_PROBE_CONTENT_TYPE = "application/x-tailwater-epoch-probe";
 
 /** The monitors of each client by the time of their next check. A timer for each would cost more than its check. */
 const schedules = new WeakMap<Batcher, Map<number, IdleMonitor[]>>();
@@ -65,17 +62,15 @@ export class IdleMonitor {
   #knownActivityTime = 0;
   #probeCount = 0;
   #renewerCount = 0;
-  /** The number of next probes that are `HEAD` requests, after an invalid renewal or a fence. */
+  /** The number of next probes that are `HEAD` requests, because a renewal was refused as invalid. */
   #skippedRenewalCount = 0;
   #isClosureWatched = false;
   #isScheduled = false;
-  #isProbingEpoch = false;
   readonly #stop = new Abortable();
 
   constructor(
     private readonly source: AppendSource,
     private readonly batcher: Batcher,
-    private readonly hasExplicitIdentity: boolean,
   ) {}
 
   /** Starts probes that do not renew the writer timeout. */
@@ -136,30 +131,6 @@ export class IdleMonitor {
     scheduleCheck(this.batcher, this, this.#knownActivityTime + intervalMs);
   }
 
-  /** A renewal names no producer. This append can never be stored, and its refusal reveals a fence. */
-  async #stopRenewalsIfFenced(): Promise<void> {
-    if (this.#isProbingEpoch || !this.#needsProbes()) return;
-    this.#isProbingEpoch = true;
-    const [{ connection, name, headers }, { signal }] = [this.source, this.#stop];
-    const request = {
-      method: "POST",
-      path: buildStreamPath(name),
-      headers: {
-        ...headers,
-        "Content-Type": EPOCH_PROBE_CONTENT_TYPE,
-        "Producer-Seq": `${UNREACHABLE_SEQUENCE}`,
-      },
-      body: new Uint8Array(1),
-      signal,
-    };
-    try {
-      await connection.sendRequest(request, () => {}, new RetryState(connection, signal, undefined, -1));
-    } catch (error) {
-      if (error instanceof FencedError) this.#skippedRenewalCount = Number.POSITIVE_INFINITY;
-    }
-    this.#isProbingEpoch = false;
-  }
-
   async #sendProbe(): Promise<void> {
     const { source } = this;
     this.#probeCount++;
@@ -171,8 +142,6 @@ export class IdleMonitor {
     try {
       if (this.#renewerCount > 0 && this.#skippedRenewalCount === 0) {
         await this.batcher.sendAppend(source, undefined, "");
-        // Without a wait, because a node can delay an append while it accepts renewals.
-        if (this.hasExplicitIdentity) void this.#stopRenewalsIfFenced();
       } else {
         if (this.#skippedRenewalCount > 0) this.#skippedRenewalCount--;
         const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };

@@ -37,7 +37,7 @@ export class Producer<T> {
     const ownIdentity = identity ?? { id: crypto.getRandomValues(new Uint32Array(4)).join("-"), epoch: 0 };
     this.#sequence = new AppendSequence(connection, batcher, encoding, contentType, ownIdentity, signal);
     if (identity) this.#sequence.checkEpoch = (content) => this.#checkEpoch(content);
-    this.#idleMonitor = new IdleMonitor(this.#sequence, batcher, Boolean(identity));
+    this.#idleMonitor = new IdleMonitor(this.#sequence, batcher);
     // After a failure, the first request repeats the binding and reports its error.
     if (this.#sequence.incarnation === undefined) this.#sequence.startBinding().catch(() => {});
   }

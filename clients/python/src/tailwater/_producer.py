@@ -28,7 +28,7 @@ from ._fences import (
     start_fence,
 )
 from ._incarnation import fetch_incarnation
-from ._protocol import MAX_SEQUENCE, CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
+from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
 from ._renewal import Creation, Renewer
 
 T = TypeVar("T")
@@ -40,6 +40,7 @@ MAX_MERGED_BYTES = 1024 * 1024
 BUSY_APPEND_COUNT = 64
 YIELD_INTERVAL_SECONDS = 0.001
 VALUES_PER_YIELD = 32
+MAX_SEQUENCE = 2**53 - 1
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
 
 
@@ -195,7 +196,6 @@ class AsyncProducer(Generic[T]):
                 self._head.connection,
                 self._complete_binding,
                 lambda: self.acknowledged_offset,
-                None if self._has_random_id else self._head.headers,
             )
             self._renewer.start_checks(self._creation)
         return self

@@ -6,8 +6,6 @@ from dataclasses import dataclass, fields
 from typing import Literal, cast
 from urllib.parse import quote
 
-MAX_SEQUENCE = 2**53 - 1
-
 CloseReason = Literal["completed", "cancelled", "failed"]
 
 DEFAULT_CONTENT_TYPE = "text/plain"

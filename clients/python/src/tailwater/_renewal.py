@@ -2,23 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from ._cluster import logger
 from ._connection import Connection
-from ._errors import ABSENT_CODES, FencedError, TailwaterError
+from ._errors import ABSENT_CODES, TailwaterError
 from ._incarnation import add_condition
-from ._protocol import MAX_SEQUENCE, StreamInfo, build_stream_path, parse_offset, parse_stream_info
+from ._protocol import StreamInfo, build_stream_path, parse_offset, parse_stream_info
 from ._transport import Request
 
 # An idle producer is noticed within two checks, which leaves half of the timeout for retries.
 CHECKS_PER_TIMEOUT = 4
 MIN_WRITER_TIMEOUT_SECONDS = 1
 FINAL_CODES = (*ABSENT_CODES, "stream_closed", "client_closed")
-# With the stream's own content type, a node would hold an epoch probe for 1 s.
-EPOCH_PROBE_CONTENT_TYPE = "application/x-tailwater-epoch-probe"
 
 
 class Creation(NamedTuple):
@@ -35,20 +33,14 @@ def build_renewal_request(name: str) -> Request:
 
 @dataclass(slots=True)
 class Renewer:
-    """Ends if the stream has ended or has no writer timeout, or the producer is fenced.
-
-    It has a task only during a request.
-    """
+    """Ends if the stream has ended or has no writer timeout. It has a task only during a request."""
 
     connection: Connection
     get_incarnation: Callable[[], Awaitable[str | None]]
     get_acknowledged_offset: Callable[[], str | None]
-    identity_headers: Mapping[str, str] | None
-    """`None` for a random ID, which has no successor."""
     info: StreamInfo | None = None
     """Fetched at the first check, if the handle has not created the stream."""
     _next_step: asyncio.Handle | asyncio.Task[None] | None = None
-    _epoch_probe: asyncio.Task[None] | None = None
 
     def start_checks(self, creation: Creation | None) -> None:
         self.info = creation.info if creation else None
@@ -62,9 +54,8 @@ class Renewer:
             )
 
     def stop_checks(self) -> None:
-        for step in (self._next_step, self._epoch_probe):
-            if step:
-                step.cancel()
+        if self._next_step:
+            self._next_step.cancel()
 
     def _check_progress(self, previous_offset: str | None) -> None:
         is_idle = self.get_acknowledged_offset() == previous_offset
@@ -84,34 +75,9 @@ class Renewer:
                 incarnation = await self.get_incarnation()
                 request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
                 await connection.send_request(request, lambda headers, _: parse_offset(headers))
-                # In another task, because a node can delay an append while it accepts renewals.
-                if self.identity_headers and (not self._epoch_probe or self._epoch_probe.done()):
-                    probe = self._stop_checks_if_fenced(self.identity_headers, incarnation)
-                    self._epoch_probe = connection.cluster.start_task(probe)
         except TailwaterError as error:
             logger.info("the writer timeout of stream %r was not renewed: %r", name, error)
             # If the stream is closed or deleted, the producer's next append reports that.
             if error.code in FINAL_CODES:
                 return
         self.schedule_check()
-
-    async def _stop_checks_if_fenced(
-        self, identity_headers: Mapping[str, str], incarnation: str | None
-    ) -> None:
-        """A renewal names no producer. This append can never be stored, and its refusal reveals a fence."""
-        connection = self.connection
-        headers = {
-            **identity_headers,
-            "content-type": EPOCH_PROBE_CONTENT_TYPE,
-            "producer-seq": str(MAX_SEQUENCE),
-        }
-        request = Request("POST", build_stream_path(connection.name), headers, b"0")
-        # Another connection keeps these retries out of the handle's `connection_state`.
-        sender = Connection(connection.name, connection.cluster, connection.token)
-        try:
-            await sender.send_request(
-                add_condition(request, "stream-incarnation", incarnation), lambda *_: None
-            )
-        except TailwaterError as error:
-            if isinstance(error, FencedError):
-                self.stop_checks()
