@@ -15,6 +15,8 @@ export interface Chat {
   activeResponse?: { state: { message: UIMessage }; abortController: AbortController } | undefined;
   /** Private in version 7, which sets it at the end of an aborted request. */
   isQueuePaused?: boolean | undefined;
+  /** Private in version 7. Sends the next queued message if the chat is idle. */
+  resumeQueue?(options: { skipWaitForUser: boolean }): Promise<void>;
   setStatus(change: { status: string }): void;
 }
 

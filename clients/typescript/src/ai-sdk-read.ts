@@ -342,12 +342,24 @@ export class ResponseRead implements ChatView {
       if (this.#acceptResponse(data)) break;
       const metadata = await fetchResponseMetadata(fallbackResponse, signal);
       // If the read of its send has ended meanwhile, a replay would repeat the SDK's automatic request.
-      if (!fallbackResponse.readSignals.has(this.#signal)) throw buildAbortError();
+      if (!fallbackResponse.readSignals.has(this.#signal)) {
+        this.#resumeQueueAfterAbort();
+        throw buildAbortError();
+      }
       return metadata && fallbackResponse;
     }
     fallbackResponse.readSignals.delete(this.#signal);
     this.response.fallbackResponse = undefined;
     return undefined;
+  }
+
+  /** The SDK pauses its message queue at the end of an aborted request. */
+  #resumeQueueAfterAbort(): void {
+    const chat = this.#search?.chat;
+    if (chat?.isQueuePaused !== false) return;
+    setTimeout(() => {
+      if (!this.options.abortSignal?.aborted) void chat.resumeQueue?.({ skipWaitForUser: false });
+    }, 0);
   }
 
   /** Without this, the message of the earlier response would stay truncated. */

@@ -558,7 +558,8 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
-  await context.test("an ignored response replays none that has ended during its check", async () => {
+  /** Returns a chat that reads its second response. The route names the first, whose reads wait for `readGate`. */
+  async function startChatWithIgnoredResponse(options) {
     const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
     const readGate = createGate();
     const nodeFetch = async (url, request) => {
@@ -567,11 +568,88 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     };
     const client = new Client({ endpoints, fetch: nodeFetch });
     const transport = new TailwaterChatTransport({ client, fetch: routes.createChat().transport.fetch });
-    const sendAutomaticallyWhen = context.mock.fn(() => false);
-    const chat = createMemoryChat(sdk, { transport, sendAutomaticallyWhen });
+    const chat = createMemoryChat(sdk, { transport, ...options });
     await chat.sendMessage({ text: "a" });
     const completion = chat.regenerate();
     await waitForText(chat, "Re: a");
+    return { chat, completion, routes, readGate };
+  }
+
+  const ignoredOptions = { todo: "journal/bugs/ignored-response-disturbs-chat.md" };
+  for (const hasEnded of [false, true]) {
+    const name = `an output during the check of an ignored response is sent, hasEnded = ${hasEnded}`;
+    await context.test(name, ignoredOptions, async () => {
+      const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
+        sendAutomaticallyWhen,
+      });
+      routes.keepsStreamsOpen = false;
+      const producer = routes.streams[1].createMessageProducer();
+      await producer.append(buildCall("a"));
+      await waitUntil("the call has arrived", () => getOutputs(chat).length === 1);
+      if (hasEnded) await Promise.all([producer.close(), completion]);
+      const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
+      const { resumption } = await startResumption(chat);
+      await addOutput(chat, "a");
+      if (!hasEnded) await Promise.all([producer.pipeFrom(buildText("More.")), completion]);
+      readGate.resolve();
+      await resumption;
+      assert.deepEqual([getOutputs(chat), sendMock.callCount()], [["a"], 1]);
+    });
+  }
+
+  await context.test("an ignored response does not make a streaming chat ready", ignoredOptions, async () => {
+    const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse();
+    const { resumption } = await startResumption(chat);
+    await Promise.all([routes.streams[1].close(), completion]);
+    const nextCompletion = chat.sendMessage({ text: "b" });
+    await waitForText(chat, "Re: aRe: b");
+    readGate.resolve();
+    await resumption;
+    const { status } = chat;
+    await Promise.all([routes.streams[2].close(), nextCompletion]);
+    assert.equal(status, "streaming");
+  });
+
+  await context.test(
+    "the check of an ignored response keeps a resumed chat busy",
+    ignoredOptions,
+    async () => {
+      const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse();
+      routes.resumedIndex = 1;
+      await startReplay(chat);
+      routes.resumedIndex = 0;
+      const { resumption } = await startResumption(chat);
+      await new Promise(setImmediate);
+      const { status } = chat;
+      readGate.resolve();
+      await Promise.all([routes.streams[1].close(), completion, resumption]);
+      assert.notEqual(status, "ready");
+    },
+  );
+
+  const cancellationOptions = { todo: "journal/bugs/unknown-response-is-not-cancelled.md" };
+  await context.test(
+    "cancelResponse closes another device's later response",
+    cancellationOptions,
+    async () => {
+      const { producer, completion, streams, createChat } = await startChat([], {
+        omitsClosedResponse: true,
+      });
+      await Promise.all([producer.close(), completion]);
+      const chat = createChat();
+      await chat.resumeStream();
+      streams.push(backendClient.getStream(crypto.randomUUID()));
+      await streams[1].create({ contentType: "application/json" });
+      await chat.transport.cancelResponse(chat.id);
+      assert.equal((await streams[1].close()).closeReason, "cancelled");
+    },
+  );
+
+  await context.test("an ignored response replays none that has ended during its check", async () => {
+    const sendAutomaticallyWhen = context.mock.fn(() => false);
+    const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
+      sendAutomaticallyWhen,
+    });
     const { resumption } = await startResumption(chat);
     sendAutomaticallyWhen.mock.resetCalls();
     await Promise.all([routes.streams[1].close(), completion]);
@@ -581,6 +659,25 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   });
 
   if (process.env.AI_SDK_ALIAS === "ai-7") {
+    await context.test(
+      "a queued message follows a response that ends during the check of an ignored one",
+      async () => {
+        const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
+          experimental_queue: true,
+        });
+        routes.keepsStreamsOpen = false;
+        await chat.sendMessage({ text: "b" });
+        const { resumption } = await startResumption(chat);
+        await Promise.all([routes.streams[1].close(), completion]);
+        readGate.resolve();
+        await resumption;
+        await new Promise((resolve) => setTimeout(resolve, 0));
+        assert.equal(chat.experimental_queuedMessages.length, 0);
+        await waitUntil("the chat is ready", () => chat.status === "ready");
+        assert.equal(chat.getResponseText(), "Re: aRe: b");
+      },
+    );
+
     const todo = "journal/bugs/second-resumption-pauses-queue.md";
     await context.test("a queued message follows two resumptions", { todo }, async () => {
       const { chat, completion, producer } = await startChat(buildText("One."), { experimental_queue: true });
