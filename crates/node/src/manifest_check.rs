@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
-use tailwater_types::{ClusterId, GroupId, NodeId, SegmentId};
+use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, SegmentId};
 
 use crate::Node;
 use crate::control::ControlRequest;
@@ -91,6 +91,21 @@ impl ManifestCheck<'_> {
         group: GroupId,
         nodes: &[NodeId],
     ) -> Result<Option<(GroupId, String)>, String> {
+        let manifest = self.fetch_manifest(group, nodes).await?;
+        let result = self.tiering.find_missing_object(group, &manifest).await;
+        let Some(object) = result.map_err(|error| error.to_string())? else { return Ok(None) };
+        // The group may have replaced and deleted `object` since `manifest` was read. The caller retries an error.
+        if !self.fetch_manifest(group, nodes).await?.contains(&object) {
+            return Err(format!("the manifest of group {group} changed during the check"));
+        }
+        Ok(Some((group, format_object_path(self.cluster_id, group, object.key).to_string())))
+    }
+
+    async fn fetch_manifest(
+        &self,
+        group: GroupId,
+        nodes: &[NodeId],
+    ) -> Result<Vec<ObjectDescriptor>, String> {
         let (mut manifest, mut next_segment) = (Vec::new(), Some(SegmentId(0)));
         while let Some(first_segment) = next_segment {
             let requests: Vec<_> =
@@ -100,9 +115,7 @@ impl ManifestCheck<'_> {
             manifest.extend(page.objects);
             next_segment = page.next_segment;
         }
-        let object =
-            self.tiering.find_missing_object(group, &manifest).await.map_err(|error| error.to_string())?;
-        Ok(object.map(|object| (group, format_object_path(self.cluster_id, group, object.key).to_string())))
+        Ok(manifest)
     }
 
     async fn fetch_page(

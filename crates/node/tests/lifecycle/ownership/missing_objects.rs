@@ -14,7 +14,7 @@ use super::{copy_machines, start_copy_during_pause, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
-use crate::store_binding::{connect_faulty_store, count_failed_reads};
+use crate::store_binding::{connect_faulty_store, connect_store, count_failed_reads};
 use crate::{build_name, check_streams, create_streams};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(15);
@@ -268,5 +268,30 @@ fn trim_segments_behind_unrepairable_object() {
             processes[0].node.get_stats().await.store.live_bytes <= live_bytes,
             "later segments stay local"
         );
+    });
+}
+
+#[test]
+fn claim_intact_bucket_whose_objects_are_merged_during_the_check() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = create_cluster(&mut launcher).await;
+        let earlier_objects = copy_objects(&launcher, 0).await;
+        // Node 4 has no replica, so only its check waits for the listing.
+        let slow_store = connect_store(&mut launcher, 4, store.objects.clone());
+        let process = launcher.start_node(4, &Machine::default()).unwrap();
+        process.wait_for_router().await;
+        sleep(Duration::from_secs(5)).await;
+        slow_store.state.lock().is_paused = true;
+        let (result, ()) = tokio::join!(process.node.claim_intact_bucket(), async {
+            append_and_upload(&processes[0], 0..2, "more").await;
+            wait_until(async || {
+                copy_objects(&launcher, 0).await.keys().all(|path| !earlier_objects.contains_key(path))
+            })
+            .await;
+            slow_store.state.lock().is_paused = false;
+        });
+        result.unwrap();
     });
 }
