@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use tailwater_types::limits::REQUEST_TIMEOUT;
 use tokio::time::{Instant, timeout_at};
 
 use crate::protocol::problem::{ErrorCode, Problem};
 
-/// A request is answered within 30 s. The rest is for a delayed refusal and a busy worker. Neither the time
-/// that a client takes to send its body nor a long-poll's wait counts.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(27);
 /// A write leaves the gateway's queues with at least this much time, which outlasts an election.
 const MIN_EXECUTION_TIME: Duration = Duration::from_secs(7);
 

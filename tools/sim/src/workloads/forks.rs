@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use tailwater_router::{ForkRequest, ProcedureError, RouterHandle};
+use tailwater_types::limits::REQUEST_TIMEOUT;
 use tailwater_types::{
     Bytes, Expiry, OffsetToken, Operation, Outcome, ProducerTuple, ReadRequest, ReadStart, StreamError,
     StreamId, StreamName, StreamOffset,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Client, build_append, build_create};
 use crate::cluster::RECOVERY_TIMEOUT;
@@ -66,7 +67,9 @@ pub(crate) async fn run_fork_tree(client: Client) {
 
 /// Returns `None` if the request must be repeated.
 async fn send_fork(router: RouterHandle, request: ForkRequest) -> Option<Result<Outcome, ProcedureError>> {
-    match router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await {
+    let fork = router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new()));
+    // The gateway, which is not simulated, cancels the procedure after `REQUEST_TIMEOUT` and answers 504.
+    match timeout(REQUEST_TIMEOUT, fork).await.ok()? {
         Err(ProcedureError::Route(_) | ProcedureError::Rejected(StreamError::ForkInProgress)) => None,
         result => Some(result),
     }
