@@ -6,8 +6,9 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    CloseReason, ForkStep, IncarnationCondition, LogIndex, LogPosition, NameState, Operation, Outcome,
-    ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError, StreamId, StreamName,
+    CloseReason, ForkOutcome, ForkStep, IncarnationCondition, LogIndex, LogPosition, NameState, Operation,
+    Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError, StreamId,
+    StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -392,7 +393,14 @@ impl Group {
         }
         let applied = apply(self, cache);
         if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result) {
-            cache.get_sessions(slot).record_outcome(tag, outcome.clone(), self.header.uses_version_3_rules());
+            let saved_outcome = match outcome {
+                // Nothing erases an idle session, so it must not name deleted streams.
+                Outcome::Fork(ForkOutcome::Removed(_)) if self.header.uses_version_3_rules() => {
+                    Outcome::Fork(ForkOutcome::ReleaseQueued(self.header.release_queue.end - 1))
+                }
+                outcome => outcome.clone(),
+            };
+            cache.get_sessions(slot).record_outcome(tag, saved_outcome, self.header.uses_version_3_rules());
         }
         applied
     }

@@ -121,6 +121,10 @@ pub(crate) fn plan_query(
             let Range { start, end } = header.release_queue;
             (StoredQueryKind::ListReleases, keys::build_release_key(start)..keys::build_release_key(end))
         }
+        (Query::FindRelease(index), _) => {
+            let key_range = keys::build_release_key(*index)..keys::build_release_key(index.saturating_add(1));
+            (StoredQueryKind::ListReleases, key_range)
+        }
         (Query::FindRemoval { name, creation_token, start }, _) => {
             let Some(key_range) = header.find_tombstone_range(*creation_token, *start) else {
                 return QueryPlan::Ready(Answer::Removal(RemovalSearch::Possible));

@@ -113,9 +113,6 @@ impl SessionBucket {
 
     /// `limits_bytes` is false for the log entries of releases that limited only the number of outcomes.
     pub fn record_outcome(&mut self, tag: &SessionTag, outcome: Outcome, limits_bytes: bool) {
-        // Nothing erases an idle session, so it must not name deleted streams. The release is also in the group's queue.
-        let has_names = matches!(outcome, Outcome::Fork(ForkOutcome::Removed(_)));
-        let outcome = if has_names && limits_bytes { Outcome::Deleted } else { outcome };
         let session_index = self.find_session_index(tag).expect("an admitted request has a session");
         let session = &mut self.sessions[session_index];
         let outcome_index =

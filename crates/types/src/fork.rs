@@ -182,6 +182,8 @@ pub enum ForkOutcome {
     Fenced,
     /// A fork was removed, also by [`crate::Operation::Delete`]. Its group has queued this release.
     Removed(Box<PinRelease>),
+    /// [`Self::Removed`] as a session saves it for a retry: the release's index in the group's queue.
+    ReleaseQueued(u64),
 }
 
 #[cfg(test)]

@@ -70,6 +70,8 @@ pub enum Query {
         /// The first tombstone to visit.
         start: TombstonePosition,
     },
+    /// Answered by [`Answer::Releases`] with the queue's entry at this index, unless it is completed.
+    FindRelease(u64),
 }
 
 impl Query {
@@ -89,6 +91,7 @@ impl Query {
             Self::DescribeSource(_)
             | Self::ListPendingTasks { .. }
             | Self::ListReleases
+            | Self::FindRelease(_)
             | Self::FindRemoval { .. } => 4096,
             Self::DescribeName(_) => size_of::<Answer>(),
         }

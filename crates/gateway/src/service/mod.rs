@@ -116,7 +116,7 @@ impl StreamService {
                 });
                 write::respond_to_creation(Box::pin(creation).await?, location)
             }
-            StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions).await,
+            StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions, deadline).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
                 ReadMode::CatchUp => {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use tailwater_router::{AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError};
+use tailwater_router::{
+    AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError, RouteError,
+};
 use tailwater_types::{
     Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamError,
     StreamId, StreamName,
@@ -18,9 +20,6 @@ use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, WriteConditions};
 use crate::protocol::response::ResponseHead;
-
-/// How long the deletion of a fork waits for the release of its source.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A valid append with its body.
 #[derive(Clone)]
@@ -146,14 +145,23 @@ impl StreamService {
         &self,
         name: StreamName,
         WriteConditions { incarnation, precondition }: WriteConditions,
+        deadline: Deadline,
     ) -> Result<Response, Problem> {
         let operation = Mutation::Delete.into_operation(precondition);
-        let outcome =
-            self.router.submit_conditional_write(name, operation, incarnation, ClientClass::Busy).await.0?;
-        if let Some(release) = DeleteResult::from_outcome(outcome)?.release {
-            // The fork's group has queued the release too, and performs it if this does not finish.
-            Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();
-        }
+        let outcome = self
+            .router
+            .submit_conditional_write(name.clone(), operation, incarnation, ClientClass::Busy)
+            .await
+            .0?;
+        let release_source = async {
+            let outcome = self.router.resolve_release(&name, outcome).await?;
+            if let Some(release) = DeleteResult::from_outcome(outcome)?.release {
+                // A 204 implies the release. After a 504, the fork's group performs it from its queue.
+                self.router.release_pin(*release).await.map_err(|_| RouteError::Unknown)?;
+            }
+            Ok(())
+        };
+        Box::pin(deadline.limit_write(release_source)).await?;
         Ok(ResponseHead::new(204).into())
     }
 }

@@ -267,3 +267,47 @@ fn continue_count_of_sub_offset_messages_when_fork_is_repeated() {
         );
     });
 }
+
+#[test]
+fn free_source_before_acknowledging_deletion_whose_first_reply_was_lost() {
+    // The writes are the leaf's deletion, and the unpin that removes the middle stream.
+    for lost_write_index in 0..2 {
+        run_test(async |server| {
+            let (client, write_count) = (server.create_memory_client(), Cell::new(0));
+            client.create_stream("root", &[TEXT], "x").await;
+            for (name, source) in [("middle", "root"), ("leaf", "middle")] {
+                assert_eq!(send_fork(&client, name, source).await.get_status(), 201);
+                assert_eq!(client.send("DELETE", source, &[], "").await.get_status(), 204);
+            }
+            server.set_reply_delay(move |request| match request {
+                Request::Write(_) if write_count.replace(write_count.get() + 1) == lost_write_index => {
+                    Duration::from_secs(60)
+                }
+                _ => Duration::ZERO,
+            });
+            pause();
+            assert_eq!(client.send("DELETE", "leaf", &[], "").await.get_status(), 204);
+            assert_eq!(
+                client.send("HEAD", "root", &[], "").await.get_status(),
+                404,
+                "write {lost_write_index}"
+            );
+        });
+    }
+}
+
+#[test]
+fn acknowledge_no_deletion_of_a_fork_whose_source_does_not_answer() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        client.create_stream("root", &[TEXT], "x").await;
+        assert_eq!(send_fork(&client, "fork", "root").await.get_status(), 201);
+        server.set_reply_delay(|request| match request {
+            Request::Write(command) if command.name.as_str() == "root" => Duration::from_secs(60),
+            _ => Duration::ZERO,
+        });
+        pause();
+        let reply = expect_timely_reply(client.send("DELETE", "fork", &[], "")).await;
+        reply.assert_problem(504, "outcome_unknown").await;
+    });
+}

@@ -122,6 +122,7 @@ impl RouterHandle {
     }
 
     async fn execute_step(&self, name: &StreamName, step: ForkStep) -> Result<Outcome> {
-        self.execute_operation(name, Operation::Fork(Box::new(step))).await
+        let outcome = self.execute_operation(name, Operation::Fork(Box::new(step))).await?;
+        self.resolve_release(name, outcome).await
     }
 }

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tailwater_types::{
-    ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId, StreamName,
+    Answer, ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId, StreamName,
 };
 
 use super::{ProcedureError, Result};
@@ -12,6 +12,22 @@ use crate::RouterHandle;
 const PURGE_BATCH_COUNT: u16 = 64;
 
 impl RouterHandle {
+    /// Replaces a retry's [`ForkOutcome::ReleaseQueued`] with the first attempt's outcome, or with
+    /// [`Outcome::Deleted`] if the group of `name` has completed the release.
+    pub async fn resolve_release(&self, name: &StreamName, outcome: Outcome) -> Result<Outcome> {
+        let Outcome::Fork(ForkOutcome::ReleaseQueued(index)) = outcome else { return Ok(outcome) };
+        let group = self.find_group(name).ok_or(crate::RouteError::Unknown)?;
+        let Ok(Answer::Releases(mut releases)) = self.submit_query(group, Query::FindRelease(index)).await
+        else {
+            // The fork is removed, so the request has had an effect.
+            return Err(crate::RouteError::Unknown.into());
+        };
+        Ok(match releases.pop() {
+            Some((_, release)) => Outcome::Fork(ForkOutcome::Removed(Box::new(release))),
+            None => Outcome::Deleted,
+        })
+    }
+
     /// Unpins a source, and then the ancestors of every soft-deleted stream that this removes.
     ///
     /// Each release is also queued in a group, so a failure only delays it.

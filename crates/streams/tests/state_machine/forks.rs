@@ -112,7 +112,8 @@ fn keep_no_names_in_the_session_that_deletes_a_fork() {
     });
     let result = replica.execute_command(deletion.clone());
     assert!(matches!(result, ApplyResult::Outcome(Outcome::Fork(ForkOutcome::Removed(_)))), "{result:?}");
-    assert_eq!(replica.execute_command(deletion), ApplyResult::Outcome(Outcome::Deleted));
+    let saved_outcome = Outcome::Fork(ForkOutcome::ReleaseQueued(0));
+    assert_eq!(replica.execute_command(deletion), ApplyResult::Outcome(saved_outcome));
 }
 
 /// A leader parks an append that is ahead of the next sequence number, and binds it to the incarnation.
