@@ -11,7 +11,7 @@
 | A tool adds its output, and the chat's own response has more chunks | The output is lost |
 | A tool adds its output after that response has ended | The output is not sent |
 | The next request starts | The end of the resumption makes the streaming chat `ready` |
-| An earlier resumption was active | The chat is `ready` until the read returns |
+| An earlier resumption was active | The chat is `ready` until the read returns. In one of 200 random chats, an output was then sent twice |
 
 **Cause.** The transport checks a response after `reconnectToStream` has returned. By then the SDK treats the resumption as its active request, although the send's read continues, or the check ends in an abort.
 
