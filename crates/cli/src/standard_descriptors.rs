@@ -31,7 +31,12 @@ fn require_open_descriptor(descriptor: RawFd, name: &str) -> anyhow::Result<()> 
 }
 
 fn allows_access_mode(descriptor: impl AsFd, required_mode: OFlags) -> anyhow::Result<bool> {
-    let mode = rustix::fs::fcntl_getfl(descriptor)? & OFlags::RWMODE;
+    let flags = rustix::fs::fcntl_getfl(descriptor)?;
+    #[cfg(target_os = "linux")]
+    if flags.contains(OFlags::PATH) {
+        return Ok(false);
+    }
+    let mode = flags & OFlags::RWMODE;
     Ok(mode == required_mode || mode == OFlags::RDWR)
 }
 

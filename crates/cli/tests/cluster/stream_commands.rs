@@ -179,3 +179,12 @@ fn refuse_closed_standard_input_and_output() {
         expect_failure(command.output().unwrap(), expected_text);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn refuse_path_descriptor_as_standard_input() {
+    let input = rustix::fs::open("/dev/null", rustix::fs::OFlags::PATH, rustix::fs::Mode::empty()).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["append", "chat", "--close"]).env("TAILWATER_ENDPOINT", "invalid").stdin(input);
+    expect_failure(command.output().unwrap(), "standard input is not open for reading");
+}
