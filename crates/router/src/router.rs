@@ -127,7 +127,10 @@ impl Router {
             self.handle_node_failure(node);
         }
         self.requests.advance_timers();
-        self.requests.report_delays();
+        if self.requests.is_delay_report_due() {
+            self.tails.check_waiting_refreshes(&mut self.requests);
+            self.requests.report_delays();
+        }
         self.tails.process_completions(&mut self.requests);
         self.tails.advance_timers(&mut self.requests);
         self.tick_wakers.drain(..).for_each(Waker::wake);

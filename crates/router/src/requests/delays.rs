@@ -16,7 +16,7 @@ const REPORT_INTERVAL: Millis = 250;
 /// A stream is reported once in this time. A report protects it for twice as long.
 const REPETITION_INTERVAL: Millis = 2_000;
 /// A shorter wait for a leader, for credit or for a reply is not reported.
-const MIN_REPORTED_WAIT: Millis = 300;
+pub const MIN_REPORTED_WAIT: Millis = 300;
 /// The limit for each [`REPETITION_INTERVAL`]. The groups of further streams are reported without names.
 const MAX_NAME_BYTES: usize = 64 << 10;
 const NAME_OVERHEAD_BYTES: usize = 8;
@@ -118,17 +118,18 @@ impl RouterHandle {
 }
 
 impl Requests {
-    pub(super) fn record_refusal(&mut self, name: &StreamName, is_write: bool) {
+    pub fn record_refusal(&mut self, name: &StreamName, is_write: bool) {
         if let Ok(group) = self.get_group(name) {
             self.delayed_streams.add_key((group, is_write, Some(name.clone())));
         }
     }
 
+    pub fn is_delay_report_due(&self) -> bool {
+        self.now >= self.delayed_streams.next_report_time
+    }
+
     pub fn report_delays(&mut self) {
         let streams = &mut self.delayed_streams;
-        if self.now < streams.next_report_time {
-            return;
-        }
         streams.next_report_time = self.now + REPORT_INTERVAL;
         for (_, entry) in &self.entries {
             // A parked append restarts no timer without its predecessor, which is reported itself if it is delayed.

@@ -26,6 +26,7 @@ use tailwater_types::{
 pub use self::credits::ClientClass;
 use self::credits::Credits;
 use self::delays::DelayedStreams;
+pub use self::delays::MIN_REPORTED_WAIT;
 use self::peers::Peers;
 pub(crate) use self::results::RequestOutput;
 use self::results::Results;

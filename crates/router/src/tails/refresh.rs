@@ -8,7 +8,7 @@ use super::refresh_queue::Priority;
 use super::subscription::Failure;
 use super::{StreamKey, TailRead, Tails};
 use crate::config::Millis;
-use crate::requests::{Attempt, Requests};
+use crate::requests::{Attempt, MIN_REPORTED_WAIT, Requests};
 use crate::{RouteError, UnavailableCause};
 
 /// A stream that has changed within this time is refreshed first.
@@ -46,7 +46,19 @@ impl Tails {
         let can_expire = matches!(subscription.info.expiry, Expiry::IdleSeconds(_));
         let is_urgent = (is_recent && !subscription.is_finished()) || can_expire;
         let priority = if is_urgent { Priority::High } else { Priority::Low };
-        self.refresh_queue.push_refresh(subscription.get_stream_key(), priority);
+        self.refresh_queue.push_refresh(subscription.get_stream_key(), priority, self.now);
+    }
+
+    /// Reports the renewals that wait in the queue, so that their streams do not expire, and prevents starvation.
+    pub fn check_waiting_refreshes(&mut self, requests: &mut Requests) {
+        for stream in self.refresh_queue.list_delayed_streams(self.now.saturating_sub(MIN_REPORTED_WAIT)) {
+            if let Some(subscription) = self.find_subscription(stream).map(|slot| &self.subscriptions[slot])
+                && matches!(subscription.info.expiry, Expiry::IdleSeconds(_))
+            {
+                requests.record_refusal(&subscription.name, false);
+            }
+        }
+        self.refresh_queue.promote_delayed_refreshes(self.now);
     }
 
     pub(super) fn submit_refreshes(&mut self, requests: &mut Requests) {

@@ -9,12 +9,14 @@ use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, StreamId};
 
 use super::StreamKey;
+use crate::config::Millis;
 
 /// 50,000 refreshes per second.
 const TOKENS_PER_TICK: usize = 1000;
 /// Divided among all groups.
 const TOTAL_CONCURRENCY: usize = 4096;
 const MIN_GROUP_CONCURRENCY: usize = 4;
+const PROMOTION_DELAY: Millis = 1_000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Priority {
@@ -25,7 +27,8 @@ pub(super) enum Priority {
 /// The arrays are indexed by priority.
 #[derive(Default)]
 struct GroupQueue {
-    stream_ids: [VecDeque<StreamId>; 2],
+    /// With the time at which each entered its queue.
+    stream_ids: [VecDeque<(StreamId, Millis)>; 2],
     is_ready: [bool; 2],
     unfinished_count: usize,
 }
@@ -47,9 +50,9 @@ impl RefreshQueue {
         self.used_token_count < TOKENS_PER_TICK && self.ready_groups.iter().any(|groups| !groups.is_empty())
     }
 
-    pub fn push_refresh(&mut self, stream: StreamKey, priority: Priority) {
+    pub fn push_refresh(&mut self, stream: StreamKey, priority: Priority, now: Millis) {
         self.groups.entry(stream.group).or_default().stream_ids[priority as usize]
-            .push_back(stream.stream_id);
+            .push_back((stream.stream_id, now));
         self.mark_ready(stream.group);
     }
 
@@ -62,7 +65,8 @@ impl RefreshQueue {
             queue.is_ready[priority] = false;
             if queue.unfinished_count < (TOTAL_CONCURRENCY / group_count as usize).max(MIN_GROUP_CONCURRENCY)
             {
-                let stream_id = queue.stream_ids[priority].pop_front().expect("a ready queue is not empty");
+                let (stream_id, _) =
+                    queue.stream_ids[priority].pop_front().expect("a ready queue is not empty");
                 queue.unfinished_count += 1;
                 self.used_token_count += 1;
                 self.mark_ready(group);
@@ -76,7 +80,31 @@ impl RefreshQueue {
     pub fn list_waiting_streams(&self, group: GroupId) -> Vec<StreamKey> {
         let stream_ids =
             self.groups.get(&group).into_iter().flat_map(|queue| queue.stream_ids.iter().flatten());
-        stream_ids.map(|&stream_id| StreamKey { group, stream_id }).collect()
+        stream_ids.map(|&(stream_id, _)| StreamKey { group, stream_id }).collect()
+    }
+
+    /// Returns the streams whose refreshes have waited with a high priority since before `time`.
+    pub fn list_delayed_streams(&self, time: Millis) -> impl Iterator<Item = StreamKey> {
+        self.groups.iter().flat_map(move |(&group, queue)| {
+            queue.stream_ids[Priority::High as usize]
+                .iter()
+                .take_while(move |(_, entry_time)| *entry_time < time)
+                .map(move |&(stream_id, _)| StreamKey { group, stream_id })
+        })
+    }
+
+    /// Raises the priority of the refreshes that have waited for [`PROMOTION_DELAY`], since periodic renewals can
+    /// use all tokens.
+    pub fn promote_delayed_refreshes(&mut self, now: Millis) {
+        let mut streams = Vec::new();
+        for (&group, queue) in &mut self.groups {
+            let entries = &mut queue.stream_ids[Priority::Low as usize];
+            let delayed_count =
+                entries.partition_point(|(_, entry_time)| entry_time + PROMOTION_DELAY <= now);
+            streams
+                .extend(entries.drain(..delayed_count).map(|(stream_id, _)| StreamKey { group, stream_id }));
+        }
+        streams.into_iter().for_each(|stream| self.push_refresh(stream, Priority::High, now));
     }
 
     pub fn finish_refresh(&mut self, group: GroupId) {
