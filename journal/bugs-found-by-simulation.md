@@ -143,6 +143,13 @@ from traces. None is in the code of `ab7a580`, `499cbac`, `ba3f6b4`, `a02cfe3` o
 At `399be88`, which is [reverted](directory-check.md#detected-but-not-prevented) since, 94,267 of 94,270 completed seeds from 72,000,000 on passed. Besides the two of
 that entry, seed 72016964 got no answer within 15 s, like bug 47 but with its fix. It is undiagnosed.
 
+## The run at `ecb7816`
+
+Of 60,000 swarm seeds from 1,700,000,000 on, two failed. Neither lost data or gave a wrong answer.
+
+- Seed 1700004017 resembles bug 48: with a budget of 2 bytes for stored reads, tails were still advancing through a stream of 21 MB after 240 s.
+- In seed 1700015298, a sole voter with a full disk took its own directory for an old copy after a restart.
+
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
