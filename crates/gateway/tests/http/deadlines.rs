@@ -275,6 +275,10 @@ fn free_source_before_acknowledging_deletion_whose_first_reply_was_lost() {
         run_test(async |server| {
             let (client, write_count) = (server.create_memory_client(), Cell::new(0));
             client.create_stream("root", &[TEXT], "x").await;
+            // After its first incarnation condition, a group saves no names in sessions.
+            let head = client.send("HEAD", "root", &[], "").await;
+            let condition = ("stream-incarnation", head.get_header("stream-incarnation").unwrap());
+            client.append_bytes("root", &[TEXT, condition], "y").await;
             for (name, source) in [("middle", "root"), ("leaf", "middle")] {
                 assert_eq!(send_fork(&client, name, source).await.get_status(), 201);
                 assert_eq!(client.send("DELETE", source, &[], "").await.get_status(), 204);

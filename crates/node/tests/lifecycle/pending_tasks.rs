@@ -62,3 +62,26 @@ fn free_the_root_of_a_deep_chain_without_the_deleting_client() {
         assert_eq!(router.inspect_stream(&build_name(0)).await, Err(StreamError::NotFound.into()));
     });
 }
+
+/// An open bug: `journal/bugs/ancestor-outlives-concurrent-release.md`.
+#[test]
+#[should_panic(expected = "the root outlives the release")]
+fn free_root_when_the_queue_has_begun_the_same_release() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        for index in 0..2 {
+            create_fork(&router, build_name(index + 1), build_name(index)).await;
+            router.submit_write(build_name(index), Operation::Delete).await.unwrap();
+        }
+        let outcome = router.submit_write(build_name(2), Operation::Delete).await.unwrap();
+        let Outcome::Fork(ForkOutcome::Removed(release)) = outcome else { panic!("got {outcome:?}") };
+        // The first step of the queue's pass precedes that of the deleting request.
+        let unpin = Operation::Fork(Box::new(ForkStep::Unpin((*release).clone())));
+        router.submit_write(build_name(1), unpin).await.unwrap();
+        router.release_pin(*release).await.unwrap();
+        let result = router.inspect_stream(&build_name(0)).await;
+        assert!(result.is_err(), "the root outlives the release");
+    });
+}
