@@ -176,6 +176,12 @@ fn is_other_token(content: &[u8], own_token: &str) -> bool {
         && (remainder.is_empty() || remainder.strip_prefix(b" ") == Some(id))
 }
 
+/// Returns the path of the empty file that records an attempt on a full disk. `token` may come from the bucket.
+fn format_attempt_path(name: &str, token: &[u8]) -> String {
+    let digits = token.iter().take(2 * size_of::<RunId>()).filter(|byte| byte.is_ascii_hexdigit());
+    format!("{ATTEMPTS_PATH}-{name}-{}", digits.map(|&byte| char::from(byte)).collect::<String>())
+}
+
 /// Saves an attempt to create the claim `name` with `token`, and returns the tokens of all such attempts.
 fn record_attempt(disk: &dyn Disk, name: &str, token: &str) -> io::Result<BTreeSet<String>> {
     let (content, prefix) = (disk.read_file(ATTEMPTS_PATH)?.unwrap_or_default(), format!("{name} "));
@@ -186,8 +192,12 @@ fn record_attempt(disk: &dyn Disk, name: &str, token: &str) -> io::Result<BTreeS
         .collect();
     tokens.insert(token.into());
     let lines: String = tokens.iter().map(|token| format!("{prefix}{token}\n")).collect();
-    match disk.replace_file(ATTEMPTS_PATH, lines.as_bytes()) {
-        // Without the file, the claim only counts as another directory's after a reboot during this start.
+    let result = disk.replace_file(ATTEMPTS_PATH, lines.as_bytes()).or_else(|error| match error.kind() {
+        io::ErrorKind::StorageFull => disk.replace_file(&format_attempt_path(name, token.as_bytes()), &[]),
+        _ => Err(error),
+    });
+    match result {
+        // Without either file, the claim only counts as another directory's after a reboot during this start.
         Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
         _ => Ok(tokens),
     }
@@ -314,7 +324,14 @@ impl StopClaims {
             tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
             return Ok(match cause {
                 ClaimError::Taken(_, content) if own_tokens.iter().all(|token| content != *token) => {
-                    StopClaim::Lost
+                    let (disk, path) =
+                        (self.node.environment.disk.clone(), format_attempt_path(&name, &content));
+                    let read_attempt = move || disk.read_file(&path);
+                    let attempt =
+                        self.node.environment.executor.run(Priority::Checkpoint, read_attempt).await;
+                    let attempt =
+                        attempt.map_err(NodeError::wrap_io_error("read a file `claim-attempts-*`"))?;
+                    if attempt.is_some() { StopClaim::Failed } else { StopClaim::Lost }
                 }
                 _ => StopClaim::Failed,
             });

@@ -228,3 +228,21 @@ fn end_clean_stop_in_time_with_slow_store_and_hung_disk() {
         tokio::time::timeout(Duration::from_millis(6100), stop).await.unwrap();
     });
 }
+
+#[test]
+fn trust_disk_after_reboot_during_its_own_claim_on_a_full_disk() {
+    run_test(async |mut launcher| {
+        let machine = stop_node_2_cleanly(&mut launcher).await;
+        let earlier_copy = copy_to_new_machine(&machine);
+        machine.disk.set_capacity(machine.disk.get_used_bytes());
+        interrupt_start(&mut launcher, &machine).await;
+        machine.marker.clear_position();
+        machine.disk.set_capacity(u64::MAX);
+        for (machine, has_claimed) in [(earlier_copy, false), (machine, true)] {
+            let process = launcher.start_node(2, &machine).unwrap();
+            process.wait_for_router().await;
+            let result = process.node.trust_disk(NodeId(2), false).await;
+            assert_eq!(result.is_ok(), has_claimed, "{result:?}");
+        }
+    });
+}
