@@ -486,3 +486,22 @@ fn wait_for_claim_after_upgrade_in_place_if_release_0_1_has_run_elsewhere() {
         wait_for_ownership(&processes, Ownership::Unclaimed).await;
     });
 }
+
+/// See journal/bugs/claim-goes-to-former-coordinator.md.
+#[test]
+#[should_panic(expected = "the accepted claim is lost")]
+fn apply_claim_that_is_accepted_after_coordinator_crashes() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        drop(processes);
+        let mut processes = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&processes, Ownership::Waiting).await;
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        processes.remove(coordinator as usize - 1);
+        wait_until(async || processes[0].node.claim_bucket()).await;
+        sleep(Duration::from_secs(15)).await;
+        let ownership = processes[0].node.get_bucket_ownership();
+        assert_eq!(ownership, Some(Ownership::Owner), "the accepted claim is lost");
+    });
+}

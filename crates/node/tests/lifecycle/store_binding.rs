@@ -553,3 +553,23 @@ fn finish_erasure_in_steps_on_disk_that_holds_the_bucket() {
         wait_until(async || update_capacity().await < initial_bytes - removed_bytes + STREAM_BYTES / 2).await;
     });
 }
+
+/// See journal/bugs/node-stays-cut-off-without-head.md.
+#[test]
+#[should_panic(expected = "the node stays cut off")]
+fn lead_again_after_outage_of_store_that_refuses_every_head() {
+    run_test(async |mut launcher| {
+        let objects = InMemory::clone(&launcher.object_store);
+        let stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, objects.clone()));
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        sleep(Duration::from_secs(10)).await;
+        stores.iter().for_each(|store| store.state.lock().failed_head_path = Some(""));
+        stores[2].state.lock().is_down = true;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until(async || count_led_groups(&processes[2]).await == 0).await;
+        stores[2].state.lock().is_down = false;
+        sleep(Duration::from_secs(60)).await;
+        assert!(count_led_groups(&processes[2]).await > 0, "the node stays cut off");
+    });
+}

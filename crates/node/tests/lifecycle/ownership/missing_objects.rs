@@ -295,3 +295,22 @@ fn claim_intact_bucket_whose_objects_are_merged_during_the_check() {
         result.unwrap();
     });
 }
+
+#[test]
+fn finish_delegated_repair_after_transient_read_errors() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = create_cluster_with_new_disk(&mut launcher).await;
+        let object_count = copy_objects(&launcher, 0).await.len();
+        let statuses = processes[2].node.list_group_statuses().await;
+        for status in statuses.iter().filter(|status| status.is_available) {
+            delete_objects(&launcher, &format!("/0/{}/", status.group)).await;
+        }
+        machines[..2].iter().for_each(|machine| machine.disk.inject_error(DiskOperation::Read, 0));
+        assert!(count_failed_reads(&processes[2], 40).await > 0);
+        sleep(REPAIR_DELAY).await;
+        assert!(machines[..2].iter().all(|machine| machine.disk.get_injected_error_count() > 0));
+        machines.iter().for_each(|machine| machine.disk.clear_errors());
+        sleep(4 * REPAIR_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), object_count, "objects stay missing");
+    });
+}
