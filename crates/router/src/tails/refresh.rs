@@ -51,9 +51,13 @@ impl Tails {
 
     /// Reports the renewals that wait in the queue, so that their streams do not expire, and prevents starvation.
     pub fn check_waiting_refreshes(&mut self, requests: &mut Requests) {
-        for stream in self.refresh_queue.list_delayed_streams(self.now.saturating_sub(MIN_REPORTED_WAIT)) {
+        for (stream, entry_time) in
+            self.refresh_queue.list_delayed_streams(self.now.saturating_sub(MIN_REPORTED_WAIT))
+        {
             if let Some(subscription) = self.find_subscription(stream).map(|slot| &self.subscriptions[slot])
-                && matches!(subscription.info.expiry, Expiry::IdleSeconds(_))
+                && let Expiry::IdleSeconds(ttl_seconds) = subscription.info.expiry
+                // Thousands of reports pause all timers of their groups, so a stream with time left gets none.
+                && self.now - entry_time >= ttl_seconds.saturating_mul(1000) / 3
             {
                 requests.record_refusal(&subscription.name, false);
             }

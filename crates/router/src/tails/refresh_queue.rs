@@ -83,13 +83,14 @@ impl RefreshQueue {
         stream_ids.map(|&(stream_id, _)| StreamKey { group, stream_id }).collect()
     }
 
-    /// Returns the streams whose refreshes have waited with a high priority since before `time`.
-    pub fn list_delayed_streams(&self, time: Millis) -> impl Iterator<Item = StreamKey> {
+    /// Returns the streams whose refreshes have waited with a high priority since before `time`, with their
+    /// entry times.
+    pub fn list_delayed_streams(&self, time: Millis) -> impl Iterator<Item = (StreamKey, Millis)> {
         self.groups.iter().flat_map(move |(&group, queue)| {
             queue.stream_ids[Priority::High as usize]
                 .iter()
                 .take_while(move |(_, entry_time)| *entry_time < time)
-                .map(move |&(stream_id, _)| StreamKey { group, stream_id })
+                .map(move |&(stream_id, entry_time)| (StreamKey { group, stream_id }, entry_time))
         })
     }
 

@@ -317,21 +317,23 @@ fn pace_resubscription_with_active_streams_first() {
 }
 
 /// Opens tails of the streams 2 to 40,001, whose renewals exceed the rate limit of refreshes.
-fn open_tails_with_excess_renewals(harness: &mut Harness) -> Vec<Task<Tail>> {
-    (2..40_002).flat_map(|id| open_tails(harness, &format!("s{id}"), &build_info_with_ttl(id), 1)).collect()
+fn open_tails_with_excess_renewals(harness: &mut Harness, ttl_seconds: u64) -> Vec<Task<Tail>> {
+    (2..40_002)
+        .flat_map(|id| open_tails(harness, &format!("s{id}"), &build_info_with_ttl(id, ttl_seconds), 1))
+        .collect()
 }
 
-fn build_info_with_ttl(stream_id: u64) -> StreamInfo {
-    StreamInfo { expiry: Expiry::IdleSeconds(1), ..build_info(stream_id, StreamOffset::ZERO) }
+fn build_info_with_ttl(stream_id: u64, ttl_seconds: u64) -> StreamInfo {
+    StreamInfo { expiry: Expiry::IdleSeconds(ttl_seconds), ..build_info(stream_id, StreamOffset::ZERO) }
 }
 
 /// Answers all refreshes of `tick_count` ticks at once, and returns their stream IDs.
-fn answer_refreshes(harness: &mut Harness, tick_count: usize) -> Vec<u64> {
+fn answer_refreshes(harness: &mut Harness, ttl_seconds: u64, tick_count: usize) -> Vec<u64> {
     let mut stream_ids = Vec::new();
     for _ in 0..tick_count {
         for refresh in (0..10).flat_map(|_| harness.take_requests()).collect::<Vec<_>>() {
             let ReadStart::At(token) = refresh.get_read().start else { panic!("stream ID is not pinned") };
-            let info = build_info_with_ttl(token.stream_id.0);
+            let info = build_info_with_ttl(token.stream_id.0, ttl_seconds);
             harness.send_reply(&refresh, build_page(info, StreamOffset::ZERO, ""));
             stream_ids.push(token.stream_id.0);
         }
@@ -343,9 +345,17 @@ fn answer_refreshes(harness: &mut Harness, tick_count: usize) -> Vec<u64> {
 #[test]
 fn report_renewals_that_wait_for_the_rate_limit() {
     let mut harness = Harness::new();
-    let _tails = open_tails_with_excess_renewals(&mut harness);
-    answer_refreshes(&mut harness, 50);
+    let _tails = open_tails_with_excess_renewals(&mut harness, 1);
+    answer_refreshes(&mut harness, 1, 50);
     assert!(!harness.delay_reports.is_empty(), "no delayed renewal was reported within the TTL");
+}
+
+#[test]
+fn report_no_queued_renewal_within_a_third_of_its_ttl() {
+    let mut harness = Harness::new();
+    let _tails = open_tails_with_excess_renewals(&mut harness, 3);
+    answer_refreshes(&mut harness, 3, 100);
+    assert!(harness.delay_reports.is_empty(), "the reports would pause the timers of other streams");
 }
 
 #[test]
@@ -353,9 +363,9 @@ fn resubscribe_idle_stream_while_renewals_exceed_the_rate_limit() {
     let mut harness = Harness::new();
     let _idle_tail = open_tail(&mut harness);
     harness.advance_time(11_000);
-    let _tails = open_tails_with_excess_renewals(&mut harness);
+    let _tails = open_tails_with_excess_renewals(&mut harness, 1);
     harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
-    assert!(answer_refreshes(&mut harness, 150).contains(&1), "stream 1 was not resubscribed within 3 s");
+    assert!(answer_refreshes(&mut harness, 1, 150).contains(&1), "stream 1 was not resubscribed within 3 s");
 }
 
 #[test]
