@@ -93,6 +93,19 @@ impl Worker<'_> {
         self.endpoints[usize::from(index)].is_listed_as_unready = !is_ready;
         if was_available && !is_ready {
             self.fail_over_writes(index);
+        } else if !was_available {
+            self.complete_failovers(index);
+        }
+    }
+
+    /// Retries the writes that had no alternative until the endpoint `restored_index` became available.
+    fn complete_failovers(&mut self, restored_index: u16) {
+        if self.run.client.routing == Routing::Leader && self.is_available(restored_index) {
+            for index in 0..self.endpoints.len() as u16 {
+                if !self.is_available(index) {
+                    self.fail_over_writes(index);
+                }
+            }
         }
     }
 
@@ -144,7 +157,9 @@ impl Worker<'_> {
             return;
         }
         let interval = if matches!(event, Event::Head(head) if head.status < 500) {
-            self.endpoints[index].is_suspended = false;
+            if std::mem::take(&mut self.endpoints[index].is_suspended) {
+                self.complete_failovers(index as u16);
+            }
             READINESS_INTERVAL
         } else {
             self.eject_endpoint(index as u16);

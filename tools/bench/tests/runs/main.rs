@@ -120,6 +120,11 @@ fn leave_silent_leader_before_request_timeout() {
 }
 
 #[test]
+fn leave_silent_leader_when_another_endpoint_returns() {
+    assert_all_delivered(Fault::LateOutage, "--routing leader --request-timeout 1h");
+}
+
+#[test]
 fn upload_appends_larger_than_flow_control_window() {
     assert_all_delivered(Fault::None, "--rate 10 --append-bytes 1500KiB --fixed-size");
 }

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
+use tokio::time::{Duration, Instant, sleep_until};
 
 const MAX_PAGE_BYTES: usize = 100_000;
 
@@ -35,6 +36,8 @@ pub enum Fault {
     UnreadyEndpoint,
     /// The second endpoint stops responding, and its tails stop, at the 50th append.
     LateUnresponsiveEndpoint,
+    /// Like `LateUnresponsiveEndpoint`, and the first endpoint pauses for 500 ms at that time.
+    LateOutage,
     /// `/v1/routes` answers 404.
     NoRouteMap,
     FlipByte,
@@ -55,6 +58,7 @@ struct State {
     streams: HashMap<String, StoredStream>,
     fault: Fault,
     append_count: u64,
+    pause_end_time: Option<Instant>,
     urls: Vec<String>,
     /// The receiving endpoint and the leader of each append and each tail.
     request_routes: Vec<(usize, usize)>,
@@ -71,7 +75,7 @@ pub struct MockServer {
 impl MockServer {
     pub fn start(fault: Fault) -> Self {
         let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build().unwrap();
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let state = Arc::new(Mutex::new(State { fault, ..State::default() }));
         for endpoint_index in 0..2 {
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -167,7 +171,13 @@ async fn handle_request(
 
 async fn wait_until_responsive(state: &Mutex<State>, endpoint_index: usize) {
     let State { fault, append_count, .. } = *state.lock();
-    let has_stopped = fault == Fault::LateUnresponsiveEndpoint && append_count >= 50;
+    let has_stopped =
+        matches!(fault, Fault::LateUnresponsiveEndpoint | Fault::LateOutage) && append_count >= 50;
+    if has_stopped && fault == Fault::LateOutage {
+        let end_time =
+            *state.lock().pause_end_time.get_or_insert(Instant::now() + Duration::from_millis(500));
+        sleep_until(end_time).await;
+    }
     if endpoint_index == 1 && (has_stopped || fault == Fault::UnresponsiveEndpoint) {
         std::future::pending().await
     }
