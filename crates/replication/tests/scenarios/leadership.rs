@@ -130,3 +130,20 @@ fn start_no_transfer_to_node_that_cannot_receive() {
     cluster.heal_network();
     cluster.wait_for_leader(&[3]);
 }
+
+/// Expected to fail. See journal/bugs/uniformly-slow-reads-move-leaders.md.
+#[test]
+#[should_panic(expected = "leadership moved to an equally slow node")]
+fn keep_leadership_when_hot_reads_are_slow_on_all_nodes() {
+    let mut cluster = TestCluster::create();
+    // Each read takes 1 s, and the nodes' reads start 300 ms apart.
+    for step in 0..100 {
+        for node_id in 1..=3u32 {
+            let oldest_hot_read_id = Some((step + 3 * u64::from(node_id)) / 10);
+            let condition = tailwater_replication::NodeCondition { oldest_hot_read_id, ..Default::default() };
+            cluster[node_id].shard.set_condition(condition);
+        }
+        cluster.advance_time(Duration::from_millis(100));
+        assert_eq!(cluster.find_leader(&[2, 3]), None, "leadership moved to an equally slow node");
+    }
+}
