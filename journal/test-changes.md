@@ -720,3 +720,8 @@ No checker, simulator scenario or fault harness changed, nor did a seed. All ver
 | The simulator's freshness marker stores a displaced position | No check changed. Unlike `store_position`, that write is no crash point |
 
 `docs/guarantees.md` is unchanged. The TypeScript README now also requires saved messages to keep their text, and gives up on an earlier response after 5 s without a chunk.
+
+## The deadline of simulated forks
+
+An independent tester (a model) read 0598bdc. The simulator was wrong, since the gateway runs a fork under its deadline of 27 s. The check of 30 s is unchanged, but
+can no longer fail for these forks, so their bound rests on the gateway's tests.

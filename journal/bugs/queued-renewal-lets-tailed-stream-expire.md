@@ -8,7 +8,7 @@ With an `fsync` of 100 ms, 35,000 tails were enough.
 **Cause.** `RefreshQueue` limits the rate and the concurrency of renewals, and only submitted requests were reported as delayed. The mistake was older, but
 [4606e64](ttl-shortened-by-crash-during-read.md) made renewals 6.7 times as frequent.
 
-**Fix** (6ed9e1e). A renewal that has waited in the queue for 300 ms is reported like any delayed request, which pauses its TTL. Both scripts now keep all 20 streams.
+**Fix** (6ed9e1e). A renewal that has waited in the queue for 300 ms, and [a third of its TTL](queued-renewals-pause-all-timers.md), is reported like any delayed request, which pauses its TTL. Both scripts now keep all 20 streams.
 
 **Cost.** While thousands of renewals are delayed, the reports have no names, and pause the TTLs of whole groups. The README lists that. The worker scans its delayed refreshes four times a second.
 
