@@ -36,10 +36,14 @@ fn store_pipelined_appends_once_and_in_order_through_node_failure() {
         })));
     };
     submit_appends(0..APPEND_COUNT - 10);
-    let [append_count, request_count] =
-        ["tailwater_appends_total", "tailwater_http_requests_total"].map(|name| cluster.get_metric(0, name));
+    // The client avoids a node that is slow, or that the route map does not list as ready yet.
+    let node_index = (0..cluster.get_node_count())
+        .max_by_key(|&index| cluster.get_metric(index, "tailwater_appends_total") as u64)
+        .unwrap();
+    let [append_count, request_count] = ["tailwater_appends_total", "tailwater_http_requests_total"]
+        .map(|name| cluster.get_metric(node_index, name));
     assert!(request_count < append_count, "{request_count} requests carried {append_count} appends");
-    cluster.kill_node(0);
+    cluster.kill_node(node_index);
     submit_appends(APPEND_COUNT - 10..APPEND_COUNT);
 
     runtime.block_on(join_all(producers.iter_mut().enumerate().map(async |(index, producer)| {
