@@ -13,10 +13,12 @@ export interface Chat {
   readonly messages: readonly UIMessage[];
   /** The SDK's private state of the last request. */
   activeResponse?: { state: { message: UIMessage }; abortController: AbortController } | undefined;
+  /** The SDK's private state of the last resumption, from before its call of `reconnectToStream`. */
+  activeResumeRequest?: { abortController: AbortController } | undefined;
   /** Private in version 7, which sets it at the end of an aborted request. */
   isQueuePaused?: boolean | undefined;
   /** Private in version 7. Sends the next queued message if the chat is idle. */
-  resumeQueue?(options: { skipWaitForUser: boolean }): Promise<void>;
+  settleQueue?(): Promise<void>;
   setStatus(change: { status: string }): void;
 }
 

@@ -6,6 +6,7 @@ import {
   type ChatView,
   CONTINUATION_TYPE,
   type Continuation,
+  cloneJson,
   type ResponseHistory,
   ResponseReplay,
 } from "./ai-sdk-replay.js";
@@ -32,15 +33,15 @@ export interface ChatResponse extends ResponseHistory {
   /** Whether an absent `continuedMessage` means that the response starts a message. */
   isOriginKnown: boolean;
   /** The chat of the last read. */
-  chat: ChatView | undefined;
+  chat: ResponseRead | undefined;
   /** The calls that had no output when the response was cancelled, until a request has their output. */
   readonly stoppedCallIds: Set<string>;
   /** The unfinished read of `sendMessages`, and the last user message of its request. */
   initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
   /** The earlier response whose resumption the SDK has aborted for this one, until it is read to its end. */
   unreadPredecessor: ChatResponse | undefined;
-  /** The response that the chat was reading when a lookup named this one. It continues if this one is ignored. */
-  fallbackResponse: ChatResponse | undefined;
+  /** The tool calls of the chat's last message, with their states, when the first resumption began to read. */
+  initialCallStates?: string[];
 }
 
 export interface ResponseReadOptions {
@@ -55,6 +56,8 @@ export interface ResponseReadOptions {
   getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
   /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
   getSentMessages: () => readonly UIMessage[];
+  /** Whether the chat has sent a request since the creation of this read. */
+  hasLaterSend: () => boolean;
   /** Whether the SDK empties the message at the first `start` chunk of a resumption, and when its ID changes. */
   isReplaySupported: () => boolean;
   /** Returns whether a resumption may show the response, before its first chunk. */
@@ -74,6 +77,12 @@ export function buildAbortError(): DOMException {
 export function listRunningCallIds(message: UIMessage | undefined): string[] {
   return (message?.parts ?? []).flatMap((part) =>
     "toolCallId" in part && part.state === "input-available" ? [part.toolCallId] : [],
+  );
+}
+
+function listCallStates(message: UIMessage | undefined): string[] {
+  return (message?.parts ?? []).flatMap((part) =>
+    "toolCallId" in part ? [`${part.state} ${part.toolCallId}`] : [],
   );
 }
 
@@ -123,6 +132,20 @@ async function* readUntilIdle(stream: Stream, signal: AbortSignal): AsyncGenerat
   }
 }
 
+function findContinuation(firstChunks: UIMessageChunk[]): Continuation {
+  return (firstChunks.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
+}
+
+/** Returns `undefined` if `stream` stays open and empty for `PREDECESSOR_IDLE_TIMEOUT_MS`. */
+export async function readContinuation(
+  stream: Stream,
+  signal: AbortSignal = new AbortController().signal,
+): Promise<Continuation | undefined> {
+  for await (const { data, closeReason } of readUntilIdle(stream, signal))
+    if (data.length > 0 || closeReason) return findContinuation(data);
+  return undefined;
+}
+
 export class ResponseRead implements ChatView {
   readonly #cancellation = new AbortController();
   /** Aborted when the SDK no longer processes this read's chunks. */
@@ -147,9 +170,7 @@ export class ResponseRead implements ChatView {
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     addReadSignal(response, this.#signal);
-    if (response.fallbackResponse) addReadSignal(response.fallbackResponse, this.#signal);
-    const mayReplaceRead = response.initialRead ?? response.fallbackResponse?.initialRead;
-    if (isResumption && (mayReplaceRead || !(getMessages && abortSignal)))
+    if (isResumption && (response.initialRead || !(getMessages && abortSignal)))
       this.#search = search ?? new ChatSearch(chatId, "submitted");
     this.#replay = new ResponseReplay(response, isResumption, this, this.#signal);
   }
@@ -160,6 +181,12 @@ export class ResponseRead implements ChatView {
 
   isChatKnown(): boolean {
     return Boolean(this.options.getMessages ?? this.#search?.chat);
+  }
+
+  /** Whether `resumptionSignal` is known to be that of another chat object with this ID, as after a remount. */
+  isOtherChat(resumptionSignal: AbortSignal | undefined): boolean {
+    const chat = this.options.getMessages ? undefined : this.#search?.chat;
+    return chat !== undefined && chat.activeResumeRequest?.abortController.signal !== resumptionSignal;
   }
 
   getChatMessages(): readonly UIMessage[] {
@@ -286,22 +313,18 @@ export class ResponseRead implements ChatView {
       this.#isChatFoundAtStart = this.#search?.chat !== undefined;
       this.#followStop();
       this.#replaceInitialRead();
-      const fallbackResponse = await this.#selectFallback(signal);
-      if (fallbackResponse) {
-        const options = { ...this.options, abortSignal: this.#signal };
-        return yield* new ResponseRead(fallbackResponse, options, this.#search).#generateChunks();
-      }
       yield* this.#readPredecessor();
     }
     let isAccepted = !this.options.isResumption;
+    if (!isAccepted) response.initialCallStates ??= listCallStates(this.getChatMessages().at(-1));
     const { isPredecessor } = this.options;
     const chunks = isPredecessor
       ? readUntilIdle(stream, signal)
       : stream.readMessages<UIMessageChunk>({ signal });
     for await (const { data, offset, closeReason } of chunks) {
       if (!isAccepted && (data.length > 0 || closeReason)) {
-        isAccepted = this.#acceptResponse(data);
-        if (!isAccepted) throw buildAbortError();
+        isAccepted = this.options.acceptResponse(response, findContinuation(data), this.getChatMessages());
+        if (!isAccepted) return this.#endIgnoredRead();
       }
       if (!response.isOriginKnown) {
         response.continuedMessage ??= await inferContinuedMessage(
@@ -328,29 +351,23 @@ export class ResponseRead implements ChatView {
     }
   }
 
-  #acceptResponse(firstChunks: UIMessageChunk[]): boolean {
-    const continuation = (firstChunks.find(({ type }) => type === CONTINUATION_TYPE) ?? {}) as Continuation;
-    return this.options.acceptResponse(this.response, continuation, this.getChatMessages());
-  }
-
-  /** Returns `fallbackResponse` if the chat ignores this response. */
-  async #selectFallback(signal: AbortSignal): Promise<ChatResponse | undefined> {
-    const { fallbackResponse, stream } = this.response;
-    if (!fallbackResponse) return undefined;
-    for await (const { data, closeReason } of readUntilIdle(stream, signal)) {
-      if (data.length === 0 && !closeReason) continue;
-      if (this.#acceptResponse(data)) break;
-      const metadata = await fetchResponseMetadata(fallbackResponse, signal);
-      // If the read of its send has ended meanwhile, a replay would repeat the SDK's automatic request.
-      if (!fallbackResponse.readSignals.has(this.#signal)) {
-        this.#resumeQueueAfterAbort();
-        throw buildAbortError();
-      }
-      return metadata && fallbackResponse;
+  /**
+   * The SDK sends no tool output or approval during a resumption, nor after an aborted one. If the last message
+   * has received one since `initialCallStates`, the read therefore completes instead of throwing.
+   */
+  #endIgnoredRead(): void {
+    if (this.options.isPredecessor || this.options.hasLaterSend()) throw buildAbortError();
+    const message = this.getChatMessages().at(-1);
+    if (
+      !message ||
+      listCallStates(message).every((state) => this.response.initialCallStates?.includes(state))
+    ) {
+      this.#resumeQueueAfterAbort();
+      throw buildAbortError();
     }
-    fallbackResponse.readSignals.delete(this.#signal);
-    this.response.fallbackResponse = undefined;
-    return undefined;
+    // Otherwise `onFinish` would get an empty message.
+    const activeResponse = this.#search?.chat?.activeResponse;
+    if (activeResponse && !this.#signal.aborted) activeResponse.state.message = cloneJson(message);
   }
 
   /** The SDK pauses its message queue at the end of an aborted request. */
@@ -358,7 +375,9 @@ export class ResponseRead implements ChatView {
     const chat = this.#search?.chat;
     if (chat?.isQueuePaused !== false) return;
     setTimeout(() => {
-      if (!this.options.abortSignal?.aborted) void chat.resumeQueue?.({ skipWaitForUser: false });
+      if (this.options.abortSignal?.aborted) return;
+      chat.isQueuePaused = false;
+      void chat.settleQueue?.();
     }, 0);
   }
 

@@ -158,6 +158,9 @@ export class ResponseReplay {
       if (this.#isLateCall(message)) await this.chat.detectCancellation(readSignal);
       if (this.messageId === undefined && changesMessage(message))
         yield* this.#startMessage(messages, defaultMessageId);
+      // The lookup of a resumption needs the chat's messages. The SDK sets the status at these chunks.
+      if (message.type === "text-start" || message.type === "reasoning-start")
+        this.chat.findChatAtNextChange();
       if (message.type === "start") yield* this.#convertStart(message, defaultMessageId);
       else yield* this.#convertChunk(message, index);
     }

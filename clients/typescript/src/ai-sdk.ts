@@ -14,6 +14,7 @@ import {
   fetchResponseMetadata,
   listRunningCallIds,
   ResponseRead,
+  readContinuation,
   recordStoppedCalls,
 } from "./ai-sdk-read.js";
 import { CONTINUATION_TYPE, type Continuation, cloneJson } from "./ai-sdk-replay.js";
@@ -152,12 +153,34 @@ function acceptResponse(
   return !isOutdated;
 }
 
+/** Returns the response whose rest the chat expects. */
+function getActiveResponse(chat: ChatState): ChatResponse | undefined {
+  const { response } = chat;
+  return response?.readSignals.size && !isSuperseded(chat, response) ? response : undefined;
+}
+
+/**
+ * Whether the chat reads another response, and must not leave it for `response`. The read of `response` would
+ * decide that too late: the SDK gives tool outputs only to the message of its last stream.
+ */
+async function isIgnoredDuringRead(
+  chat: ChatState,
+  response: ChatResponse,
+  signal: AbortSignal | undefined,
+): Promise<boolean> {
+  const read = getActiveResponse(chat)?.chat;
+  if (!read || read.isOtherChat(signal) || response === chat.response || isSuperseded(chat, response))
+    return false;
+  const continuation = await readContinuation(response.stream, signal);
+  if (!continuation) return getActiveResponse(chat) !== undefined;
+  return chat.requests.isResponseOutdated(continuation, read.getChatMessages());
+}
+
 /** Records the response that a lookup has named. The read of a send continues beside its resumption. */
 function setResponse(chat: ChatState, response: ChatResponse): void {
-  const previous = chat.response;
+  const previous = getActiveResponse(chat);
   chat.response = response;
-  if (response === previous || !previous?.readSignals.size || isSuperseded(chat, previous)) return;
-  response.fallbackResponse = previous;
+  if (!previous || response === previous) return;
   if (previous.initialRead?.read.isReplaced() ?? true) response.unreadPredecessor = previous;
 }
 
@@ -172,8 +195,8 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
  * if the route names none, because the SDK would drop its rest, or take the chat for idle during a tool call.
  */
 async function findUnreadResponse(chat: ChatState, signal?: AbortSignal): Promise<ChatResponse | undefined> {
-  const { response } = chat;
-  if (!response?.readSignals.size || isSuperseded(chat, response)) return undefined;
+  const response = getActiveResponse(chat);
+  if (!response) return undefined;
   const mayExist = await fetchResponseMetadata(response, signal).then(Boolean, (error) => {
     // The read outlasts any outage.
     if (error instanceof RetryTimeoutError) return true;
@@ -234,14 +257,13 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const { abortSignal } = options;
     const interruptedResponse = chat.response;
     if (abortSignal && interruptedResponse?.readSignals.size) addReadSignal(interruptedResponse, abortSignal);
-    if (interruptedResponse?.readSignals.size === 0)
-      Object.assign(interruptedResponse, { unreadPredecessor: undefined, fallbackResponse: undefined });
+    if (interruptedResponse?.readSignals.size === 0) interruptedResponse.unreadPredecessor = undefined;
     const lookup = createDeferred<void>();
     chat.lookups.add(lookup.promise);
     try {
       for (;;) {
         const { sendRequest } = chat;
-        let response = await this.#findResponse(chat, options).catch(async (error) => {
+        let response = await this.#findResponse(chat, options, true).catch(async (error) => {
           abortSignal?.throwIfAborted();
           // After an error, the SDK would send a tool's output twice, or drop the rest of a resumed response.
           const unreadResponse = await findUnreadResponse(chat, abortSignal);
@@ -282,7 +304,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const closure = knownResponse && (await closeResponse(knownResponse));
     if (sentResponse || !isResponseUnknown) return;
     const findActiveResponse = async () => {
-      const response = chat.sendRequest === sendRequest && (await this.#findResponse(chat, { chatId }));
+      const response =
+        chat.sendRequest === sendRequest && (await this.#findResponse(chat, { chatId }, false));
       if (response !== undefined && chat.sendRequest !== sendRequest) throw this.#buildLaterMessageError();
       return response;
     };
@@ -340,7 +363,6 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       stoppedCallIds: new Set(),
       initialRead: undefined,
       unreadPredecessor: undefined,
-      fallbackResponse: undefined,
       toolCalls: new Map(),
     };
   }
@@ -375,7 +397,11 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     return response;
   }
 
-  async #findResponse(chat: ChatState, options: ReconnectOptions<M>): Promise<ChatResponse | undefined> {
+  async #findResponse(
+    chat: ChatState,
+    options: ReconnectOptions<M>,
+    isResumption: boolean,
+  ): Promise<ChatResponse | undefined> {
     // A `cancelResponse` in the same task must see this. The answer to `sendRequest` clears it.
     chat.isResponseUnknown = true;
     await raceWithSignal(
@@ -392,6 +418,11 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       if (!known) response.continuedMessage = loadContinuedMessage(options.chatId, name);
       else if (!(await isReplaced(known, options.abortSignal))) response = known;
     }
+    // The chat has left an aborted resumption, so `isIgnoredDuringRead` would take it for another chat's.
+    options.abortSignal?.throwIfAborted();
+    // `isResponseUnknown` stays set, because `cancelResponse` must close both responses.
+    if (response && isResumption && (await isIgnoredDuringRead(chat, response, options.abortSignal)))
+      return undefined;
     // The response to a message that was sent meanwhile is newer.
     if (chat.sendRequest !== sendRequest) return response;
     chat.isResponseUnknown = false;
@@ -405,6 +436,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     isResumption: boolean,
   ): ResponseRead {
     const chat = this.#getChat(chatId);
+    const { sendRequest } = chat;
     return new ResponseRead(response, {
       chatId,
       isResumption,
@@ -412,6 +444,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       lookups: chat.lookups,
       getMessages: this.#getMessages,
       getSentMessages: () => chat.sendOptions?.messages ?? [],
+      hasLaterSend: () => chat.sendRequest !== sendRequest,
       acceptResponse: (...parameters) => acceptResponse(chat, ...parameters),
       isReplaySupported: () => this.#isReplaySupported,
     });

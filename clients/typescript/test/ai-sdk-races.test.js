@@ -487,14 +487,19 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     return { resumption };
   }
 
-  /** Returns when a resumption has replaced the last message, or has ended. */
-  async function startReplay(chat) {
+  /** Returns when `resumption` has replaced the last message, or has ended. */
+  async function waitForReplay(chat, resumption) {
     const { lastMessage } = chat;
     let hasEnded = false;
-    const resumption = chat.resumeStream().then(() => {
+    resumption.then(() => {
       hasEnded = true;
     });
     await waitUntil("the resumption has an outcome", () => hasEnded || chat.lastMessage !== lastMessage);
+  }
+
+  async function startReplay(chat) {
+    const resumption = chat.resumeStream();
+    await waitForReplay(chat, resumption);
     return { resumption };
   }
 
@@ -559,11 +564,14 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   }
 
   /** Returns a chat that reads its second response. The route names the first, whose reads wait for `readGate`. */
-  async function startChatWithIgnoredResponse(options) {
-    const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
-    const readGate = createGate();
+  async function startChatWithIgnoredResponse(options, laterStatuses = []) {
+    const routes = Object.assign(createEchoRoutes([502, 200, ...laterStatuses]), { keepsStreamsOpen: true });
+    const [readStart, readGate] = [createGate(), createGate()];
     const nodeFetch = async (url, request) => {
-      if (`${url}`.includes(routes.streams[0].name)) await readGate;
+      if (`${url}`.includes(routes.streams[0].name)) {
+        readStart.resolve();
+        await readGate;
+      }
       return fetch(url, request);
     };
     const client = new Client({ endpoints, fetch: nodeFetch });
@@ -572,23 +580,29 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     await chat.sendMessage({ text: "a" });
     const completion = chat.regenerate();
     await waitForText(chat, "Re: a");
-    return { chat, completion, routes, readGate };
+    /** Returns when a resumption waits for the first chunk of the ignored response. */
+    const startCheck = async () => {
+      const resumption = chat.resumeStream();
+      await readStart;
+      return { resumption };
+    };
+    return { chat, completion, routes, readGate, startCheck };
   }
 
-  const ignoredOptions = { todo: "journal/bugs/ignored-response-disturbs-chat.md" };
   for (const hasEnded of [false, true]) {
     const name = `an output during the check of an ignored response is sent, hasEnded = ${hasEnded}`;
-    await context.test(name, ignoredOptions, async () => {
-      const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
-        sendAutomaticallyWhen,
-      });
-      routes.keepsStreamsOpen = false;
+    await context.test(name, async () => {
+      // The output's request is refused, because the SDK would follow each echo with another request.
+      const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse(
+        { sendAutomaticallyWhen },
+        [429, 429],
+      );
       const producer = routes.streams[1].createMessageProducer();
       await producer.append(buildCall("a"));
       await waitUntil("the call has arrived", () => getOutputs(chat).length === 1);
       if (hasEnded) await Promise.all([producer.close(), completion]);
       const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
-      const { resumption } = await startResumption(chat);
+      const { resumption } = await startCheck();
       await addOutput(chat, "a");
       if (!hasEnded) await Promise.all([producer.pipeFrom(buildText("More.")), completion]);
       readGate.resolve();
@@ -597,35 +611,32 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
-  await context.test("an ignored response does not make a streaming chat ready", ignoredOptions, async () => {
-    const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse();
-    const { resumption } = await startResumption(chat);
+  await context.test("an ignored response does not make a streaming chat ready", async () => {
+    const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse();
+    const { resumption } = await startCheck();
     await Promise.all([routes.streams[1].close(), completion]);
     const nextCompletion = chat.sendMessage({ text: "b" });
     await waitForText(chat, "Re: aRe: b");
+    await waitUntil("the text is complete", () => chat.lastMessage.parts[0].state === "done");
     readGate.resolve();
-    await resumption;
+    await waitForReplay(chat, resumption);
     const { status } = chat;
-    await Promise.all([routes.streams[2].close(), nextCompletion]);
+    await Promise.all([routes.streams[2].close(), nextCompletion, resumption]);
     assert.equal(status, "streaming");
   });
 
-  await context.test(
-    "the check of an ignored response keeps a resumed chat busy",
-    ignoredOptions,
-    async () => {
-      const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse();
-      routes.resumedIndex = 1;
-      await startReplay(chat);
-      routes.resumedIndex = 0;
-      const { resumption } = await startResumption(chat);
-      await new Promise(setImmediate);
-      const { status } = chat;
-      readGate.resolve();
-      await Promise.all([routes.streams[1].close(), completion, resumption]);
-      assert.notEqual(status, "ready");
-    },
-  );
+  await context.test("the check of an ignored response keeps a resumed chat busy", async () => {
+    const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse();
+    routes.resumedIndex = 1;
+    await startReplay(chat);
+    routes.resumedIndex = 0;
+    const { resumption } = await startCheck();
+    await new Promise(setImmediate);
+    const { status } = chat;
+    readGate.resolve();
+    await Promise.all([routes.streams[1].close(), completion, resumption]);
+    assert.notEqual(status, "ready");
+  });
 
   const cancellationOptions = { todo: "journal/bugs/unknown-response-is-not-cancelled.md" };
   await context.test(
@@ -647,10 +658,10 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
 
   await context.test("an ignored response replays none that has ended during its check", async () => {
     const sendAutomaticallyWhen = context.mock.fn(() => false);
-    const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
+    const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse({
       sendAutomaticallyWhen,
     });
-    const { resumption } = await startResumption(chat);
+    const { resumption } = await startCheck();
     sendAutomaticallyWhen.mock.resetCalls();
     await Promise.all([routes.streams[1].close(), completion]);
     readGate.resolve();
@@ -658,16 +669,50 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.deepEqual([chat.getResponseText(), sendAutomaticallyWhen.mock.callCount()], ["Re: a", 1]);
   });
 
+  // This version passes no signal that identifies the resuming chat.
+  const remountOptions = { skip: process.env.AI_SDK_ALIAS === "ai-6-0-90" };
+  await context.test("a remounted chat checks a response with its own messages", remountOptions, async () => {
+    const routes = Object.assign(createEchoRoutes([]), { keepsStreamsOpen: true, resumedIndex: 1 });
+    const chat = routes.createChat();
+    const completion = chat.sendMessage({ text: "a" });
+    await waitForText(chat, "Re: a");
+    routes.keepsStreamsOpen = false;
+    const otherChat = routes.createChat(chat.messages);
+    await otherChat.sendMessage({ text: "b", messageId: chat.messages[0].id });
+    const { id, transport } = chat;
+    const remountedChat = createMemoryChat(sdk, { id, transport, messages: otherChat.messages.slice(0, 1) });
+    const { resumption } = await startReplay(remountedChat);
+    await Promise.all([routes.streams[0].close(), completion, resumption]);
+    assert.equal(remountedChat.getResponseText(), "Re: b");
+  });
+
+  await context.test(
+    "a chat that reads its own response follows a later message that it has loaded",
+    async () => {
+      const routes = Object.assign(createEchoRoutes([]), { keepsStreamsOpen: true, resumedIndex: 1 });
+      const chat = routes.createChat();
+      const completion = chat.sendMessage({ text: "a" });
+      await waitUntil("the text is complete", () => chat.lastMessage?.parts[0]?.state === "done");
+      routes.keepsStreamsOpen = false;
+      const otherChat = routes.createChat(chat.messages);
+      await otherChat.sendMessage({ text: "b" });
+      chat.messages = otherChat.messages.slice(0, 3);
+      const { resumption } = await startResumption(chat);
+      await Promise.all([routes.streams[0].close(), completion, resumption]);
+      assert.equal(chat.getResponseText(), "Re: aRe: b");
+    },
+  );
+
   if (process.env.AI_SDK_ALIAS === "ai-7") {
     await context.test(
       "a queued message follows a response that ends during the check of an ignored one",
       async () => {
-        const { chat, completion, routes, readGate } = await startChatWithIgnoredResponse({
+        const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse({
           experimental_queue: true,
         });
         routes.keepsStreamsOpen = false;
         await chat.sendMessage({ text: "b" });
-        const { resumption } = await startResumption(chat);
+        const { resumption } = await startCheck();
         await Promise.all([routes.streams[1].close(), completion]);
         readGate.resolve();
         await resumption;
