@@ -52,10 +52,7 @@ interface ChatState {
   sendRequest?: Promise<ChatResponse>;
   /** Whether `sendRequest` is unanswered or has failed. */
   isSendUnanswered?: boolean;
-  /**
-   * Whether the last request to a route is unanswered or has failed, so that `response` may be stale. It is
-   * `undefined` before the first send or resumption.
-   */
+  /** Whether the last request to a route is unanswered or has failed, or its response was ignored. */
   isResponseUnknown?: boolean;
   /** The options of `sendRequest`. Except in React, the SDK keeps updating their `messages` in place. */
   sendOptions?: { messages: readonly UIMessage[] };
@@ -296,7 +293,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
    */
   async cancelResponse(chatId: string): Promise<void> {
     const chat = this.#getChat(chatId);
-    if (chat.isResponseUnknown === undefined) return this.#cancelBeforeFirstRequest(chat, chatId);
+    if (!chat.isResponseUnknown) return this.#cancelBetweenRequests(chat, chatId);
     // The response to a message that is sent after this call must continue.
     const { sendRequest, isSendUnanswered, isResponseUnknown, response: lastResponse } = chat;
     const sentResponse = isSendUnanswered ? await sendRequest?.catch(() => undefined) : undefined;
@@ -315,17 +312,36 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     if (response && response !== knownResponse) await closeResponse(response);
   }
 
-  /** Leaves `chat` unchanged, because a send or a resumption may start during the lookup. */
-  async #cancelBeforeFirstRequest(chat: ChatState, chatId: string): Promise<void> {
+  /** Closes the last known response, and the one that another device may have started since. */
+  async #cancelBetweenRequests(chat: ChatState, chatId: string): Promise<void> {
+    const closure = chat.response && closeResponse(chat.response);
+    const otherClosure = this.#findOtherResponse(chat, chatId).then(
+      (response) => response && closeResponse(response),
+      async (error) => {
+        if ((await closure)?.closeReason !== "cancelled") throw error;
+      },
+    );
+    await Promise.all([closure, otherClosure]);
+  }
+
+  /**
+   * Returns the response that the route names, unless that is the last known one or answers a later send. It
+   * leaves `chat` unchanged, because a send or a resumption may start during the lookup.
+   */
+  async #findOtherResponse(chat: ChatState, chatId: string): Promise<ChatResponse | undefined> {
+    const { sendRequest, response: knownResponse } = chat;
+    const wasClosed = knownResponse?.isClosed;
     const body = await super.reconnectToStream({ chatId });
-    if (!body) return;
+    if (!body) return undefined;
     const response = await this.#parseAnswer(body);
-    if (chat.sendRequest) {
-      const sentResponse = await chat.sendRequest.catch(() => undefined);
-      if (sentResponse?.stream.name !== response.stream.name) throw this.#buildLaterMessageError();
-    } else {
-      await closeResponse(response);
-    }
+    const { name } = response.stream;
+    // If the known response was still active, another with its name has started after this call.
+    if (name === knownResponse?.stream.name && !(wasClosed && (await isReplaced(knownResponse))))
+      return undefined;
+    if (chat.sendRequest === sendRequest) return response;
+    const sentResponse = await chat.sendRequest?.catch(() => undefined);
+    if (sentResponse?.stream.name !== name) throw this.#buildLaterMessageError();
+    return undefined;
   }
 
   #buildLaterMessageError(): Error {

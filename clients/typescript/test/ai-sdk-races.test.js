@@ -638,23 +638,43 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.notEqual(status, "ready");
   });
 
-  const cancellationOptions = { todo: "journal/bugs/unknown-response-is-not-cancelled.md" };
-  await context.test(
-    "cancelResponse closes another device's later response",
-    cancellationOptions,
-    async () => {
-      const { producer, completion, streams, createChat } = await startChat([], {
-        omitsClosedResponse: true,
-      });
-      await Promise.all([producer.close(), completion]);
-      const chat = createChat();
-      await chat.resumeStream();
-      streams.push(backendClient.getStream(crypto.randomUUID()));
-      await streams[1].create({ contentType: "application/json" });
-      await chat.transport.cancelResponse(chat.id);
-      assert.equal((await streams[1].close()).closeReason, "cancelled");
-    },
-  );
+  await context.test("cancelResponse closes another device's later response", async () => {
+    const { producer, completion, streams, createChat } = await startChat([], {
+      omitsClosedResponse: true,
+    });
+    await Promise.all([producer.close(), completion]);
+    const chat = createChat();
+    await chat.resumeStream();
+    streams.push(backendClient.getStream(crypto.randomUUID()));
+    await streams[1].create({ contentType: "application/json" });
+    await chat.transport.cancelResponse(chat.id);
+    assert.equal((await streams[1].close()).closeReason, "cancelled");
+  });
+
+  for (const keepsStreamsOpen of [false, true]) {
+    const name = `cancelResponse closes a response that follows its own, keepsStreamsOpen = ${keepsStreamsOpen}`;
+    await context.test(name, async () => {
+      const routes = Object.assign(createEchoRoutes([200, 502]), { keepsStreamsOpen, resumedIndex: 1 });
+      const chat = routes.createChat();
+      const completion = chat.sendMessage({ text: "a" });
+      await (keepsStreamsOpen ? waitForText(chat, "Re: a") : completion);
+      routes.keepsStreamsOpen = true;
+      await routes.createChat(chat.messages).sendMessage({ text: "b" });
+      await Promise.all([chat.transport.cancelResponse(chat.id), completion]);
+      assert.equal((await routes.streams[1].close()).closeReason, "cancelled");
+    });
+  }
+
+  await context.test("a failed lookup fails cancelResponse only if that has cancelled nothing", async () => {
+    const { chat, completion, streams, lookupFailures } = await startChat(buildText("One."));
+    await waitForText(chat, "One.");
+    lookupFailures.push(new Response("unavailable", { status: 502 }));
+    await Promise.all([chat.transport.cancelResponse(chat.id), completion]);
+    assert.equal((await streams[0].close()).closeReason, "cancelled");
+    await chat.sendMessage({ text: "Next" });
+    lookupFailures.push(new Response("unavailable", { status: 502 }));
+    await assert.rejects(chat.transport.cancelResponse(chat.id), /unavailable/);
+  });
 
   await context.test("an ignored response replays none that has ended during its check", async () => {
     const sendAutomaticallyWhen = context.mock.fn(() => false);
