@@ -26,6 +26,8 @@ export interface MessageVersion {
   fileNameHash?: number;
   /** Covers the URLs of files and the values of data parts, which a database may change. */
   attachmentHash: number;
+  /** The type and the hash of each data part, and of each file with a `data:` URL. Absent if there is none. */
+  embeddedHashes?: [string, number][];
 }
 
 /** The fields of the chunk with `CONTINUATION_TYPE`. All are absent if the stream has no such chunk. */

@@ -5,6 +5,7 @@
 
 import type { UIMessage } from "ai";
 import type { Continuation, MessageVersion } from "./ai-sdk-replay.js";
+import { loadTabValue, saveTabValue } from "./ai-sdk-storage.js";
 
 /** A request for a response. The SDK may change its messages in place afterwards. */
 export interface SentRequest {
@@ -18,9 +19,15 @@ export function findLastUserMessage(messages: readonly UIMessage[]): UIMessage |
   return messages.filter(({ role }) => role === "user").at(-1);
 }
 
+/** A replacer for `JSON.stringify`. A database may reorder the keys of an object. */
+function sortKeys(_key: string, value: unknown): unknown {
+  if (!value || typeof value !== "object" || Array.isArray(value)) return value;
+  return Object.fromEntries(Object.entries(value).sort(([first], [second]) => (first < second ? -1 : 1)));
+}
+
 /** Returns a 32-bit FNV-1a hash. */
 function hashValues(values: unknown[]): number {
-  const json = JSON.stringify(values);
+  const json = JSON.stringify(values, sortKeys);
   let hash = 0x811c9dc5;
   for (let index = 0; index < json.length; index++)
     hash = Math.imul(hash ^ json.charCodeAt(index), 0x01000193);
@@ -33,11 +40,16 @@ export function computeVersion(message: UIMessage | undefined): MessageVersion |
   const text = parts.map((part) => (part.type === "text" ? part.text : "")).join("");
   const fileNames = parts.flatMap((part) => (part.type === "file" && part.filename) || []);
   const attachments = parts.map((part) => (part.type === "file" ? part.url : "data" in part && part.data));
+  const embeddedHashes = parts.flatMap((part, index): [string, number][] => {
+    const isEmbedded = part.type === "file" ? /^data:/.test(part.url) : "data" in part;
+    return isEmbedded ? [[part.type, hashValues([attachments[index]])]] : [];
+  });
   return {
     id,
     textHash: hashValues([text]),
     ...(fileNames.length > 0 && { fileNameHash: hashValues(fileNames) }),
     attachmentHash: hashValues(attachments),
+    ...(embeddedHashes.length > 0 && { embeddedHashes }),
   };
 }
 
@@ -48,13 +60,29 @@ function hasSameContent(first: MessageVersion | undefined, second: MessageVersio
   return firstHash === undefined || secondHash === undefined || firstHash === secondHash;
 }
 
+/**
+ * Whether `saved` has embedded content that `answered` lacks, although that has some of the same type. An
+ * application may save a message with links instead of files, or with parts of further types.
+ */
+function hasOtherEmbeddedContent(saved: MessageVersion, answered: MessageVersion): boolean {
+  const types = new Set(answered.embeddedHashes?.map(([type]) => type));
+  const hashes = new Set(answered.embeddedHashes?.map(String));
+  return saved.embeddedHashes?.some((entry) => types.has(entry[0]) && !hashes.has(String(entry))) ?? false;
+}
+
 /** The requests of one chat. */
 export class RequestHistory {
+  /** The key under which the tab keeps the version of an edited message, until a request is answered. */
+  readonly #editKey: string;
   #lastRequest: SentRequest | undefined;
   /** The requests that may have started a response whose name is unknown. */
   readonly #unansweredRequests = new Set<SentRequest>();
   /** The last edited user message. Responses to its earlier content have the same `answeredId`. */
   #editedMessageId: string | undefined;
+
+  constructor(chatId: string) {
+    this.#editKey = `tailwater-edit/${chatId}`;
+  }
 
   /** Returns whether a request with `messages` and `messageId` may replace the content of a user message. */
   recordEdit(messages: readonly UIMessage[], messageId: string | undefined): boolean {
@@ -63,6 +91,7 @@ export class RequestHistory {
       return false;
     if (JSON.stringify(message) === this.#lastRequest?.lastMessageJson) return false;
     this.#editedMessageId = message.id;
+    saveTabValue(this.#editKey, computeVersion(message));
     return true;
   }
 
@@ -78,7 +107,21 @@ export class RequestHistory {
 
   /** Records that the response to `request` is known. */
   recordAnswer(request = this.#lastRequest): void {
-    if (request) this.#unansweredRequests.delete(request);
+    if (!request) return;
+    this.#unansweredRequests.delete(request);
+    if (request === this.#lastRequest) saveTabValue(this.#editKey, undefined);
+  }
+
+  /** Whether the chat's version `saved` of a message is known to differ from `answered` by an edit. */
+  #isOtherVersion(saved: MessageVersion, answered: MessageVersion): boolean {
+    if (!hasSameContent(saved, answered) || hasOtherEmbeddedContent(saved, answered)) return true;
+    if (saved.attachmentHash === answered.attachmentHash) return false;
+    const edit = loadTabValue<MessageVersion>(this.#editKey);
+    return (
+      edit?.id === answered.id &&
+      hasSameContent(edit, saved) &&
+      edit.attachmentHash !== answered.attachmentHash
+    );
   }
 
   /**
@@ -92,7 +135,7 @@ export class RequestHistory {
     // Another device's response is not the answer to a message that still lacks one.
     if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
     const chatVersion = computeVersion(messages.find(({ id }) => id === userMessage?.id));
-    if (chatVersion && !hasSameContent(chatVersion, userMessage)) return true;
+    if (chatVersion && userMessage && this.#isOtherVersion(chatVersion, userMessage)) return true;
     const lastRequest = this.#lastRequest;
     const [sentVersion, lastVersion] = [
       lastRequest?.userMessage,

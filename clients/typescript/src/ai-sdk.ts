@@ -19,6 +19,7 @@ import {
 } from "./ai-sdk-read.js";
 import { CONTINUATION_TYPE, type Continuation, cloneJson } from "./ai-sdk-replay.js";
 import { computeVersion, findLastUserMessage, RequestHistory } from "./ai-sdk-requests.js";
+import { loadTabValue, saveTabValue } from "./ai-sdk-storage.js";
 import type { Client } from "./client.js";
 import { RetryTimeoutError } from "./errors.js";
 import type { Closure } from "./protocol.js";
@@ -91,22 +92,12 @@ function findContinuedMessage({
 
 /** Lets this tab resume after a reload, also if the route does not use `includeContinuedMessage`. */
 function saveContinuedMessage(chatId: string, { stream, continuedMessage }: ChatResponse): void {
-  try {
-    const key = `tailwater/${chatId}`;
-    if (continuedMessage) sessionStorage.setItem(key, JSON.stringify([stream.name, continuedMessage]));
-    else sessionStorage.removeItem(key);
-  } catch {
-    // The storage is absent, disabled or full.
-  }
+  saveTabValue(`tailwater/${chatId}`, continuedMessage && [stream.name, continuedMessage]);
 }
 
 function loadContinuedMessage(chatId: string, streamName: string): UIMessage | undefined {
-  try {
-    const [savedName, message] = JSON.parse(sessionStorage.getItem(`tailwater/${chatId}`) ?? "[]");
-    return savedName === streamName ? message : undefined;
-  } catch {
-    return undefined;
-  }
+  const entry = loadTabValue<[string, UIMessage]>(`tailwater/${chatId}`);
+  return entry?.[0] === streamName ? entry[1] : undefined;
 }
 
 /**
@@ -356,7 +347,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   #getChat(chatId: string): ChatState {
     const chat = this.#chats.get(chatId) ?? {
       supersededResponses: new Map(),
-      requests: new RequestHistory(),
+      requests: new RequestHistory(chatId),
       lookups: new Set(),
     };
     this.#chats.set(chatId, chat);

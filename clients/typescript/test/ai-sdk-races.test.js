@@ -275,9 +275,9 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       if (!routes.keepsStreamsOpen) await producer.close();
       return Response.json({ stream: stream.name }, { status });
     };
-    routes.createChat = (messages) => {
+    routes.createChat = (messages, id) => {
       const transport = new TailwaterChatTransport({ client: backendClient, fetch: answerRoute });
-      return createMemoryChat(sdk, { transport, messages });
+      return createMemoryChat(sdk, { id, transport, messages });
     };
     return routes;
   }
@@ -382,8 +382,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
 
   for (const isReloaded of [false, true]) {
     const name = `a resumption shows no answer to a replaced file, isReloaded = ${isReloaded}`;
-    const todo = isReloaded && "journal/bugs/resumption-answers-replaced-file.md";
-    await context.test(name, { todo }, async () => {
+    await context.test(name, async () => {
       const routes = createEchoRoutes([502, 429]);
       let chat = routes.createChat();
       const buildFiles = (content) => [{ type: "file", mediaType: "image/png", url: `data:,${content}` }];
@@ -394,6 +393,66 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       assert.equal(chat.messages.length, 1);
     });
   }
+
+  const buildFile = (url) => ({ type: "file", mediaType: "image/png", url });
+  const buildQuestion = (attachments) => ({ parts: [{ type: "text", text: "a" }, ...attachments] });
+
+  /** Edits a question's attachments. Returns a function that resumes it with `savedParts` in a new transport. */
+  async function editAttachments(oldParts, newParts, editStatus) {
+    const routes = createEchoRoutes([200, editStatus]);
+    const chat = routes.createChat();
+    await chat.sendMessage(buildQuestion(oldParts));
+    const { id } = chat.messages[0];
+    await chat.sendMessage({ ...buildQuestion(newParts), messageId: id });
+    return (savedParts, resumedIndex) => {
+      routes.resumedIndex = resumedIndex;
+      return resumeTexts(routes.createChat([{ id, role: "user", ...buildQuestion(savedParts) }], chat.id));
+    };
+  }
+
+  function installSessionStorage(subtest) {
+    const items = new Map();
+    const value = {
+      getItem: (key) => items.get(key) ?? null,
+      setItem: (key, item) => items.set(key, item),
+      removeItem: (key) => items.delete(key),
+    };
+    Object.defineProperty(globalThis, "sessionStorage", { value, configurable: true });
+    subtest.after(() => delete globalThis.sessionStorage);
+  }
+
+  const [oldFile, newFile, savedFile] = ["/old", "/new", "/saved"].map(buildFile);
+  for (const [description, oldParts, newParts] of [
+    ["replaces a link", [oldFile], [newFile]],
+    ["adds the first file", [], [newFile]],
+    ["removes the last file", [oldFile], []],
+  ]) {
+    await context.test(
+      `a reloaded tab remembers its unanswered edit that ${description}`,
+      async (subtest) => {
+        installSessionStorage(subtest);
+        const resumeQuestion = await editAttachments(oldParts, newParts, 502);
+        assert.equal(await resumeQuestion(newParts, 0), "a");
+        assert.equal(await resumeQuestion(oldParts, 0), "a,Re: a");
+        assert.equal(await resumeQuestion([savedFile], 1), "a,Re: a");
+      },
+    );
+  }
+
+  const otherTabOptions = { todo: "journal/bugs/resumption-answers-replaced-file.md" };
+  await context.test("another tab shows no answer to a replaced link", otherTabOptions, async () => {
+    const resumeQuestion = await editAttachments([oldFile], [newFile], 429);
+    assert.equal(await resumeQuestion([newFile], 0), "a");
+  });
+
+  await context.test("a resumption compares data parts and embedded files", async () => {
+    const buildData = (data) => ({ type: "data-form", data });
+    const oldParts = [buildData({ x: 1, y: [2] }), buildFile("data:,a")];
+    const resumeQuestion = await editAttachments(oldParts, [], 200);
+    assert.equal(await resumeQuestion([buildData({ x: 1, y: [3] })], 0), "a");
+    assert.equal(await resumeQuestion([...oldParts, buildFile("data:,b")], 0), "a");
+    assert.equal(await resumeQuestion([savedFile, buildData({ y: [2], x: 1 })], 0), "a,Re: a");
+  });
 
   for (const [description, savedFields, expectedCount] of [
     ["no file", undefined, 2],
