@@ -278,7 +278,6 @@ async def test_leave_no_gap_after_refused_value(handles):
     assert await read_state(handles[1]) == ("old text one two", None)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/waiting-task-leaves-gap.md")
 async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles):
     producer, semaphore = handles[1].create_producer(), asyncio.Semaphore(1)
 
@@ -288,6 +287,11 @@ async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles):
 
     await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
     assert await read_state(handles[1]) == ("old text one", None)
+    with pytest.raises(TypeError):
+        await producer.append(" two")
+    await producer.append(" two")
+    await asyncio.create_task(producer.append(" three"))
+    assert await read_state(handles[1]) == ("old text one two three", None)
 
 
 async def test_refuse_producer_after_skipped_fence_that_proxy_refuses(endpoints, transport, handles):

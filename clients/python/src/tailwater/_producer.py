@@ -14,8 +14,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
+from weakref import WeakSet
 
 from ._batcher import Append, AppendHead, Batcher
+from ._caller import get_caller
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import FencedError, ResponseError, TailwaterError
@@ -101,8 +103,8 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
-        # The task and the error of a value that was refused in this iteration of the event loop.
-        self._refusal: tuple[object, Exception] | None = None
+        # The error of the last value, if that was refused, and the callers that have received it.
+        self._refusal: tuple[Exception, WeakSet[object]] | None = None
         self._is_closing = False
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
@@ -225,19 +227,17 @@ class AsyncProducer(Generic[T]):
             raise self._error
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
-        # Another task, as of `gather`, cannot know of the refusal yet, and its value would follow a gap.
-        if self._refusal and self._refusal[0] is not asyncio.current_task():
-            raise self._refusal[1]
+        # A caller that cannot know of the refusal, such as another task of `gather`, does not intend the gap.
+        if self._refusal and (caller := get_caller()) not in self._refusal[1]:
+            self._refusal[1].add(caller)
+            raise self._refusal[0].with_traceback(None)
         try:
             data = self._encoder.encode_value(value)
         except Exception as error:
-            self._refusal = (asyncio.current_task(), error)
-            asyncio.get_running_loop().call_soon(self._clear_refusal)
+            self._refusal = (error, WeakSet([get_caller()]))
             raise
-        self._enqueue_bytes(data)
-
-    def _clear_refusal(self) -> None:
         self._refusal = None
+        self._enqueue_bytes(data)
 
     def _enqueue_bytes(self, data: bytes) -> None:
         appends = self._appends

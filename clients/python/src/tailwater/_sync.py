@@ -9,6 +9,7 @@ from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
+from ._caller import blocking_thread
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
@@ -44,7 +45,10 @@ class LoopThread:
         return not self._is_stopped and self._thread.is_alive()
 
     def run_operation(self, start_operation: Callable[[], Awaitable[T]]) -> T:
+        thread = threading.current_thread()
+
         async def await_operation() -> T:
+            blocking_thread.set(thread)
             return await start_operation()
 
         with self._lock:
