@@ -268,6 +268,24 @@ async def test_repeat_no_copy_after_read_without_write_token(endpoints, transpor
         assert await read_state(stream) == ("old text one two three", None)
 
 
+async def test_report_stale_read_after_read_of_other_task(endpoints, transport, handles):
+    stream, other_stream = handles
+    transport.refusal = (401, "token_expired")
+
+    async def append_after_stale_read(value):
+        with pytest.raises(TailwaterError, match="stale_read"):
+            await other_stream.create_producer().append(value)
+        await read_state(stream)
+        await other_stream.create_producer().append(value)
+
+    async with fail_write(endpoints, transport, stream.name):
+        assert await read_state(stream) == ("old text one", None)
+        await transport.deliver_first_request()
+        await asyncio.create_task(append_after_stale_read(" other"))
+        await append_after_stale_read(" three")
+        assert await read_state(stream) == ("old text one two other three", None)
+
+
 async def test_leave_no_gap_after_refused_value(handles):
     producer = handles[1].create_producer()
     await asyncio.gather(*map(producer.append, [" one", 2, " three"]), return_exceptions=True)

@@ -11,7 +11,9 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from weakref import WeakSet
 
+from ._caller import get_caller
 from ._cluster import Cluster, logger
 from ._connection import Connection
 from ._errors import ABSENT_CODES, FencedError, ResponseError, RetryTimeoutError, TailwaterError
@@ -44,12 +46,16 @@ class Fence:
     """The task that sends the fence with the producer's token provider, if one was started."""
     copy_detection: threading.Event = field(default_factory=threading.Event)
     """Set when a producer has found a copy of the refused append in the stream."""
+    later_read: threading.Event = field(default_factory=threading.Event)
+    """Set if a read has followed the last `stale_read`."""
+    stale_readers: WeakSet[object] = field(default_factory=WeakSet)
+    """The callers whose last read has skipped the fence, until they get `stale_read`. See `fences_lock`."""
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
-# The fences without which a read has proceeded, until a producer finds no copy, or a read follows it.
+# The fences without which a read has proceeded, until a producer finds no copy, or no reader is stale.
 skipped_fences_by_name: dict[str, frozenset[Fence]] = {}
-# Guards changes of both. Each blocking client has its own thread.
+# Guards changes of both, and of `stale_readers`. Each blocking client has its own thread.
 fences_lock = threading.Lock()
 
 
@@ -155,7 +161,11 @@ async def prepare_read(connection: Connection) -> None:
     await complete_fences(connection, connection.name)
     for fence in skipped_fences_by_name.get(get_stored_name(connection.name), ()):
         if fence.copy_detection.is_set() and await is_same_cluster(fence, connection):
-            remove_fence(skipped_fences_by_name, fence)
+            with fences_lock:
+                fence.later_read.set()
+                fence.stale_readers.discard(get_caller())
+            if not fence.stale_readers:
+                remove_fence(skipped_fences_by_name, fence)
 
 
 async def complete_prefix_fences(connection: Connection, prefix: str) -> None:
@@ -180,24 +190,32 @@ async def wait_for_optional_fence(fence: Fence) -> None:
     deadline = time.monotonic() + OPTIONAL_FENCE_TIMEOUT_SECONDS
     while fence in get_fences(fence.stored_name):
         if time.monotonic() > deadline or all(task.done() for task in fence.background_tasks):
+            with fences_lock:
+                fence.stale_readers.add(get_caller())
             add_fence(skipped_fences_by_name, fence)
             return
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
-async def reject_stale_read(connection: Connection) -> None:
+async def reject_stale_read(connection: Connection, creator: object) -> None:
     """For a new producer, after `complete_fences`.
 
-    Raises `stale_read` if a read has skipped a fence, and a copy of the refused append is stored: the caller
-    may be about to repeat that value.
+    Raises `stale_read` if a read has skipped a fence, and a copy of the refused append is stored: the
+    caller `creator` may be about to repeat that value, even if another caller has read the stream since.
     """
     for fence in skipped_fences_by_name.get(get_stored_name(connection.name), ()):
+        if fence.later_read.is_set() and creator not in fence.stale_readers:
+            continue
         if not await is_same_cluster(fence, connection):
             continue
         # Unlike a read, a producer must not proceed without the fence.
         await send_fence(fence, connection)
         if await probe_fenced_append(fence, connection):
-            fence.copy_detection.set()
+            with fences_lock:
+                fence.copy_detection.set()
+                fence.later_read.clear()
+                if creator is not None:
+                    fence.stale_readers.discard(creator)
             detail = "a failed producer's append may have been stored after the last read; read again"
             raise TailwaterError("stale_read", detail)
         remove_fence(skipped_fences_by_name, fence)

@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 from ._batcher import Append, AppendHead, Batcher
 from ._caller import get_caller
@@ -72,6 +72,7 @@ class AsyncProducer(Generic[T]):
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
+        self._creator = ref(get_caller())
         self._batcher = batcher
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
@@ -230,7 +231,7 @@ class AsyncProducer(Generic[T]):
         # A caller that cannot know of the refusal, such as another task of `gather`, does not intend the gap.
         if self._refusal and (caller := get_caller()) not in self._refusal[1]:
             self._refusal[1].add(caller)
-            raise self._refusal[0].with_traceback(None)
+            raise self._refusal[0]
         try:
             data = self._encoder.encode_value(value)
         except Exception as error:
@@ -272,7 +273,7 @@ class AsyncProducer(Generic[T]):
         incarnation = await fetch_incarnation(connection, connection.name)
         await complete_fences(connection, connection.name)
         try:
-            await reject_stale_read(connection)
+            await reject_stale_read(connection, self._creator())
         except TailwaterError as error:
             # A later binding would succeed after any read.
             if error.code == "stale_read":
