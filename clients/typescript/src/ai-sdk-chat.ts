@@ -19,6 +19,10 @@ export interface Chat {
   isQueuePaused?: boolean | undefined;
   /** Private in version 7. Sends the next queued message if the chat is idle. */
   settleQueue?(): Promise<void>;
+  /** Private. Runs `onToolCall` and `addToolOutput` in order. */
+  readonly jobExecutor?: { waitForIdle?(): Promise<void> };
+  /** Takes the `toolCallId`, `state`, `output` and `errorText` of `part`. */
+  addToolOutput(part: UIMessage["parts"][number]): Promise<void>;
   setStatus(change: { status: string }): void;
 }
 

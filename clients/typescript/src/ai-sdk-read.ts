@@ -198,6 +198,14 @@ export class ResponseRead implements ChatView {
     if (!this.options.getMessages) this.#search ??= new ChatSearch(this.options.chatId, "streaming");
   }
 
+  async waitForToolCallback(): Promise<void> {
+    await this.#search?.chat?.jobExecutor?.waitForIdle?.();
+  }
+
+  addToolOutput(part: UIMessage["parts"][number]): void {
+    if (!this.options.hasLaterSend()) void this.#search?.chat?.addToolOutput(cloneJson(part));
+  }
+
   async detectCancellation(signal: AbortSignal): Promise<void> {
     const { response } = this;
     while (!response.isClosed && !response.isCancelled) {

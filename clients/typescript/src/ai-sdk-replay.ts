@@ -19,6 +19,12 @@ type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
  */
 export const CONTINUATION_TYPE = "data-tailwater-continuation";
 
+/**
+ * If the continued message may exceed an append, chunks of this type follow instead. Their `data` are consecutive
+ * pieces of its JSON text, and then `null`.
+ */
+export const FRAGMENT_TYPE = "data-tailwater-fragment";
+
 export interface MessageVersion {
   id: string;
   textHash: number;
@@ -42,6 +48,10 @@ interface ToolCall {
   readonly chunk: ToolCallChunk;
   /** The index of `chunk` in the stream. */
   readonly index: number;
+  /** The number of earlier calls with the same ID in the stream. */
+  readonly callCount: number;
+  /** The last replay that has passed the call to a chat. */
+  replay: ResponseReplay;
   /** Whether the SDK has called `onToolCall`, or is about to. */
   isDelivered(): boolean;
   /** The part as a replay last found it in the chat. */
@@ -54,6 +64,10 @@ export interface ChatView {
   /** May lack the response's message unless `isChatKnown`. */
   getChatMessages(): readonly UIMessage[];
   findChatAtNextChange(): void;
+  /** Returns when a running `onToolCall` has ended and its output is in the messages, if the chat was found. */
+  waitForToolCallback(): Promise<void>;
+  /** Has no effect unless the chat was found, and has sent no later request. */
+  addToolOutput(part: Part): void;
   /** Sets `isCancelled` if the response has been cancelled after the chunks that the read has received. */
   detectCancellation(signal: AbortSignal): Promise<void>;
   /** Returns the `start` chunk of a replay, and then empties the SDK's message unless the SDK has done that. */
@@ -108,6 +122,12 @@ function findToolParts(message: UIMessage | undefined, toolCallId: string): Part
   return message?.parts.filter((part) => "toolCallId" in part && part.toolCallId === toolCallId) ?? [];
 }
 
+function hasOutput(part: Part | undefined): boolean {
+  return (
+    part !== undefined && "toolCallId" in part && ["output-available", "output-error"].includes(part.state)
+  );
+}
+
 function changesMessage(chunk: UIMessageChunk): boolean {
   if (chunk.type === "finish") return chunk.messageMetadata != null;
   if ("transient" in chunk && chunk.transient) return false;
@@ -118,6 +138,7 @@ function changesMessage(chunk: UIMessageChunk): boolean {
 export class ResponseReplay {
   messageId: string | undefined;
   #chunkCount = 0;
+  readonly #fragments: string[] = [];
   /** The number of completed calls in the stream for each ID. Some providers repeat IDs in every step. */
   readonly #callCounts = new Map<string, number>();
   readonly #restoredCallKeys = new Set<string>();
@@ -135,6 +156,8 @@ export class ResponseReplay {
     private readonly signal: AbortSignal,
   ) {
     if (isResumption) this.#deferredMessages = [];
+    // After an unmount, the application's `getMessages` may throw.
+    signal.addEventListener("abort", () => this.#keepToolOutputs().catch(() => {}));
   }
 
   /** `defaultMessageId` must be the same in every read, or a replay would add a second message. */
@@ -155,6 +178,11 @@ export class ResponseReplay {
       const index = this.#chunkCount++;
       if (message.type === CONTINUATION_TYPE) {
         if (message.data) this.history.continuedMessage = message.data as UIMessage;
+        continue;
+      }
+      if (message.type === FRAGMENT_TYPE) {
+        if (typeof message.data === "string") this.#fragments.push(message.data);
+        else this.history.continuedMessage = JSON.parse(this.#fragments.splice(0).join(""));
         continue;
       }
       if (this.#isLateCall(message)) await this.chat.detectCancellation(readSignal);
@@ -272,18 +300,43 @@ export class ResponseReplay {
     if (!call?.isDelivered()) {
       if (chunk.type !== "tool-input-available") return [chunk];
       if (this.history.isCancelled && !chunk.providerExecuted) return buildInputChunks(chunk);
-      return [this.#trackDelivery(callKey, chunk, index)];
+      return [this.#trackDelivery(callKey, chunk, index, callCount)];
     }
     // The part has the position of the call's first chunk.
     if (this.#restoredCallKeys.has(callKey)) return [];
     this.#restoredCallKeys.add(callKey);
-    return this.#restoreToolCall(call, callCount);
+    return this.#restoreToolCall(call);
   }
 
-  #restoreToolCall(call: ToolCall, callCount: number): UIMessageChunk[] {
+  #findToolPart(call: ToolCall, message: UIMessage | undefined): Part | undefined {
+    const { toolCallId } = call.chunk;
+    const partIndex = findToolParts(this.history.continuedMessage, toolCallId).length + call.callCount;
+    return findToolParts(message, toolCallId)[partIndex];
+  }
+
+  #findCurrentPart(call: ToolCall): Part | undefined {
+    return this.#findToolPart(call, this.#findChatMessage(this.messageId ?? ""));
+  }
+
+  /** An unmount stops the chat, which then sends no output. The next mount resumes with a new chat object. */
+  async #keepToolOutputs(): Promise<void> {
+    const calls = [...this.history.toolCalls.values()].filter(({ replay }) => replay === this);
+    for (const call of calls) call.part = this.#findCurrentPart(call) ?? call.part;
+    await this.chat.waitForToolCallback();
+    for (const call of calls) {
+      const [part, { replay }] = [this.#findCurrentPart(call), call];
+      if (!part || !hasOutput(part) || hasOutput(call.part)) continue;
+      call.part = part;
+      if (!replay.signal.aborted && !hasOutput(replay.#findCurrentPart(call)))
+        replay.chat.addToolOutput(part);
+    }
+  }
+
+  #restoreToolCall(call: ToolCall): UIMessageChunk[] {
     const { chunk } = call;
-    const partIndex = findToolParts(this.history.continuedMessage, chunk.toolCallId).length + callCount;
-    call.part = findToolParts(this.#chatMessage, chunk.toolCallId)[partIndex] ?? call.part;
+    const chatPart = this.#findToolPart(call, this.#chatMessage);
+    if (hasOutput(chatPart) || !hasOutput(call.part)) call.part = chatPart ?? call.part;
+    call.replay = this;
     const part = call.part ?? buildToolPart(chunk);
     if ("approval" in part && part.approval) {
       this.#restoredApprovalIds.add(part.approval.id);
@@ -293,12 +346,18 @@ export class ResponseReplay {
   }
 
   /** `stop` discards a chunk that the SDK has pulled, unless the SDK has read its input. */
-  #trackDelivery(callKey: string, chunk: ToolCallChunk, index: number): ToolCallChunk {
+  #trackDelivery(callKey: string, chunk: ToolCallChunk, index: number, callCount: number): ToolCallChunk {
     const { signal } = this;
     let isInputRead = false;
     // A cancellation must know whether the call has an output.
     this.chat.findChatAtNextChange();
-    this.history.toolCalls.set(callKey, { chunk, index, isDelivered: () => isInputRead || !signal.aborted });
+    this.history.toolCalls.set(callKey, {
+      chunk,
+      index,
+      callCount,
+      replay: this,
+      isDelivered: () => isInputRead || !signal.aborted,
+    });
     return {
       ...chunk,
       get input() {

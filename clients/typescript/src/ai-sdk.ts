@@ -17,13 +17,16 @@ import {
   readContinuation,
   recordStoppedCalls,
 } from "./ai-sdk-read.js";
-import { CONTINUATION_TYPE, type Continuation, cloneJson } from "./ai-sdk-replay.js";
+import { CONTINUATION_TYPE, type Continuation, cloneJson, FRAGMENT_TYPE } from "./ai-sdk-replay.js";
 import { computeVersion, findLastUserMessage, RequestHistory } from "./ai-sdk-requests.js";
 import { loadTabValue, saveTabValue } from "./ai-sdk-storage.js";
 import type { Client } from "./client.js";
 import { RetryTimeoutError } from "./errors.js";
 import type { Closure } from "./protocol.js";
 import { createDeferred, raceWithSignal } from "./signals.js";
+
+/** In UTF-16 code units. Each takes at most three bytes of an append, whose limit is 8 MiB. */
+const MAX_FRAGMENT_LENGTH = 2_000_000;
 
 type SendOptions<M extends UIMessage> = Parameters<ChatTransport<M>["sendMessages"]>[0];
 type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconnectToStream"]>[0];
@@ -71,13 +74,20 @@ export async function* includeContinuedMessage(
 ): AsyncGenerator<UIMessageChunk> {
   const [message, data] = [request.messages.at(-1), findContinuedMessage(request) ?? null];
   const userMessage = computeVersion(findLastUserMessage(request.messages));
+  const json = JSON.stringify(data);
+  const isFragmented = json.length > MAX_FRAGMENT_LENGTH;
   yield {
     type: CONTINUATION_TYPE,
     ...(message?.id && { id: message.id }),
     ...(userMessage && { userMessage }),
-    data,
+    data: isFragmented ? null : data,
     transient: true,
   };
+  if (isFragmented) {
+    for (let index = 0; index < json.length; index += MAX_FRAGMENT_LENGTH)
+      yield { type: FRAGMENT_TYPE, data: json.slice(index, index + MAX_FRAGMENT_LENGTH), transient: true };
+    yield { type: FRAGMENT_TYPE, data: null, transient: true };
+  }
   yield* chunks;
 }
 

@@ -5,3 +5,4 @@ import { selectSdkVersion } from "./sdk-version.js";
 selectSdkVersion("ai-7");
 await import("./ai-sdk-tools.test.js");
 await import("./ai-sdk-races.test.js");
+await import("./ai-sdk-remounts.test.js");
