@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use crate::error::ClientError;
 use crate::incarnation::{INCARNATION_HEADER, Incarnation};
 use crate::message::Request;
-use crate::refusal::RefusedAppend;
+use crate::refusal::{CallerId, RefusedAppend, get_caller_id};
 use crate::settlement::Settlement;
 use crate::stream::Stream;
 
@@ -75,6 +75,7 @@ impl PendingAppend {
 struct AppendSender {
     stream: Stream,
     id: String,
+    creator_id: CallerId,
     progress: watch::Sender<Progress>,
     /// The result of [`Stream::detect_stale_read`] before the first append. If true, it fails every append.
     follows_stale_read: OnceLock<bool>,
@@ -97,13 +98,23 @@ fn generate_producer_id() -> String {
 impl AppendSender {
     fn new(stream: Stream, id: String, incarnation: Option<Incarnation>) -> Arc<Self> {
         let progress = watch::Sender::new(Progress { incarnation, stored_count: 0, cancellation_count: 0 });
-        Arc::new(Self { stream, id, progress, follows_stale_read: OnceLock::new() })
+        Arc::new(Self {
+            stream,
+            id,
+            creator_id: get_caller_id(),
+            progress,
+            follows_stale_read: OnceLock::new(),
+        })
     }
 
     async fn reject_stale_read(&self) -> Result<(), ClientError> {
         let is_stale = match self.follows_stale_read.get() {
             Some(&is_stale) => is_stale,
-            None => self.stream.detect_stale_read().await.map_err(ClientError::clear_unknown_outcome)?,
+            None => self
+                .stream
+                .detect_stale_read(self.creator_id)
+                .await
+                .map_err(ClientError::clear_unknown_outcome)?,
         };
         if !self.follows_stale_read.get_or_init(|| is_stale) {
             return Ok(());

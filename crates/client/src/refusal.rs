@@ -2,9 +2,10 @@
 //!
 //! A proxy's copy of the append may be stored after that read. The read cannot fence the producer if no token
 //! allows that, and does not fence an explicit ID that is still in use. The next producer's first append therefore
-//! fences it. If the copy is stored, every new producer fails until the next read.
+//! fences it. If the copy is stored, every new producer fails until the next read. So does the next producer of each
+//! task whose own last read may have missed the copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -19,6 +20,26 @@ use crate::stream::Stream;
 /// Its lock also orders the changes of each append's flags.
 static REFUSED_APPENDS: Mutex<BTreeMap<StreamName, Vec<Arc<RefusedAppend>>>> = Mutex::new(BTreeMap::new());
 
+/// The task of the application that makes a call, or its thread outside a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum CallerId {
+    Task(tokio::task::Id),
+    Thread(std::thread::ThreadId),
+}
+
+pub(crate) fn get_caller_id() -> CallerId {
+    tokio::task::try_id().map_or_else(|| CallerId::Thread(std::thread::current().id()), CallerId::Task)
+}
+
+/// Whose new producers must check for the copy of a refused append.
+#[derive(Debug, Default)]
+struct StaleReaders {
+    /// The callers whose last read may have missed the copy, until they get `stale_read`.
+    caller_ids: HashSet<CallerId>,
+    /// Whether a read has followed the last `stale_read`. Until then, every caller may depend on an earlier one.
+    has_later_read: bool,
+}
+
 /// The first unacknowledged append of a failed producer, if every attempt of it was refused.
 #[derive(Debug)]
 pub(crate) struct RefusedAppend {
@@ -31,6 +52,7 @@ pub(crate) struct RefusedAppend {
     is_copy_stored: AtomicBool,
     is_fence_started: AtomicBool,
     is_fence_completed: AtomicBool,
+    stale_readers: Mutex<StaleReaders>,
 }
 
 impl RefusedAppend {
@@ -43,6 +65,7 @@ impl RefusedAppend {
             is_copy_stored: false.into(),
             is_fence_started: false.into(),
             is_fence_completed: false.into(),
+            stale_readers: Mutex::default(),
         });
         REFUSED_APPENDS.lock().entry(append.settlement.stream.name.clone()).or_default().push(append.clone());
         append
@@ -71,6 +94,32 @@ impl RefusedAppend {
     /// Keeps other producers from fencing the append, unless one has started to.
     pub fn withdraw_for_retry(&self) {
         self.remove_unless(&self.is_fence_started);
+    }
+
+    fn may_have_stale_read(&self, caller_id: CallerId) -> bool {
+        let readers = self.stale_readers.lock();
+        self.precedes_read.load(Ordering::SeqCst)
+            && (!readers.has_later_read || readers.caller_ids.contains(&caller_id))
+    }
+
+    /// Records that a producer of `caller_id` has completed the fence, and found the copy.
+    fn record_stale_read(&self, caller_id: CallerId) {
+        let mut readers = self.stale_readers.lock();
+        readers.caller_ids.remove(&caller_id);
+        readers.has_later_read = false;
+        self.is_fence_completed.store(true, Ordering::SeqCst);
+        self.is_copy_stored.store(true, Ordering::SeqCst);
+    }
+
+    /// Records that the caller starts a read that includes the copy.
+    fn record_later_read(&self) {
+        let mut readers = self.stale_readers.lock();
+        readers.caller_ids.remove(&get_caller_id());
+        readers.has_later_read = true;
+        let is_needed = !readers.caller_ids.is_empty();
+        // `REFUSED_APPENDS` is locked before `stale_readers`.
+        drop(readers);
+        self.remove_unless(&is_needed.into());
     }
 
     /// Fences the producer through the client of `stream`, and returns whether the append is stored.
@@ -124,7 +173,7 @@ impl Stream {
             if append.is_copy_stored.load(Ordering::SeqCst)
                 && append.settlement.is_in_cluster_of(self).await?
             {
-                append.remove_unless(&false.into());
+                append.record_later_read();
             }
         }
         Ok(())
@@ -134,20 +183,24 @@ impl Stream {
     pub(crate) fn record_unsettled_read(&self) {
         for append in REFUSED_APPENDS.lock().get(&self.name).into_iter().flatten() {
             append.precedes_read.store(true, Ordering::SeqCst);
+            if !append.is_fence_completed.load(Ordering::SeqCst) {
+                append.stale_readers.lock().caller_ids.insert(get_caller_id());
+            }
         }
     }
 
-    /// For the first append of a producer. Returns whether a read may have missed an append.
-    pub(crate) async fn detect_stale_read(&self) -> Result<bool, ClientError> {
+    /// For the first append of a producer that `creator_id` has created. Returns whether a read may have missed
+    /// an append.
+    pub(crate) async fn detect_stale_read(&self, creator_id: CallerId) -> Result<bool, ClientError> {
         for append in list_refused_appends(&self.name) {
-            if !append.precedes_read.load(Ordering::SeqCst)
+            if !append.may_have_stale_read(creator_id)
                 || !append.settlement.is_in_cluster_of(self).await?
                 || !self.start_fence(&append)
             {
                 continue;
             }
             if append.fence_and_probe(self).await? {
-                append.is_copy_stored.store(true, Ordering::SeqCst);
+                append.record_stale_read(creator_id);
                 return Ok(true);
             }
             append.remove_unless(&false.into());

@@ -408,6 +408,31 @@ fn retry_the_append_that_has_caused_a_stale_read() {
     });
 }
 
+#[test]
+fn report_a_stale_read_after_another_tasks_read() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "other-task");
+        let (_producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
+        late_append.send_to_node();
+        let other_stream = stream.clone();
+        let other_task = tokio::spawn(async move {
+            other_stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap_err();
+            other_stream.get_metadata().await.unwrap();
+            other_stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
+        });
+        other_task.await.unwrap();
+        let result = stream.open_producer().await.unwrap().append_bytes("two ").await;
+        assert!(
+            matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read"),
+            "{result:?}"
+        );
+        stream.get_metadata().await.unwrap();
+        stream.open_producer().await.unwrap().append_bytes("three").await.unwrap();
+        assert_eq!(proxy.read_stream("other-task").1, "one two other three");
+    });
+}
+
 fn retry_after_another_producer(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
