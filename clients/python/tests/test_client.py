@@ -217,6 +217,27 @@ def test_close_as_cancelled_after_task_cancellation(endpoints, stream):
     assert (read_text(stream), list(stream.read_text())[-1].close_reason) == ("queued", "cancelled")
 
 
+def test_close_although_exit_of_block_is_cancelled(endpoints, stream):
+    async def cancel_exit(producer):
+        async with producer:
+            asyncio.current_task().cancel()
+            try:
+                await producer.append("queued")
+            finally:
+                # A cancel scope of anyio repeats its cancellation at every `await`.
+                asyncio.current_task().cancel()
+
+    async def read_until_closure():
+        async with AsyncClient(endpoints) as client, asyncio.timeout(60):
+            async_stream = client.get_stream(stream.name)
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.create_task(cancel_exit(async_stream.create_producer()))
+            return [chunk.close_reason async for chunk in async_stream.read_text()][-1]
+
+    stream.create()
+    assert (asyncio.run(read_until_closure()), read_text(stream)) == ("cancelled", "queued")
+
+
 def test_replace_silent_connections(endpoints):
     async def copy_text():
         policy = RetryPolicy(idle_timeout=1)

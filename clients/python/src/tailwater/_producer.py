@@ -45,6 +45,10 @@ VALUES_PER_YIELD = 32
 MAX_SEQUENCE = 2**53 - 1
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
 
+# The event loop keeps only weak references to tasks. These are not the cluster's, whose cancellation at the
+# client's `close` would skip the fence of an unanswered closure.
+closing_tasks: set[asyncio.Task[None]] = set()
+
 
 @dataclass(frozen=True)
 class ProducerIdentity:
@@ -206,6 +210,13 @@ class AsyncProducer(Generic[T]):
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
+        # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
+        task = asyncio.create_task(self._close_after_block(error))
+        closing_tasks.add(task)
+        task.add_done_callback(closing_tasks.discard)
+        await asyncio.shield(task)
+
+    async def _close_after_block(self, error: BaseException | None) -> None:
         reason: CloseReason = "completed"
         if error is not None:
             reason = "failed" if isinstance(error, Exception) else "cancelled"
