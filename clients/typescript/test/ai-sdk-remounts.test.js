@@ -68,15 +68,19 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     await assertOneOutput(view, view.mountChat().resumeStream());
   });
 
-  await context.test("a remounted chat receives the output of a running onToolCall", async () => {
-    const view = await startToolCall(false);
-    const stop = view.chat.stop();
-    const resumption = view.mountChat().resumeStream();
-    await waitUntil("the call is shown", () => view.chat.lastMessage.parts.some((part) => part.toolCallId));
-    view.toolGate.resolve();
-    await stop;
-    await assertOneOutput(view, resumption);
-  });
+  for (const sharesMessages of [false, true]) {
+    const name = `a remounted chat receives the output of a running onToolCall, sharesMessages = ${sharesMessages}`;
+    const todo = sharesMessages && "journal/bugs/remount-loses-tool-output.md";
+    await context.test(name, { todo }, async () => {
+      const view = await startToolCall(sharesMessages);
+      const stop = view.chat.stop();
+      const resumption = view.mountChat().resumeStream();
+      await waitUntil("the call is shown", () => view.chat.lastMessage.parts.some((part) => part.toolCallId));
+      view.toolGate.resolve();
+      await stop;
+      await assertOneOutput(view, resumption);
+    });
+  }
 
   await context.test("a response continues a message that exceeds the limit of an append", async () => {
     const stream = client.getStream("long-message");
