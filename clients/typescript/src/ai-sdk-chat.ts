@@ -52,6 +52,8 @@ function wrapSetStatus(): () => void {
  */
 export class ChatSearch {
   chat: Chat | undefined;
+  /** The signal of the chat's active request when it was found. At `submitted`, that is still the previous one. */
+  activeSignal: AbortSignal | undefined;
 
   constructor(
     readonly chatId: string,
@@ -63,6 +65,7 @@ export class ChatSearch {
 
   endSearch(chat?: Chat): void {
     this.chat ??= chat;
+    this.activeSignal ??= chat?.activeResponse?.abortController.signal;
     if (!searches.delete(this) || searches.size > 0) return;
     removeWrapper?.();
     removeWrapper = undefined;

@@ -1,7 +1,7 @@
 /** One read of a response by a chat. */
 
 import type { UIMessage, UIMessageChunk } from "ai";
-import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
+import { type Chat, ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
 import {
   type ChatView,
   CONTINUATION_TYPE,
@@ -36,8 +36,10 @@ export interface ChatResponse extends ResponseHistory {
   chat: ResponseRead | undefined;
   /** The calls that had no output when the response was cancelled, until a request has their output. */
   readonly stoppedCallIds: Set<string>;
-  /** The unfinished read of `sendMessages`, and the last user message of its request. */
-  initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
+  /** The unfinished read of `sendMessages`, the last user message of its request, and the chat that has replaced it. */
+  initialRead:
+    | { read: ResponseRead; userMessage: UIMessage | undefined; chat?: Chat | undefined }
+    | undefined;
   /** The earlier response whose resumption the SDK has aborted for this one, until it is read to its end. */
   unreadPredecessor: ChatResponse | undefined;
   /** The tool calls of the chat's last message, with their states, when the first resumption began to read. */
@@ -416,9 +418,17 @@ export class ResponseRead implements ChatView {
    */
   #replaceInitialRead(): void {
     const { initialRead } = this.response;
-    if (!initialRead?.userMessage || !this.getChatMessages().includes(initialRead.userMessage)) return;
-    this.#replacedRead = initialRead.read;
-    initialRead.read.#replacement.abort(buildAbortError());
+    if (!initialRead) return;
+    const [{ read, userMessage }, chat] = [initialRead, this.#search?.chat];
+    const isSendingChat =
+      chat !== undefined &&
+      (chat === (initialRead.chat ?? read.#search?.chat) ||
+        this.#search?.activeSignal === read.options.abortSignal);
+    // With two copies of `ai`, no chat is found, and only a message's identity remains.
+    if (!isSendingChat && !(userMessage && this.getChatMessages().includes(userMessage))) return;
+    initialRead.chat = chat;
+    this.#replacedRead = read;
+    read.#replacement.abort(buildAbortError());
   }
 
   /**

@@ -872,6 +872,23 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  for (const resumptionCount of [1, 2]) {
+    const name = `a resumption replaces the read of a send whose messages are copied, resumptionCount = ${resumptionCount}`;
+    await context.test(name, async () => {
+      const sendAutomaticallyWhen = context.mock.fn(() => false);
+      const { chat, completion, producer } = await startChat([], { sendAutomaticallyWhen });
+      chat.messages = structuredClone(chat.messages);
+      const completions = [completion];
+      for (let index = 0; index < resumptionCount; index++) {
+        completions.push((await startResumption(chat)).resumption);
+        for (const chunk of buildText("One.")) await producer.append(chunk);
+        await waitForText(chat, "One.".repeat(index + 1));
+      }
+      await Promise.all([producer.close(), ...completions]);
+      assert.deepEqual([chat.status, sendAutomaticallyWhen.mock.callCount()], ["ready", 1]);
+    });
+  }
+
   await context.test("a stopped read is not continued after a failed lookup", async () => {
     const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
       omitsClosedResponse: true,
