@@ -67,7 +67,10 @@ impl Group {
 
     fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
         // A worker bounds these queries itself. Other reads could keep them out of the budget indefinitely.
-        let is_exempt = matches!(*pending.query, Query::ListPendingTasks { .. } | Query::ListReleases);
+        let is_exempt = matches!(
+            *pending.query,
+            Query::ListPendingTasks { .. } | Query::ListReleases | Query::FindForkRelease(_)
+        );
         let reserved_bytes = if is_exempt { 0 } else { pending.query.estimate_answer_bytes() };
         let requester = pending.requester;
         if context.is_restoring(self.id) {

@@ -257,7 +257,7 @@ impl Transition<'_> {
         pin: &mut Option<Incarnation>,
         release: &PinRelease,
     ) -> Result<Outcome, StreamError> {
-        let Ok(stream) = find_incarnation(row, release.source.stream_id) else { return Ok(DONE) };
+        let stream = find_incarnation(row, release.source.stream_id)?;
         let extension = stream.extension.get_or_insert_default();
         extension.pin_fence += u64::from(release.raises_fence);
         extension.pin_count -= u64::from(pin.take().is_some());

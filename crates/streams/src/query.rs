@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
     Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
-    PendingTasks, ProducerTuple, Query, RemovalSearch, SegmentId, SourceState, StreamName, StreamOffset,
-    StreamReport, UnixMillis, Visibility,
+    PendingTasks, PinRelease, ProducerTuple, Query, RemovalSearch, SegmentId, SourceState, StreamId,
+    StreamName, StreamOffset, StreamReport, UnixMillis, Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -46,6 +46,7 @@ enum StoredQueryKind {
         has_releases: bool,
     },
     ListReleases,
+    FindForkRelease(StreamId),
     FindRemoval(RemovalFilter),
 }
 
@@ -74,6 +75,10 @@ pub(crate) struct RowScan {
 fn build_prefix_range(prefix: RowKey) -> Range<RowKey> {
     let end = prefix.build_upper_bound();
     prefix..end
+}
+
+fn build_release_range(header: &GroupHeader) -> Range<RowKey> {
+    keys::build_release_key(header.release_queue.start)..keys::build_release_key(header.release_queue.end)
 }
 
 /// `stream` is the row of the name in `query`, if it has one.
@@ -117,9 +122,9 @@ pub(crate) fn plan_query(
             let kind = StoredQueryKind::ListPendingTasks { has_releases: !header.release_queue.is_empty() };
             (kind, build_bound(now.saturating_sub(*lookback_ms).max(*first_time))..build_bound(now + 1))
         }
-        (Query::ListReleases, _) => {
-            let Range { start, end } = header.release_queue;
-            (StoredQueryKind::ListReleases, keys::build_release_key(start)..keys::build_release_key(end))
+        (Query::ListReleases, _) => (StoredQueryKind::ListReleases, build_release_range(header)),
+        (Query::FindForkRelease(fork_id), _) => {
+            (StoredQueryKind::FindForkRelease(*fork_id), build_release_range(header))
         }
         (Query::FindRelease(index), _) => {
             let key_range = keys::build_release_key(*index)..keys::build_release_key(index.saturating_add(1));
@@ -211,6 +216,9 @@ impl StoredQuery {
             StoredQueryKind::ListReleases => {
                 decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?).map(Answer::Releases)
             }
+            StoredQueryKind::FindForkRelease(fork_id) => {
+                Ok(Answer::Releases(Vec::from_iter(scan.find_fork_release(rows, fork_id)?)))
+            }
             StoredQueryKind::FindRemoval(filter) => {
                 filter.search_rows(rows, &scan.key_range).map(Answer::Removal)
             }
@@ -249,6 +257,28 @@ impl RowScan {
             };
         }
         Ok(merged_rows.into_iter().take(limit).collect())
+    }
+
+    /// Searches the whole release queue. The result may be completed since the last checkpoint, and so be repeated.
+    fn find_fork_release(
+        self,
+        rows: &(impl RowSource + ?Sized),
+        fork_id: StreamId,
+    ) -> io::Result<Option<(u64, PinRelease)>> {
+        let unsaved_rows = self.unsaved_rows.into_sorted_rows();
+        let mut page: Vec<_> =
+            unsaved_rows.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
+        let (mut start, end) = (self.key_range.start.to_vec(), &self.key_range.end[..]);
+        while &start[..] < end {
+            let entries = decode_values::<(u64, PinRelease)>(&page)?;
+            if let Some(entry) = entries.into_iter().find(|(_, release)| release.fork.stream_id == fork_id) {
+                return Ok(Some(entry));
+            }
+            page = rows.scan(&start..end, MAX_PENDING_TASK_COUNT)?;
+            let Some((last_key, _)) = page.last() else { break };
+            start = [last_key, &[0][..]].concat();
+        }
+        Ok(None)
     }
 
     fn list_streams(

@@ -137,7 +137,8 @@ pub enum ForkStep {
     Abort(StreamId),
     /// Deletes this incarnation, whether it is visible, being copied or already soft-deleted.
     Remove(StreamId),
-    /// On the source: forgets the fork. The last unpin removes a soft-deleted source.
+    /// On the source: forgets the fork. The last unpin removes a soft-deleted source, and later ones get
+    /// [`crate::StreamError::NotFound`].
     Unpin(PinRelease),
     /// On any name of a group: drops the entries before this index from the group's release queue.
     CompleteReleases(u64),

@@ -72,6 +72,8 @@ pub enum Query {
     },
     /// Answered by [`Answer::Releases`] with the queue's entry at this index, unless it is completed.
     FindRelease(u64),
+    /// Like [`Self::FindRelease`], for the entry that the removal of this fork has queued.
+    FindForkRelease(StreamId),
 }
 
 impl Query {
@@ -92,6 +94,7 @@ impl Query {
             | Self::ListPendingTasks { .. }
             | Self::ListReleases
             | Self::FindRelease(_)
+            | Self::FindForkRelease(_)
             | Self::FindRemoval { .. } => 4096,
             Self::DescribeName(_) => size_of::<Answer>(),
         }

@@ -63,9 +63,7 @@ fn free_the_root_of_a_deep_chain_without_the_deleting_client() {
     });
 }
 
-/// An open bug: `journal/bugs/ancestor-outlives-concurrent-release.md`.
 #[test]
-#[should_panic(expected = "the root outlives the release")]
 fn free_root_when_the_queue_has_begun_the_same_release() {
     run_test(async |mut launcher| {
         let (_machines, processes) = launcher.create_cluster().await;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashSet;
 use tailwater_types::{
     Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PendingTasks, Query, UnixMillis,
 };
@@ -139,8 +140,15 @@ async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) ->
 /// Unpins the queued releases page by page, and drops the prefix that succeeded from the queue.
 async fn release_pins(router: RouterHandle, group: GroupId) {
     while let Ok(Answer::Releases(releases)) = router.submit_query(group, Query::ListReleases).await {
-        let results = join_all(releases.iter().map(|(_, release)| router.release_pin(release.clone()))).await;
-        let released_count = results.iter().take_while(|result| result.is_ok()).count();
+        let unpins = releases.iter().map(|(_, release)| router.unpin_ancestors(release.clone()));
+        // One cascade at a time, so that the releases of one chain visit each ancestor once.
+        let (mut released_count, mut visited_streams) = (0, FxHashSet::default());
+        for missing_source in join_all(unpins).await.into_iter().map_while(Result::ok) {
+            if router.finish_cascade(missing_source, &mut visited_streams).await.is_err() {
+                break;
+            }
+            released_count += 1;
+        }
         let Some((index, release)) = releases[..released_count].last() else { return };
         // After a failure, the next pass repeats the releases.
         let completion = router.execute_step(&release.fork.name, ForkStep::CompleteReleases(index + 1)).await;

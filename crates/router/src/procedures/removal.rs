@@ -1,8 +1,10 @@
 //! The release of pins, with its cascade, and the deletion of a stream with all its forks.
 
 use futures::future::try_join_all;
+use rustc_hash::FxHashSet;
 use tailwater_types::{
-    Answer, ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId, StreamName,
+    Answer, ForkOutcome, ForkStep, GroupId, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId,
+    StreamName,
 };
 
 use super::{ProcedureError, Result};
@@ -17,28 +19,57 @@ impl RouterHandle {
     pub async fn resolve_release(&self, name: &StreamName, outcome: Outcome) -> Result<Outcome> {
         let Outcome::Fork(ForkOutcome::ReleaseQueued(index)) = outcome else { return Ok(outcome) };
         let group = self.find_group(name).ok_or(crate::RouteError::Unknown)?;
-        let Ok(Answer::Releases(mut releases)) = self.submit_query(group, Query::FindRelease(index)).await
-        else {
-            // The fork is removed, so the request has had an effect.
-            return Err(crate::RouteError::Unknown.into());
-        };
-        Ok(match releases.pop() {
-            Some((_, release)) => Outcome::Fork(ForkOutcome::Removed(Box::new(release))),
+        Ok(match self.find_release(group, Query::FindRelease(index)).await? {
+            Some(release) => Outcome::Fork(ForkOutcome::Removed(Box::new(release))),
             None => Outcome::Deleted,
         })
     }
 
-    /// Unpins a source, and then the ancestors of every soft-deleted stream that this removes.
+    async fn find_release(&self, group: GroupId, query: Query) -> Result<Option<PinRelease>> {
+        match self.retry_while_overloaded(|| self.submit_query(group, query.clone())).await {
+            Ok(Answer::Releases(mut releases)) => Ok(releases.pop().map(|(_, release)| release)),
+            // The fork is removed, so the request has had an effect.
+            _ => Err(crate::RouteError::Unknown.into()),
+        }
+    }
+
+    /// Unpins a source, and then the ancestors of every soft-deleted stream that this or a concurrent call removes.
     ///
     /// Each release is also queued in a group, so a failure only delays it.
-    pub async fn release_pin(&self, mut release: PinRelease) -> Result<()> {
+    pub async fn release_pin(&self, release: PinRelease) -> Result<()> {
+        let missing_source = self.unpin_ancestors(release).await?;
+        self.finish_cascade(missing_source, &mut FxHashSet::default()).await
+    }
+
+    /// The first part of [`Self::release_pin`]. Returns the source at which it stopped, if that was already removed.
+    pub(super) async fn unpin_ancestors(&self, mut release: PinRelease) -> Result<Option<Incarnation>> {
         loop {
-            let source = release.source.name.clone();
-            match self.execute_step(&source, ForkStep::Unpin(release)).await? {
-                Outcome::Fork(ForkOutcome::Removed(next_release)) => release = *next_release,
-                _ => return Ok(()),
+            let source = release.source.clone();
+            match self.execute_step(&source.name, ForkStep::Unpin(release)).await {
+                Ok(Outcome::Fork(ForkOutcome::Removed(next_release))) => release = *next_release,
+                Err(ProcedureError::Rejected(StreamError::NotFound)) => return Ok(Some(source)),
+                result => return result.map(|_| None),
             }
         }
+    }
+
+    /// Continues the cascade that removed `missing_source`, up to its end or to one of `visited_streams`.
+    ///
+    /// A group drops a release from its queue only after this call, so the cascade of an absent one has ended.
+    pub(super) async fn finish_cascade(
+        &self,
+        mut missing_source: Option<Incarnation>,
+        visited_streams: &mut FxHashSet<(GroupId, StreamId)>,
+    ) -> Result<()> {
+        while let Some(Incarnation { name, stream_id }) = missing_source.take() {
+            let group = self.find_group(&name).ok_or(crate::RouteError::Unknown)?;
+            if visited_streams.insert((group, stream_id))
+                && let Some(release) = self.find_release(group, Query::FindForkRelease(stream_id)).await?
+            {
+                missing_source = self.unpin_ancestors(release).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes a stream, which may be soft-deleted, and all its descendants.

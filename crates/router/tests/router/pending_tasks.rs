@@ -37,3 +37,41 @@ fn check_timers_while_a_release_waits_for_its_source() {
     }
     assert_eq!((timer_query_count, unpin_count), (3, 1));
 }
+
+/// A deleting request takes the absence of a queued release for the end of its cascade.
+#[test]
+fn complete_release_only_after_the_cascade_of_its_removed_source() {
+    let (mut harness, mut runner) = (Harness::new(), PendingTaskRunner::default());
+    let [release, source_release] = [["source", "fork"], ["root", "source"]].map(|names| {
+        let [source, fork] = names.map(|name| Incarnation { name: build_name(name), stream_id: StreamId(1) });
+        PinRelease { source, fork, raises_fence: false }
+    });
+    let mut steps = Vec::new();
+    for _ in 0..10 {
+        runner.handle_tick(Duration::ZERO, &harness.router, || vec![GROUP]);
+        runner.poll_releases(&mut Context::from_waker(Waker::noop()));
+        for sent in harness.take_requests() {
+            let reply = match &sent.request {
+                Request::Query(query) => Reply::Answer(Box::new(match **query {
+                    Query::ListReleases => Answer::Releases(vec![(0, release.clone())]),
+                    Query::FindForkRelease(_) => Answer::Releases(vec![(1, source_release.clone())]),
+                    _ => Answer::PendingTasks(PendingTasks { has_releases: true, timers: Vec::new() }),
+                })),
+                Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) => {
+                    steps.push((**step).clone());
+                    let outcome = match steps.len() {
+                        1 => Outcome::Rejected(StreamError::NotFound),
+                        _ => Outcome::Deleted,
+                    };
+                    Reply::Applied { outcome, index: LogIndex(1), feedback: Default::default() }
+                }
+                request => panic!("unexpected {request:?}"),
+            };
+            harness.send_reply(&sent, reply);
+        }
+    }
+    assert_eq!(
+        steps,
+        [ForkStep::Unpin(release), ForkStep::Unpin(source_release), ForkStep::CompleteReleases(1)]
+    );
+}

@@ -65,7 +65,13 @@ impl Group {
                     plan
                 });
             }
-            if matches!(query, Query::ListPendingTasks { .. } | Query::ListReleases | Query::FindRelease(_)) {
+            if matches!(
+                query,
+                Query::ListPendingTasks { .. }
+                    | Query::ListReleases
+                    | Query::FindRelease(_)
+                    | Query::FindForkRelease(_)
+            ) {
                 stored.scan.unsaved_rows = self.copy_unsaved_writes(|key| stored.scan.covers_key(key));
                 return Ok(plan);
             }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tailwater_streams::Command;
+use tailwater_streams::{Command, QueryPlan};
 use tailwater_types::*;
 
 use crate::commands::*;
@@ -160,4 +160,25 @@ fn answer_repeated_publication_as_created_also_after_a_deletion() {
     assert_eq!(replica.execute_command(publish.clone()), result);
     replica.execute_command(build_command("fork", None, Operation::Delete));
     assert_eq!(replica.execute_command(publish), result);
+}
+
+#[test]
+fn find_release_of_fork_in_saved_and_unsaved_pages_of_the_queue() {
+    let (mut replica, mut releases) = (Replica::new(1 << 20), Vec::new());
+    for index in 0..MAX_PENDING_TASK_COUNT + 10 {
+        let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..4)));
+        let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+        let outcome = execute_step(&mut replica, ForkStep::Abort(fork_id));
+        let Outcome::Fork(ForkOutcome::Removed(release)) = outcome else { panic!("got {outcome:?}") };
+        releases.push((fork_id, vec![(index as u64, *release)]));
+        if index == MAX_PENDING_TASK_COUNT + 5 {
+            replica.write_checkpoint();
+        }
+    }
+    releases.push((StreamId(u64::MAX), Vec::new()));
+    for (fork_id, expected_entries) in releases {
+        let plan = replica.machines.plan_query(GROUP, &Query::FindForkRelease(fork_id), replica.time);
+        let Ok(QueryPlan::Stored(query)) = plan else { panic!("got {plan:?}") };
+        assert_eq!(query.execute(&replica.saved.rows, |_| true).unwrap(), Answer::Releases(expected_entries));
+    }
 }
