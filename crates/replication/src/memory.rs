@@ -14,6 +14,8 @@ const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
 /// their row keys, each checkpoint's Raft states, and the row store's merges of those states all copy them.
 const UNAPPLIED_BUDGET_DIVISOR: usize = 8;
 const MIN_UNAPPLIED_BUDGET_BYTES: usize = 1 << 20;
+const BULK_PROPOSAL_BUDGET_DIVISOR: usize = 4;
+const MIN_BULK_PROPOSAL_LIMIT_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryPressure {
@@ -67,6 +69,12 @@ impl MemoryPressure {
 impl Context {
     pub(crate) fn get_log_budget_bytes(&self) -> usize {
         self.condition.limit_budget(self.config.log_cache_bytes)
+    }
+
+    /// A group defers bulk writes while its unapplied proposals exceed this. A checkpoint saves them in one row, of
+    /// which the row store makes several copies.
+    pub(crate) fn get_bulk_proposal_limit_bytes(&self) -> usize {
+        (self.get_log_budget_bytes() / BULK_PROPOSAL_BUDGET_DIVISOR).max(MIN_BULK_PROPOSAL_LIMIT_BYTES)
     }
 
     /// Returns false if this turn's earlier entries already exceed the budgets, as when a partition ends.

@@ -63,6 +63,10 @@ pub(crate) struct ProposalQueue {
 }
 
 impl ProposalQueue {
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -51,7 +51,9 @@ impl Group {
     fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
         self.check_availability(operation.adds_data(), context).or_else(|| {
             (self.leader.proposals.is_full()
-                || (context.memory.defers_bulk_writes() && operation.get_byte_count() > SMALL_BODY_BYTES)
+                || (operation.get_byte_count() > SMALL_BODY_BYTES
+                    && (context.memory.defers_bulk_writes()
+                        || self.leader.proposals.get_byte_count() > context.get_bulk_proposal_limit_bytes()))
                 || self.exceeds_reservation(operation.get_byte_count(), context))
             .then_some(Unavailability::GroupOverloaded)
         })

@@ -50,6 +50,20 @@ fn keep_half_of_unsaved_budget_for_small_writes() {
     cluster.append_bytes(1, 2, 1 << 20);
 }
 
+#[test]
+fn defer_bulk_writes_behind_an_uncommitted_largest_append() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.log_cache_bytes = 30 << 20);
+    cluster.delay_packets(|packet| packet.destination != 1);
+    let request_ids = [0, 1, 2]
+        .map(|sequence| cluster.send_request(1, 1, build_append(sequence, limits::MAX_APPEND_BYTES)));
+    let raft_state_bytes = cluster[1].run_checkpoint().len();
+    assert_eq!(raft_state_bytes / limits::MAX_APPEND_BYTES, 1, "a Raft state of {raft_state_bytes} bytes");
+    assert_eq!(cluster.find_reply(request_ids[1]), Some(&Reply::Refused(Unavailability::GroupOverloaded)));
+    let small_request_id = cluster.send_request(1, 1, build_append(1, 300));
+    cluster.heal_network();
+    cluster.wait_until(|cluster| crate::cluster::is_appended(cluster.find_reply(small_request_id)));
+}
+
 /// A node with a slow disk exhausts its budgets, and routers still send it writes of the groups that it has led.
 #[test]
 fn redirect_writes_that_wait_for_the_budget_of_a_follower() {
