@@ -190,7 +190,7 @@ impl Exchange {
     fn finish_upload(&mut self, shared: &RequestContext, result: Result<(), Problem>) {
         *self = match (std::mem::replace(self, Self::Vacant), result) {
             (Self::Receiving(mut incoming), Ok(())) => {
-                incoming.request.queue_time = incoming.upload.get_pause_time();
+                incoming.request.queue_time = incoming.upload.get_counted_time();
                 let (body, memory) = incoming.upload.into_body();
                 if (1..=SMALL_BODY_BYTES).contains(&body.len()) {
                     shared.client.worker.scheduler.record_live_work();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tailwater_budget::{PendingReservation, Reservation};
+use tailwater_types::limits::REQUEST_TIMEOUT;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::{StallCounter, TICKS_PER_TIMEOUT};
@@ -26,6 +27,10 @@ const FIRST_CREDIT_BYTES: usize = 512 << 10;
 const MAX_CREDIT_STEP_BYTES: usize = 1 << 20;
 /// An upload that waits this long for memory is refused. The wait counts toward its request's deadline.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A large body's whole upload counts toward that deadline, up to this time, which leaves it 2 s in the queues.
+const MAX_COUNTED_UPLOAD_TIME: Duration = Duration::from_secs(18);
+/// A pause also ends once this much has counted.
+const PAUSE_END_TIME: Duration = Duration::from_secs(20);
 /// A body up to this size is covered by [`REQUEST_BYTES`].
 const INCLUDED_BODY_BYTES: usize = 512;
 /// A connection's further incomplete uploads count as bulk.
@@ -43,6 +48,8 @@ pub struct Upload {
     /// The start and the timer of the current pause. An upload has one at most.
     pause: Option<(Instant, Pin<Box<Sleep>>)>,
     pause_time: Duration,
+    /// When the body was first known to be large.
+    start_time: Option<Instant>,
     _token: Rc<()>,
 }
 
@@ -65,6 +72,12 @@ fn refuse_upload() -> Problem {
     Problem::new(ErrorCode::Overloaded, "too many request bodies are in progress")
 }
 
+/// An upload that has exceeded [`REQUEST_TIMEOUT`] by itself counts nothing, so that a slow client keeps all its waits.
+fn count_upload_time(start_time: Option<Instant>, end_time: Instant) -> Duration {
+    let duration = start_time.map(|time| end_time - time).filter(|&duration| duration < REQUEST_TIMEOUT);
+    duration.unwrap_or_default().min(MAX_COUNTED_UPLOAD_TIME)
+}
+
 impl Upload {
     pub fn new(client: &Client, declared_length: Option<u64>, limit_bytes: usize) -> Result<Self, Problem> {
         if declared_length.is_some_and(|length| length > limit_bytes as u64) {
@@ -83,6 +96,7 @@ impl Upload {
             age: StallCounter::default(),
             pause: None,
             pause_time: Duration::ZERO,
+            start_time: None,
             _token: token,
         })
     }
@@ -112,6 +126,7 @@ impl Upload {
 
     /// Increases the credit once `length` is near its end, and returns its size.
     fn request_credit(&mut self, length: usize, budgets: &ClientBudgets) -> usize {
+        self.start_time.get_or_insert_with(Instant::now);
         let credit = self.memory.credit.get_or_insert_with(|| {
             let reservation = budgets.upload_credit.create_reservation();
             Box::new(Credit { reservation, whole_length: None, is_announced: true })
@@ -175,7 +190,8 @@ impl Upload {
         let (start_time, timer) =
             self.pause.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(DELAY_REPORT_INTERVAL))));
         while timer.as_mut().poll(context).is_ready() {
-            if start_time.elapsed() >= PAUSE_TIMEOUT {
+            let remaining_time = PAUSE_END_TIME - count_upload_time(self.start_time, *start_time);
+            if start_time.elapsed() >= PAUSE_TIMEOUT.min(remaining_time) {
                 return Err(refuse_upload());
             }
             report_delay();
@@ -184,8 +200,16 @@ impl Upload {
         Ok(())
     }
 
+    /// Returns the part of its request's deadline that the upload has used.
+    pub fn get_counted_time(&self) -> Duration {
+        if self.body.len() <= SMALL_BODY_BYTES {
+            return self.get_pause_time();
+        }
+        self.get_pause_time().max(count_upload_time(self.start_time, Instant::now()))
+    }
+
     /// Returns for how long the upload has waited for memory.
-    pub fn get_pause_time(&self) -> Duration {
+    fn get_pause_time(&self) -> Duration {
         self.pause.as_ref().map_or(self.pause_time, |(start_time, _)| start_time.elapsed())
     }
 

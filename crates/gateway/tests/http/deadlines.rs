@@ -8,6 +8,7 @@ use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ForkStep, Operation, ReadRequest, ReadStart, Request, StreamCommand};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, pause, sleep};
 
 use crate::backpressure::generate_text;
@@ -61,6 +62,42 @@ fn refuse_queued_large_writes_in_time_without_a_leader() {
                 tokio::join!(large_writes, small_appends);
             },
         );
+    }
+}
+
+/// Sends the head of a largest append, and the first `byte_count` bytes of its body.
+async fn begin_largest_append(server: &TestServer, byte_count: usize) -> DuplexStream {
+    let (mut socket, server_socket) = tokio::io::duplex(2 * MAX_APPEND_BYTES);
+    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(server_socket));
+    let request = format!(
+        "POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-type: text/plain\r\n\
+         content-length: {MAX_APPEND_BYTES}\r\n\r\n{}",
+        "x".repeat(byte_count)
+    );
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
+#[test]
+fn count_slow_upload_toward_its_waits_for_memory_and_for_a_leader() {
+    for lacks_memory in [false, true] {
+        let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..Default::default() };
+        run_test_with_config(config, async |server| {
+            server.depose_leader();
+            pause();
+            let held_bytes = if lacks_memory { MAX_APPEND_BYTES - 1 } else { 0 };
+            let _other_socket = begin_largest_append(&server, held_bytes).await;
+            sleep(Duration::from_secs(1)).await;
+            let start_time = Instant::now();
+            let mut socket = begin_largest_append(&server, 1 << 20).await;
+            sleep(Duration::from_secs(17)).await;
+            socket.write_all(&vec![b'x'; MAX_APPEND_BYTES - (1 << 20)]).await.unwrap();
+            let mut status_line = [0; 12];
+            socket.read_exact(&mut status_line).await.unwrap();
+            let duration = start_time.elapsed();
+            assert!(duration < Duration::from_secs(28), "{duration:?} with lacks_memory={lacks_memory}");
+            assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 503"));
+        });
     }
 }
 
