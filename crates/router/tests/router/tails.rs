@@ -358,6 +358,19 @@ fn report_no_queued_renewal_within_a_third_of_its_ttl() {
     assert!(harness.delay_reports.is_empty(), "the reports would pause the timers of other streams");
 }
 
+/// Expected to fail. See journal/bugs/queued-renewals-pause-all-timers.md.
+#[test]
+#[should_panic(expected = "a report without names pauses all timers")]
+fn pause_no_other_timers_beside_excess_renewals() {
+    let mut harness = Harness::new();
+    let _tails = open_tails_with_excess_renewals(&mut harness, 1);
+    answer_refreshes(&mut harness, 1, 50);
+    assert!(
+        !harness.delay_reports.iter().any(|(_, names)| names.is_empty()),
+        "a report without names pauses all timers"
+    );
+}
+
 #[test]
 fn resubscribe_idle_stream_while_renewals_exceed_the_rate_limit() {
     let mut harness = Harness::new();
