@@ -29,7 +29,7 @@ use tailwater_types::{ClusterId, NodeId, RestoreSource, codec};
 use tokio::time::sleep;
 
 use crate::NodeError;
-use crate::cluster::MapUpdate;
+use crate::cluster::{MapUpdate, StatusReport};
 use crate::control::{ControlRequest, Introduction};
 use crate::forced_recovery::find_last_epoch;
 use crate::local_node::LocalNode;
@@ -338,6 +338,19 @@ impl EmptyNode {
         })
     }
 
+    /// Returns a member that `map` lists at this node's address, and that answers there.
+    /// The address of a stopped member may be reused.
+    async fn find_member_at_own_address(&self, map: &ClusterMap, cluster_id: ClusterId) -> Option<NodeId> {
+        let address = &self.node.config.address;
+        let members = map.iter_members().filter(|(_, member)| member.address == *address);
+        let nodes: Vec<_> = members.map(|(node, _)| node).collect();
+        if nodes.is_empty() {
+            return None;
+        }
+        let report: StatusReport = self.node.call_node(address, &ControlRequest::GetReport).await.ok()?;
+        nodes.into_iter().find(|&node| report.identity == Some((cluster_id, node)))
+    }
+
     /// Returns a map that lists this empty node, through the member at `address`, or `None` if the
     /// attempt should be repeated. A replacement for a listed node needs no metadata group.
     async fn request_admission(
@@ -357,6 +370,12 @@ impl EmptyNode {
             if map.check_replacement(&node).map_err(refuse)? {
                 return Ok(Some(map));
             } else if !has_joined {
+                if let Some(member) = self.find_member_at_own_address(&map, cluster_id).await {
+                    return Err(refuse(MemberChangeError::AddressInUse {
+                        node: member,
+                        address: node.address,
+                    }));
+                }
                 // Objects that a node uploads to another bucket are lost to the cluster.
                 if find_catalog(&*self.node.environment.object_store, cluster_id, ADMISSION_CATALOG_TIMEOUT)
                     .await

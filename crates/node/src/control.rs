@@ -124,8 +124,8 @@ pub(crate) enum ControlRequest {
     },
     /// Answered with a `StatusReport`.
     GetReport,
-    /// Answered with an `Option<ClusterStatus>`, which only the coordinator fills.
-    GetCachedStatus,
+    /// Answered with an `Option<ClusterStatus>`, which only the coordinator of that cluster fills.
+    GetCachedStatus(ClusterId),
     /// Answered with an `Option<MapUpdate>`, which only a node of that cluster fills.
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
     /// Answered with a `Result<(), MemberChangeError>`.

@@ -128,9 +128,10 @@ impl Node {
                 let reporter = running.map(|running| &*running.reporter);
                 codec::encode(&StatusReport::collect_report(&local.config, cluster, reporter).await)
             }
-            ControlRequest::GetCachedStatus => codec::encode(
-                &joined.as_ref().and_then(|joined| joined.status_collector.build_cached_status()),
-            ),
+            ControlRequest::GetCachedStatus(cluster_id) => {
+                let joined = joined.as_ref().filter(|_| own_cluster_id == Some(cluster_id));
+                codec::encode(&joined.and_then(|joined| joined.status_collector.build_cached_status()))
+            }
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {
                 codec::encode(&find_cluster(cluster_id).map(|cluster| cluster.build_map_update(base_version)))
             }

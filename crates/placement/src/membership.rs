@@ -46,6 +46,14 @@ pub enum MemberChangeError {
         /// Replicas of each group.
         replica_count: u8,
     },
+    /// No message would reach the new node, and the moves to it would not finish.
+    #[error("node {node} runs at {address}; give a new node its own peer.advertise")]
+    AddressInUse {
+        /// The running member.
+        node: NodeId,
+        /// The requested address.
+        address: String,
+    },
 }
 
 impl ClusterMap {

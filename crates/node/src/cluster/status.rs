@@ -24,7 +24,7 @@ const MAX_LISTED_GROUP_COUNT: usize = 100;
 /// A node's answer to [`ControlRequest::GetReport`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StatusReport {
-    identity: Option<(ClusterId, NodeId)>,
+    pub identity: Option<(ClusterId, NodeId)>,
     report: NodeReport,
     /// Only the coordinator knows it.
     unsettled_group_count: Option<usize>,
@@ -233,8 +233,9 @@ impl StatusCollector {
         let descriptor = &self.cluster.descriptor;
         let nodes: Vec<_> = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
         let coordinator = self.cluster.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODES);
+        let request = ControlRequest::GetCachedStatus(descriptor.cluster_id);
         if let Some(address) = coordinator.and_then(|node| self.node.addresses.find_address(node))
-            && let Ok(Some(status)) = self.node.call_node(&address, &ControlRequest::GetCachedStatus).await
+            && let Ok(Some(status)) = self.node.call_node(&address, &request).await
         {
             return ClusterStatus { node_id, ..status };
         }

@@ -118,6 +118,51 @@ fn restore_replicas_of_wiped_node_that_joined_later() {
 }
 
 #[test]
+fn refuse_new_node_with_address_of_running_member() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        let mut process = launcher.start_node_at(4, "a3", &Machine::default()).unwrap();
+        processes[2].claim_address();
+        let node = processes[0].node.clone();
+        let is_admitted = || node.get_cluster_map().unwrap().members.contains_key(&NodeId(4));
+        wait_until(async || is_admitted() || process.task.is_finished()).await;
+        assert!(!is_admitted());
+        let error = (&mut process.task).await.unwrap().unwrap_err();
+        let expected = MemberChangeError::AddressInUse { node: NodeId(3), address: "a3".into() };
+        assert!(matches!(&error, NodeError::NotAdmitted { cause, .. } if *cause == expected), "{error}");
+
+        drop((process, processes.pop()));
+        let _successor = launcher.start_node_at(4, "a3", &Machine::default()).unwrap();
+        wait_until(async || is_admitted()).await;
+    });
+}
+
+/// Above 32 nodes, the status comes from the coordinator's address.
+#[test]
+fn ignore_status_of_another_cluster_at_address_of_coordinator() {
+    run_test(async |mut launcher| {
+        launcher.address_prefix = "b";
+        let (_machines, others) = launcher.create_cluster().await;
+        (launcher.address_prefix, launcher.seed_count) = ("a", 33);
+        let processes: Vec<_> =
+            (1..=33).map(|id| launcher.start_node(id, &Machine::default()).unwrap()).collect();
+        let descriptor = processes[0].node.initialize_cluster(1, None).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let find_coordinator_index = async |processes: &[Process]| {
+            processes[0].node.get_cluster_status().await.coordinator.unwrap() as usize - 1
+        };
+        let (index, other_index) =
+            (find_coordinator_index(&processes).await, find_coordinator_index(&others).await);
+        let [address, other_address] = [&processes[index], &others[other_index]]
+            .map(|process| process.node.get_config().address.clone());
+        launcher.network.aliases.lock().insert(address, vec![other_address]);
+
+        let status = processes[(index + 1) % 33].node.get_cluster_status().await;
+        assert_eq!((status.cluster_id, status.nodes.len()), (Some(descriptor.cluster_id.to_string()), 33));
+    });
+}
+
+#[test]
 fn refuse_empty_node_with_used_id_at_another_address() {
     run_test(async |mut launcher| {
         let (_machines, _processes) = launcher.create_cluster().await;
