@@ -93,6 +93,7 @@ fn check_readiness_without_replicas(neighbor_count: usize) {
             assert_eq!(process.node.find_unready_cause().await, None);
         }
 
+        let non_voter = processes[0].node.get_config().node_id;
         processes.truncate(neighbor_count);
         sleep(Duration::from_secs(10)).await;
         // The node also polls itself for the map, which shows no contact.
@@ -101,10 +102,22 @@ fn check_readiness_without_replicas(neighbor_count: usize) {
             let cause = process.node.find_unready_cause().await;
             assert!(cause.as_ref().is_some_and(|cause| cause.contains("cut off")), "{cause:?}");
         }
-        let start_voter =
-            |voter: &NodeId| launcher.start_node(voter.0, &machines[voter.0 as usize - 1]).unwrap();
-        let _voters: Vec<_> = voters[..2].iter().map(start_voter).collect();
+        let mut start_node = |id: NodeId| launcher.start_node(id.0, &machines[id.0 as usize - 1]).unwrap();
+        let _voter = start_node(voters[0]);
+        // One of six peers is below a third, and may be a neighbor that has restarted.
+        if neighbor_count == 0 {
+            for _ in 0..50 {
+                sleep(Duration::from_millis(200)).await;
+                assert!(process.node.find_unready_cause().await.is_some());
+            }
+            processes.push(start_node(non_voter));
+        }
         wait_until(async || process.node.find_unready_cause().await.is_none()).await;
+        for _ in 0..10 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(process.node.find_unready_cause().await, None);
+        }
+        assert_eq!(process.node.get_cluster_status().await.coordinator, None);
     });
 }
 
