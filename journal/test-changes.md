@@ -721,6 +721,14 @@ No checker, simulator scenario or fault harness changed, nor did a seed. All ver
 
 `docs/guarantees.md` is unchanged. The TypeScript README now also requires saved messages to keep their text, and gives up on an earlier response after 5 s without a chunk.
 
+## Readiness after a partition, without a coordinator
+
+After 40d8626, two voters returned and elected a coordinator, so nothing tested the return to readiness without one. Both tests of `check_readiness_without_replicas` require it again, and for 10 s.
+Beside a neighbor, the return of one voter must suffice, as before 40d8626. Without a neighbor, the node must stay unready beside that voter, and become ready when a non-voter returns too.
+Both fail if an answer does not remove its sender from the silent nodes.
+
+The old assertion without a neighbor stays replaced. It required readiness with one of six peers and no quorum, which is [the tester's bug](bugs/cut-off-node-without-replicas-stays-ready.md) after a restart of the neighbor.
+
 ## The deadline of simulated forks
 
 An independent tester (a model) read 0598bdc. The simulator was wrong, since the gateway runs a fork under its deadline of 27 s. The check of 30 s is unchanged, but
