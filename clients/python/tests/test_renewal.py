@@ -152,15 +152,41 @@ async def test_renew_at_once_if_with_block_starts_late(endpoints, monkeypatch, i
             await has_renewed.wait()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/fenced-idle-producer-renews.md")
+async def test_renew_repeatedly_with_explicit_identity(endpoints):
+    has_renewed = asyncio.Event()
+    async with create_renewal_proxy(endpoints, has_renewed) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream("explicit-identity")
+        await stream.create(writer_timeout_seconds=20)
+        async with stream.create_producer(identity=ProducerIdentity("a", 0)) as producer:
+            for _ in range(2):
+                await asyncio.wait_for(has_renewed.wait(), 120)
+                has_renewed.clear()
+            await producer.append("after")
+        assert "".join([chunk.data async for chunk in stream.read_text()]) == "after"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fenced-idle-producer-renews.md")
 async def test_stop_renewals_when_idle_producer_is_fenced(endpoints):
-    async with AsyncClient(endpoints) as client:
+    anonymous_renewals = []
+
+    async def record_renewal(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers and "Producer-Id" not in request.headers:
+            anonymous_renewals.append(request)
+        return await forward_request()
+
+    async with (
+        HttpProxy(endpoints[0], record_renewal) as proxy,
+        AsyncClient([proxy.url]) as proxy_client,
+        AsyncClient(endpoints) as client,
+    ):
         stream, abandoned_stream = client.get_stream("fenced"), client.get_stream("fenced/abandoned")
         await stream.create(writer_timeout_seconds=4)
         with suppress(TailwaterError):
-            async with stream.create_producer(identity=ProducerIdentity("a", 0)):
+            async with proxy_client.get_stream("fenced").create_producer(identity=ProducerIdentity("a", 0)):
                 await stream.create_producer(identity=ProducerIdentity("a", 1)).flush()
                 await abandoned_stream.create(writer_timeout_seconds=14)
                 assert [chunk.close_reason async for chunk in abandoned_stream.read_text()][-1] == "failed"
                 info = await stream.get_info()
         assert info.close_reason == "failed"
+        # No fence stops such a renewal, so with one the stream has timed out only because of a stall.
+        assert not anonymous_renewals

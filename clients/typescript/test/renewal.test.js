@@ -1,9 +1,25 @@
-// The renewals of a producer that a successor has fenced.
+// The renewals of a producer with an explicit identity, before and after its fence.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "@tailwater/client";
-import { collectText, createGate, startCluster, TEST_OPTIONS } from "./support.js";
+import { collectText, createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+
+test("an idle producer with an explicit identity renews repeatedly", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  let renewalCount = 0;
+  const countRenewal = async (url, request) => {
+    const response = await fetch(url, request);
+    if (response.ok && new Headers(request.headers).has("Stream-Keep-Alive")) renewalCount++;
+    return response;
+  };
+  const stream = new Client({ endpoints, fetch: countRenewal }).getStream("explicit-identity");
+  await stream.create({ writerTimeoutSeconds: 3600 });
+  const producer = stream.createProducer({ identity: { id: "a", epoch: 0 } });
+  await producer.keepAlive(waitUntil("two renewals have succeeded", () => renewalCount >= 2));
+  await producer.pipeFrom(["after"]);
+  assert.equal(await collectText(stream.readText()), "after");
+});
 
 const todo = "journal/bugs/fenced-idle-producer-renews.md";
 
