@@ -305,11 +305,20 @@ async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles):
 
     await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
     assert await read_state(handles[1]) == ("old text one", None)
-    with pytest.raises(TypeError):
+    with pytest.raises(TailwaterError, match="previous_value_refused"):
         await producer.append(" two")
     await producer.append(" two")
     await asyncio.create_task(producer.append(" three"))
     assert await read_state(handles[1]) == ("old text one two three", None)
+
+
+async def test_continue_after_refused_value_with_task_for_each_call(handles):
+    producer = handles[1].create_producer()
+    with pytest.raises(TypeError):
+        await asyncio.shield(producer.append(1))
+    await asyncio.shield(producer.append(" two"))
+    await producer.append(" three")
+    assert await read_state(handles[1]) == ("old text two three", None)
 
 
 async def test_refuse_producer_after_skipped_fence_that_proxy_refuses(endpoints, transport, handles):

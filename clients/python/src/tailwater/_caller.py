@@ -14,3 +14,10 @@ def get_caller() -> object:
     except RuntimeError:
         # No event loop is running.
         return threading.current_thread()
+
+
+def list_other_callers() -> list[object]:
+    """Returns the other threads during a blocking call, and otherwise the other tasks of the running loop."""
+    own_caller = get_caller()
+    callers = threading.enumerate() if blocking_thread.get() else asyncio.all_tasks()
+    return [caller for caller in callers if caller is not own_caller]

@@ -11,13 +11,14 @@ import uuid
 from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
 from weakref import WeakSet, ref
 
 from ._batcher import Append, AppendHead, Batcher
-from ._caller import get_caller
+from ._caller import get_caller, list_other_callers
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import FencedError, ResponseError, TailwaterError
@@ -108,8 +109,8 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
-        # The error of the last value, if that was refused, and the callers that have received it.
-        self._refusal: tuple[Exception, WeakSet[object]] | None = None
+        # If the last value was refused, the other callers of that time that have not received an error since.
+        self._uninformed_callers: WeakSet[object] | None = None
         self._is_closing = False
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
@@ -239,16 +240,23 @@ class AsyncProducer(Generic[T]):
             raise self._error
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
-        # A caller that cannot know of the refusal, such as another task of `gather`, does not intend the gap.
-        if self._refusal and (caller := get_caller()) not in self._refusal[1]:
-            self._refusal[1].add(caller)
-            raise self._refusal[0]
+        # Such a caller, like another task of `gather`, does not intend the gap that its value would follow.
+        callers = self._uninformed_callers
         try:
-            data = self._encoder.encode_value(value)
-        except Exception as error:
-            self._refusal = (error, WeakSet([get_caller()]))
+            if callers is not None and (caller := get_caller()) in callers:
+                # The value's own error takes precedence. The copy keeps the encoder's state unchanged.
+                copy(self._encoder).encode_value(value)
+                callers.remove(caller)
+                data = None
+            else:
+                data = self._encoder.encode_value(value)
+        except Exception:
+            self._uninformed_callers = WeakSet(list_other_callers())
             raise
-        self._refusal = None
+        if data is None:
+            detail = "the previous value was refused; pass this value again to store it after that gap"
+            raise TailwaterError("previous_value_refused", detail)
+        self._uninformed_callers = None
         self._enqueue_bytes(data)
 
     def _enqueue_bytes(self, data: bytes) -> None:
