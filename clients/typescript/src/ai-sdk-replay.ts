@@ -32,7 +32,7 @@ export interface MessageVersion {
   fileNameHash?: number;
   /** Covers the URLs of files and the values of data parts, which a database may change. */
   attachmentHash: number;
-  /** The type and the hash of each data part, and of each file with a `data:` URL. Absent if there is none. */
+  /** The type and the hash of each data part without a URL, and of each file with a `data:` URL, if there are any. */
   embeddedHashes?: [string, number][];
 }
 

@@ -7,6 +7,9 @@ import type { UIMessage } from "ai";
 import type { Continuation, MessageVersion } from "./ai-sdk-replay.js";
 import { loadTabValue, saveTabValue } from "./ai-sdk-storage.js";
 
+/** A data part with a URL may be saved with another one, or with an ID instead. */
+const URL_IN_JSON = /"(\/|data:|blob:|\w+:\/\/)/;
+
 /** A request for a response. The SDK may change its messages in place afterwards. */
 export interface SentRequest {
   readonly lastMessageId: string | undefined;
@@ -41,7 +44,10 @@ export function computeVersion(message: UIMessage | undefined): MessageVersion |
   const fileNames = parts.flatMap((part) => (part.type === "file" && part.filename) || []);
   const attachments = parts.map((part) => (part.type === "file" ? part.url : "data" in part && part.data));
   const embeddedHashes = parts.flatMap((part, index): [string, number][] => {
-    const isEmbedded = part.type === "file" ? /^data:/.test(part.url) : "data" in part;
+    const isEmbedded =
+      part.type === "file"
+        ? /^data:/.test(part.url)
+        : "data" in part && !URL_IN_JSON.test(JSON.stringify(part.data));
     return isEmbedded ? [[part.type, hashValues([attachments[index]])]] : [];
   });
   return {
@@ -60,14 +66,16 @@ function hasSameContent(first: MessageVersion | undefined, second: MessageVersio
   return firstHash === undefined || secondHash === undefined || firstHash === secondHash;
 }
 
-/**
- * Whether `saved` has embedded content that `answered` lacks, although that has some of the same type. An
- * application may save a message with links instead of files, or with parts of further types.
- */
-function hasOtherEmbeddedContent(saved: MessageVersion, answered: MessageVersion): boolean {
-  const types = new Set(answered.embeddedHashes?.map(([type]) => type));
-  const hashes = new Set(answered.embeddedHashes?.map(String));
-  return saved.embeddedHashes?.some((entry) => types.has(entry[0]) && !hashes.has(String(entry))) ?? false;
+/** Returns the types of the embedded parts of `version` that `other` lacks. */
+function listExclusiveTypes(version: MessageVersion, other: MessageVersion): string[] {
+  const entries = new Set(other.embeddedHashes?.map(String));
+  return (version.embeddedHashes ?? []).filter((entry) => !entries.has(String(entry))).map(([type]) => type);
+}
+
+/** An application may save a message with fewer or further parts, or with links instead of files. */
+function hasReplacedPart(first: MessageVersion, second: MessageVersion): boolean {
+  const types = new Set(listExclusiveTypes(first, second));
+  return listExclusiveTypes(second, first).some((type) => types.has(type));
 }
 
 /** The requests of one chat. */
@@ -114,7 +122,7 @@ export class RequestHistory {
 
   /** Whether the chat's version `saved` of a message is known to differ from `answered` by an edit. */
   #isOtherVersion(saved: MessageVersion, answered: MessageVersion): boolean {
-    if (!hasSameContent(saved, answered) || hasOtherEmbeddedContent(saved, answered)) return true;
+    if (!hasSameContent(saved, answered) || hasReplacedPart(saved, answered)) return true;
     if (saved.attachmentHash === answered.attachmentHash) return false;
     const edit = loadTabValue<MessageVersion>(this.#editKey);
     return (

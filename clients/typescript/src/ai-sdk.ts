@@ -313,36 +313,28 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     if (response && response !== knownResponse) await closeResponse(response);
   }
 
-  /** Closes the last known response, and the one that another device may have started since. */
-  async #cancelBetweenRequests(chat: ChatState, chatId: string): Promise<void> {
-    const closure = chat.response && closeResponse(chat.response);
-    const otherClosure = this.#findOtherResponse(chat, chatId).then(
-      (response) => response && closeResponse(response),
-      async (error) => {
-        if ((await closure)?.closeReason !== "cancelled") throw error;
-      },
-    );
-    await Promise.all([closure, otherClosure]);
-  }
-
   /**
-   * Returns the response that the route names, unless that is the last known one or answers a later send. It
-   * leaves `chat` unchanged, because a send or a resumption may start during the lookup.
+   * Closes the last known response or, if that has ended, the one that another device may have started since.
+   * The lookup leaves `chat` unchanged, because a send or a resumption may start meanwhile.
    */
-  async #findOtherResponse(chat: ChatState, chatId: string): Promise<ChatResponse | undefined> {
+  async #cancelBetweenRequests(chat: ChatState, chatId: string): Promise<void> {
     const { sendRequest, response: knownResponse } = chat;
-    const wasClosed = knownResponse?.isClosed;
+    const hasEnded = knownResponse?.isClosed || knownResponse?.isCancelled;
+    const closure = knownResponse && (await closeResponse(knownResponse));
+    // The route could name the response to a message that another device sends after this cancellation.
+    if (!hasEnded && closure?.closeReason === "cancelled") return;
     const body = await super.reconnectToStream({ chatId });
-    if (!body) return undefined;
+    if (!body) return;
     const response = await this.#parseAnswer(body);
     const { name } = response.stream;
     // If the known response was still active, another with its name has started after this call.
-    if (name === knownResponse?.stream.name && !(wasClosed && (await isReplaced(knownResponse))))
-      return undefined;
-    if (chat.sendRequest === sendRequest) return response;
-    const sentResponse = await chat.sendRequest?.catch(() => undefined);
-    if (sentResponse?.stream.name !== name) throw this.#buildLaterMessageError();
-    return undefined;
+    if (name === knownResponse?.stream.name && !(hasEnded && (await isReplaced(knownResponse)))) return;
+    if (chat.sendRequest === sendRequest) {
+      await closeResponse(response);
+    } else {
+      const sentResponse = await chat.sendRequest?.catch(() => undefined);
+      if (sentResponse?.stream.name !== name) throw this.#buildLaterMessageError();
+    }
   }
 
   #buildLaterMessageError(): Error {

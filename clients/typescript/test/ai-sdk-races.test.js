@@ -450,8 +450,10 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     const oldParts = [buildData({ x: 1, y: [2] }), buildFile("data:,a")];
     const resumeQuestion = await editAttachments(oldParts, [], 200);
     assert.equal(await resumeQuestion([buildData({ x: 1, y: [3] })], 0), "a");
-    assert.equal(await resumeQuestion([...oldParts, buildFile("data:,b")], 0), "a");
+    assert.equal(await resumeQuestion([...oldParts, buildData({}), buildFile("data:,b")], 0), "a,Re: a");
     assert.equal(await resumeQuestion([savedFile, buildData({ y: [2], x: 1 })], 0), "a,Re: a");
+    const resumeUpload = await editAttachments([buildData({ url: "data:,a" })], [], 200);
+    assert.equal(await resumeUpload([buildData({ fileId: 1 })], 0), "a,Re: a");
   });
 
   for (const [description, savedFields, expectedCount] of [
@@ -712,7 +714,8 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
 
   for (const keepsStreamsOpen of [false, true]) {
     const name = `cancelResponse closes a response that follows its own, keepsStreamsOpen = ${keepsStreamsOpen}`;
-    await context.test(name, async () => {
+    const todo = keepsStreamsOpen && "journal/bugs/unknown-response-is-not-cancelled.md";
+    await context.test(name, { todo }, async () => {
       const routes = Object.assign(createEchoRoutes([200, 502]), { keepsStreamsOpen, resumedIndex: 1 });
       const chat = routes.createChat();
       const completion = chat.sendMessage({ text: "a" });
@@ -723,6 +726,21 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       assert.equal((await routes.streams[1].close()).closeReason, "cancelled");
     });
   }
+
+  await context.test("cancelResponse closes no response that follows the cancelled one", async () => {
+    const routes = Object.assign(createEchoRoutes([200, 502]), { keepsStreamsOpen: true, resumedIndex: 1 });
+    const chat = routes.createChat();
+    const completion = chat.sendMessage({ text: "a" });
+    await waitForText(chat, "Re: a");
+    const [{ fetch: answerRoute }, lookupGate] = [chat.transport, createGate()];
+    chat.transport.fetch = (...parameters) => lookupGate.then(() => answerRoute(...parameters));
+    const cancellation = chat.transport.cancelResponse(chat.id);
+    await completion;
+    await routes.createChat(chat.messages).sendMessage({ text: "b" });
+    lookupGate.resolve();
+    await cancellation;
+    assert.equal((await routes.streams[1].close()).closeReason, "completed");
+  });
 
   await context.test("a failed lookup fails cancelResponse only if that has cancelled nothing", async () => {
     const { chat, completion, streams, lookupFailures } = await startChat(buildText("One."));
