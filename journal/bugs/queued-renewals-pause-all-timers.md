@@ -8,6 +8,8 @@
 
 **Fix** (dd75fc2). A queued renewal is reported only after a third of its TTL.
 
-**Cost.** Timers still pause while thousands of renewals wait longer than that. The README lists it.
+**Open.** Timers still pause while thousands of renewals wait longer than that, as the tester showed with 30,000 tails and a TTL of 1 s. A worker sends 50,000 renewals
+a second, so by calculation that begins at about 19,000 streams for each second of TTL. Without the reports, tailed streams would expire. No further fix was tried.
 
 **Test.** `report_no_queued_renewal_within_a_third_of_its_ttl` in `crates/router` fails without the fix.
+`pause_no_other_timers_beside_excess_renewals` there is expected to fail.

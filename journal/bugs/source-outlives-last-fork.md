@@ -9,7 +9,7 @@ The gateway also answered 204 if the release failed or took over 1 s.
 
 **Fix** (8c13777). The session saves the release's index in the queue, which names no stream, and the retry reads that entry.
 The gateway waits for the release until the request's deadline, and answers 504 without it.
-The tester's script still fails, for 1 of 18,249 trees and under 0.1 s, which fits [an open race](ancestor-outlives-concurrent-release.md).
+The tester's script still fails, for 1 of 18,249 trees and under 0.1 s, which fits [another race](ancestor-outlives-concurrent-release.md).
 
 **Cost.** A new saved outcome and a new query between nodes. While the source's group is unavailable, a fork's `DELETE` gets 504 after up to 27 s instead of 204 after 1 s.
 

@@ -12,8 +12,24 @@ The first 404 now comes at 21.3 s after a SIGKILL, and at 21.4 s after a partiti
 **Cost.** In that run, an idle tail caused 19.8 log entries for each TTL instead of 3.1. Continuous reads can cause 33 instead of 10.
 
 **Open.** A cut-off node ended its SSE responses after 1.4 s. With a TTL of 5 s, the first 404 came 4.0 s after that. By its code, a download also sends its buffered bytes.
-The leader cannot distinguish a partition from a crash, so it cannot wait longer within the 10%. The node could abort a response whose renewal takes over 2% of the TTL.
-That would also abort tails of short TTLs at each election, and was not tried.
+A tail [lasts 21 s](silent-tail-in-partition.md) on a node that stays ready but cannot reach the voters.
+
+**Failed attempt.** The router ended a tail whose renewal took over 2% of the TTL, which is all that the deadline leaves. Ten SSE responses were open on the one node of four that was no voter of their streams.
+Each row is one run of a debug build on a busy machine.
+
+| Fault | TTL | Tails that ended | Result |
+|---|---|---|---|
+| The node is cut off | 5 s | 10 | Correct: the first 404 came 5.17 s after its tail's end |
+| The node is paused for 7 s | 5 s | 0 | All ten streams expired under open tails |
+| A voter is paused for 0.4 s | 5 s | 4 | |
+| None | 5 s | 0 | |
+| None | 1 s and 2 s | 10 each | All streams then expired |
+
+It was discarded. It ends healthy tails, and so loses the streams of readers that do not reconnect, without any fault.
+
+**Why no fix is complete.** The leader gets the same messages whether the reader's node crashes, pauses or is cut off at a time *t*. After a crash, the read has ended at *t*, so the stream must be
+removed by *t* + 110% of the TTL. It is therefore removed then in all three cases, and the read would have to end by *t* + 10%. A paused process can end nothing, and its kernel keeps
+the connection open and sends its buffered bytes for as long as the client takes. Any longer wait of the leader breaks the 10% after a crash, and fails for a still longer pause.
 
 **Tests.** `keep_stream_for_one_ttl_after_the_next_renewal_is_due` in `crates/replication` and `renew_ttl_within_its_margin_in_case_of_a_crash` in `crates/router` fail without the fix.
 `end_tail_within_the_ttl_margin_while_cut_off` in `crates/router` is expected to fail.
