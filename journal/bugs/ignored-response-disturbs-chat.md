@@ -1,6 +1,6 @@
 # The check of an ignored response loses a tool's output, or makes the chat `ready`
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by** an independent tester (a model).
 
@@ -13,8 +13,13 @@
 | The next request starts | The end of the resumption makes the streaming chat `ready` |
 | An earlier resumption was active | The chat is `ready` until the read returns. In one of 200 random chats, an output was then sent twice |
 
-**Cause.** The transport checks a response after `reconnectToStream` has returned. By then the SDK treats the resumption as its active request, although the send's read continues, or the check ends in an abort.
+**Cause.** The transport checked a response after `reconnectToStream` had returned. By then the SDK treats the resumption as its active request, although the send's read continues, or the check ends in an abort.
 
-**Left to try.** The check could be part of the lookup, but the chat's messages are not always known then. No fix was tried.
+**Fix** (eeb72234). While the chat reads a response, the check is part of the lookup, and an ignored response counts like a 204. That removed the fallback read. The active read supplies the
+chat's messages, unless the resumption's signal belongs to another chat object. Without an active read the check stays in the read, which now completes instead of aborting if a tool's
+output has arrived meanwhile, so the SDK sends it.
 
-**Tests.** The four tests with `ignoredOptions` in `clients/typescript/test/ai-sdk-races.test.js` are expected to fail.
+**Cost.** Without `getMessages`, the transport also finds the chat at a response's first text. A chat stays with its active response if the named one has no first chunk within 5 s.
+
+**Tests.** The four tests from "an output during the check of an ignored response is sent" on, in `clients/typescript/test/ai-sdk-races.test.js`, fail without the fix. They had waited for the end of the lookup,
+and now wait for the delayed read. The tester's three scripts pass with AI SDK 6 and 7, and so did 200 random chats with version 6.

@@ -32,7 +32,13 @@ A Rust read also fences a random ID that still exists. `fence_a_kept_random_id_w
 
 **Cost.** After a stored copy, a writer that never reads is refused until its process reads. The first Rust read after a refusal waits up to 2 s for the fence.
 
-**Still open.** The copy can follow a read whose fence fails, or one beside a Rust producer with an explicit ID. If another task then gets `stale_read` and reads again, the successor is not told.
+**Fix** (bbdcfb14, c17948cf). Another task's read ended the `stale_read` errors before the successor had received one. Rust and Python now remember each task or thread whose read may have missed the copy,
+and refuse its next producer. `report_a_stale_read_after_another_tasks_read` and `test_report_stale_read_after_read_of_other_task` fail without this.
+
+**Cost.** Rust keeps one ID for each such task. After a stored copy, the record lasts as long as the process if one of them never reads again.
+
+**Still open.** The copy can follow a read whose fence fails, or one beside a Rust producer with an explicit ID. If another task then gets `stale_read` and reads again, the successor is not told
+in TypeScript, which has no task identity, or if one task reads and another creates it.
 An explicit ID's retry and its late copy are the same request, so no client can make a node accept only one. That needs a fence within an epoch, in the nodes' stored state, which was not built.
 "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` are expected to fail.
 

@@ -12,6 +12,14 @@
 
 **Cost.** If a route changes a file's URL, the lost answer to an edit is not resumed.
 
-**Still open.** After a reload, only the text is compared, and the file names if both versions have any. Saved messages often have other URLs than their request, so the second hash would refuse right answers. The case `isReloaded = true` is expected to fail.
+**Fix** (fa0392aa, 40d9e267). After a reload, only the text and the file names were compared. The tab now keeps the hashes of an unanswered edit in `sessionStorage`. For other tabs and devices,
+the response has a hash of each `data:` URL of a file and each data part without a URL, and a replaced one counts as an edit. The first version [refused right answers](saved-link-counts-as-edit.md).
 
-**Test.** "a resumption shows no answer to a replaced file" in `clients/typescript/test/ai-sdk-races.test.js` fails without the fix.
+**Cost.** If an application saves such a part with other content, such as a thumbnail, only the transport that received the response's name resumes it.
+
+**Still open.** Another tab cannot recognize an edit that only replaces a link, or adds or removes a part. Its inputs are then the same as for an application that saves a file under another
+URL or not at all, whose answers [must be resumed](saved-text-is-not-resumed.md). The SDK keeps the message's ID, and the transport cannot add to what the application saves.
+The editing tab is in that state too once a later request is answered.
+
+**Tests.** "a resumption shows no answer to a replaced file", "a reloaded tab remembers its unanswered edit ..." and "a resumption compares data parts and embedded files" in
+`clients/typescript/test/ai-sdk-races.test.js` fail without the fixes. "another tab shows no answer to a replaced link" is expected to fail.

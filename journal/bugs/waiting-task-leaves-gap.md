@@ -1,14 +1,19 @@
 # A waiting Python task appends after a refused value
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by** an independent tester (a model).
 
 **How it showed.** `gather` of appends of `[1, 2, 3, nan, 5, 6, 7, 8]` under `Semaphore(2)` stored all but the fourth value, whose call raised `ValueError`.
 
-**Cause.** A value without an encoding does not fail the producer. Since 394c3b84 it excludes other tasks' values, but only for one iteration of the event loop.
+**Cause.** A value without an encoding does not fail the producer. Since 394c3b84 it excluded other tasks' values, but only for one iteration of the event loop.
 
-**Why it is open.** The producer sees the same calls from a program that awaits a task, handles its error and deliberately continues in another, as every blocking caller does.
-A permanent failure would remove the gap, but break those programs. It was not tried.
+**Fix** (7faef51b, 977a315f). Each other task or thread that exists at the refusal gets `previous_value_refused` once, until the producer accepts a value.
+The first version [refused too much](python-refusal-rejects-later-values.md). A permanent failure would have broken every loop that skips an invalid value.
 
-**Test.** `test_leave_no_gap_if_later_task_waits_for_semaphore` in `clients/python/tests/test_incarnations.py` is expected to fail.
+A task that is created after the refusal, or a pool's thread that has itself received the error, still continues. The producer sees exactly those calls from a program that handles the error.
+TypeScript has no task identity, so its documented rule stays: a value that follows after a wait is stored.
+
+**Cost.** An independent task that shares the producer must pass its value again. A refusal lists all tasks.
+
+**Test.** `test_leave_no_gap_if_later_task_waits_for_semaphore` in `clients/python/tests/test_incarnations.py` fails without the fix. The tester's script passes.
