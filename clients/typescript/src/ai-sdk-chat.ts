@@ -19,6 +19,8 @@ export interface Chat {
   isQueuePaused?: boolean | undefined;
   /** Private in version 7. Sends the next queued message if the chat is idle. */
   settleQueue?(): Promise<void>;
+  /** Private. The number of calls of `stop`. */
+  readonly stopGeneration?: number;
   /** Private. Runs `onToolCall` and `addToolOutput` in order. */
   readonly jobExecutor?: { waitForIdle?(): Promise<void> };
   /** Takes the `toolCallId`, `state`, `output` and `errorText` of `part`. */
@@ -54,6 +56,8 @@ export class ChatSearch {
   chat: Chat | undefined;
   /** The signal of the chat's active request when it was found. At `submitted`, that is still the previous one. */
   activeSignal: AbortSignal | undefined;
+  /** The chat's value when it was found. */
+  stopGeneration: number | undefined;
 
   constructor(
     readonly chatId: string,
@@ -65,6 +69,7 @@ export class ChatSearch {
 
   endSearch(chat?: Chat): void {
     this.chat ??= chat;
+    this.stopGeneration ??= chat?.stopGeneration;
     this.activeSignal ??= chat?.activeResponse?.abortController.signal;
     if (!searches.delete(this) || searches.size > 0) return;
     removeWrapper?.();

@@ -168,12 +168,11 @@ export class ResponseRead implements ChatView {
     private readonly options: ResponseReadOptions,
     search?: ChatSearch,
   ) {
-    const { chatId, isResumption, abortSignal, getMessages } = options;
+    const { chatId, isResumption, abortSignal } = options;
     response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     addReadSignal(response, this.#signal);
-    if (isResumption && (response.initialRead || !(getMessages && abortSignal)))
-      this.#search = search ?? new ChatSearch(chatId, "submitted");
+    if (isResumption) this.#search = search ?? new ChatSearch(chatId, "submitted");
     this.#replay = new ResponseReplay(response, isResumption, this, this.#signal);
   }
 
@@ -187,17 +186,18 @@ export class ResponseRead implements ChatView {
 
   /** Whether `resumptionSignal` is known to be that of another chat object with this ID, as after a remount. */
   isOtherChat(resumptionSignal: AbortSignal | undefined): boolean {
-    const chat = this.options.getMessages ? undefined : this.#search?.chat;
+    const chat = this.#search?.chat;
     return chat !== undefined && chat.activeResumeRequest?.abortController.signal !== resumptionSignal;
   }
 
   getChatMessages(): readonly UIMessage[] {
     const { chatId, getMessages, getSentMessages } = this.options;
-    return getMessages?.(chatId) ?? this.#search?.chat?.messages ?? getSentMessages();
+    // `getMessages` may return those of the last render, or of the next mount.
+    return this.#search?.chat?.messages ?? getMessages?.(chatId) ?? getSentMessages();
   }
 
   findChatAtNextChange(): void {
-    if (!this.options.getMessages) this.#search ??= new ChatSearch(this.options.chatId, "streaming");
+    this.#search ??= new ChatSearch(this.options.chatId, "streaming");
   }
 
   async waitForToolCallback(): Promise<void> {
@@ -205,7 +205,10 @@ export class ResponseRead implements ChatView {
   }
 
   addToolOutput(part: UIMessage["parts"][number]): void {
-    if (!this.options.hasLaterSend()) void this.#search?.chat?.addToolOutput(cloneJson(part));
+    const chat = this.#search?.chat;
+    // An unmounted chat would run the next steps beside its successor.
+    if (this.options.hasLaterSend() || chat?.stopGeneration !== this.#search?.stopGeneration) return;
+    void chat?.addToolOutput(cloneJson(part));
   }
 
   async detectCancellation(signal: AbortSignal): Promise<void> {

@@ -61,12 +61,14 @@ interface ToolCall {
 /** A read's access to the chat that consumes it. */
 export interface ChatView {
   isChatKnown(): boolean;
+  /** Whether a resumption of the same chat has replaced the read. */
+  isReplaced(): boolean;
   /** May lack the response's message unless `isChatKnown`. */
   getChatMessages(): readonly UIMessage[];
   findChatAtNextChange(): void;
   /** Returns when a running `onToolCall` has ended and its output is in the messages, if the chat was found. */
   waitForToolCallback(): Promise<void>;
-  /** Has no effect unless the chat was found, and has sent no later request. */
+  /** Has no effect unless the chat was found, and has neither been stopped nor sent a request since. */
   addToolOutput(part: Part): void;
   /** Sets `isCancelled` if the response has been cancelled after the chunks that the read has received. */
   detectCancellation(signal: AbortSignal): Promise<void>;
@@ -320,16 +322,20 @@ export class ResponseReplay {
 
   /** An unmount stops the chat, which then sends no output. The next mount resumes with a new chat object. */
   async #keepToolOutputs(): Promise<void> {
-    const calls = [...this.history.toolCalls.values()].filter(({ replay }) => replay === this);
-    for (const call of calls) call.part = this.#findCurrentPart(call) ?? call.part;
+    // The SDK does not abort the read of a send that this resumption has replaced.
+    const calls = [...this.history.toolCalls.values()].filter(
+      ({ replay }) => replay === this || replay.chat.isReplaced(),
+    );
+    await Promise.all(calls.map((call) => call.replay.#keepToolOutput(call)));
+  }
+
+  async #keepToolOutput(call: ToolCall): Promise<void> {
+    call.part = this.#findCurrentPart(call) ?? call.part;
     await this.chat.waitForToolCallback();
-    for (const call of calls) {
-      const [part, { replay }] = [this.#findCurrentPart(call), call];
-      if (!part || !hasOutput(part) || hasOutput(call.part)) continue;
-      call.part = part;
-      if (!replay.signal.aborted && !hasOutput(replay.#findCurrentPart(call)))
-        replay.chat.addToolOutput(part);
-    }
+    const [part, { replay }] = [this.#findCurrentPart(call), call];
+    if (!part || !hasOutput(part) || hasOutput(call.part)) return;
+    call.part = part;
+    if (!replay.signal.aborted && !hasOutput(replay.#findCurrentPart(call))) replay.chat.addToolOutput(part);
   }
 
   #restoreToolCall(call: ToolCall): UIMessageChunk[] {

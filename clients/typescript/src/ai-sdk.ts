@@ -34,8 +34,8 @@ type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconn
 export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTransportInitOptions<M> & {
   client: Client;
   /**
-   * Returns the chat's current messages. Without it, a resumption briefly wraps a method of `AbstractChat` to
-   * find them, which fails if the chat and this module import different copies of `ai`.
+   * Returns the chat's current messages if the transport cannot find the chat. For that it briefly wraps a method
+   * of `AbstractChat`, which fails if the chat and this module import different copies of `ai`.
    */
   getMessages?: (chatId: string) => readonly M[];
 };

@@ -15,7 +15,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
   const client = new Client({ endpoints: (await startCluster(context)).endpoints });
 
   /** Returns during `onToolCall`, which adds its output after `toolGate`. All chats share one transport. */
-  async function startToolCall(sharesMessages) {
+  async function startToolCall(sharesMessages, awaitsTool = true) {
     const backend = Object.assign(new ChatBackend(sdk, client), { gates: [createGate()] });
     const view = { backend, toolGate: createGate(), callCount: 0 };
     const getMessages = sharesMessages ? () => view.chat.messages : undefined;
@@ -26,10 +26,12 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
         transport,
         messages: backend.savedMessages,
         sendAutomaticallyWhen: sdk.lastAssistantMessageIsCompleteWithToolCalls,
-        async onToolCall() {
+        onToolCall() {
           view.callCount++;
-          await view.toolGate;
-          chat.addToolOutput({ tool: "lookUp", toolCallId: "call", output: -3 });
+          const toolEnd = view.toolGate.then(
+            () => void chat.addToolOutput({ tool: "lookUp", toolCallId: "call", output: -3 }),
+          );
+          return awaitsTool ? toolEnd : undefined;
         },
       });
       view.chat = chat;
@@ -38,6 +40,12 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     view.mountChat().sendMessage({ text: "Weather?" });
     await waitUntil("the call runs", () => view.callCount === 1);
     return view;
+  }
+
+  async function remountUntilCall(view) {
+    const resumption = view.mountChat().resumeStream();
+    await waitUntil("the call is shown", () => view.chat.lastMessage.parts.some((part) => part.toolCallId));
+    return { resumption };
   }
 
   async function assertOneOutput(view, resumption) {
@@ -70,17 +78,55 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
 
   for (const sharesMessages of [false, true]) {
     const name = `a remounted chat receives the output of a running onToolCall, sharesMessages = ${sharesMessages}`;
-    const todo = sharesMessages && "journal/bugs/remount-loses-tool-output.md";
-    await context.test(name, { todo }, async () => {
+    await context.test(name, async () => {
       const view = await startToolCall(sharesMessages);
       const stop = view.chat.stop();
-      const resumption = view.mountChat().resumeStream();
-      await waitUntil("the call is shown", () => view.chat.lastMessage.parts.some((part) => part.toolCallId));
+      const { resumption } = await remountUntilCall(view);
       view.toolGate.resolve();
       await stop;
       await assertOneOutput(view, resumption);
     });
   }
+
+  await context.test("a remount after a resumption keeps the output of a running onToolCall", async () => {
+    const view = await startToolCall(false);
+    view.chat.resumeStream();
+    await waitUntil("the resumption waits for the tool", () => view.chat.status === "submitted");
+    const stop = view.chat.stop();
+    const { resumption } = await remountUntilCall(view);
+    view.toolGate.resolve();
+    await stop;
+    await assertOneOutput(view, resumption);
+  });
+
+  await context.test("a chat that is unmounted after its resumption receives no output", async () => {
+    const view = await startToolCall(false);
+    const stop = view.chat.stop();
+    view.backend.gates[0].resolve();
+    await view.mountChat().resumeStream();
+    await view.chat.stop();
+    view.toolGate.resolve();
+    await stop;
+    await new Promise(setImmediate);
+    assert.deepEqual([getOutput(view.chat.lastMessage), view.chat.status], [undefined, "ready"]);
+  });
+
+  const todo = "journal/bugs/remount-loses-tool-output.md";
+  await context.test(
+    "a remounted chat receives the output of a tool that is not awaited",
+    { todo },
+    async () => {
+      const view = await startToolCall(false, false);
+      const oldChat = view.chat;
+      await oldChat.stop();
+      const { resumption } = await remountUntilCall(view);
+      view.toolGate.resolve();
+      view.backend.gates[0].resolve();
+      await resumption;
+      await waitUntil("the old chat is idle", () => oldChat.status === "ready");
+      assert.equal(getOutput(view.chat.lastMessage), -3);
+    },
+  );
 
   await context.test("a response continues a message that exceeds the limit of an append", async () => {
     const stream = client.getStream("long-message");
