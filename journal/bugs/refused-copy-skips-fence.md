@@ -40,6 +40,8 @@ and refuse its next producer. `report_a_stale_read_after_another_tasks_read` and
 **Still open.** The copy can follow a read whose fence fails, or one beside a Rust producer with an explicit ID. If another task then gets `stale_read` and reads again, the successor is not told
 in TypeScript, which has no task identity, or if one task reads and another creates it.
 An explicit ID's retry and its late copy are the same request, so no client can make a node accept only one. That needs a fence within an epoch, in the nodes' stored state, which was not built.
+Fencing an explicit ID at every read was tried. No copy followed the read, but `retry_append` failed with `stale_epoch` after any read of the process, which needs only a 503 and no proxy.
+That is worse, so it was undone. Resending the append instead would store a value whose error said that it was not stored.
 "no copy of a refused append follows a read that may not fence" and `settle_a_kept_producer_whose_copy_was_refused` are expected to fail.
 
 **Tests.** These fail without their fixes:

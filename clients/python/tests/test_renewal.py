@@ -181,12 +181,14 @@ async def test_stop_renewals_when_idle_producer_is_fenced(endpoints):
     ):
         stream, abandoned_stream = client.get_stream("fenced"), client.get_stream("fenced/abandoned")
         await stream.create(writer_timeout_seconds=4)
+        # A stall can end the stream before the fence.
+        info = None
         with suppress(TailwaterError):
             async with proxy_client.get_stream("fenced").create_producer(identity=ProducerIdentity("a", 0)):
                 await stream.create_producer(identity=ProducerIdentity("a", 1)).flush()
                 await abandoned_stream.create(writer_timeout_seconds=14)
                 assert [chunk.close_reason async for chunk in abandoned_stream.read_text()][-1] == "failed"
                 info = await stream.get_info()
-        assert info.close_reason == "failed"
+        assert info and info.close_reason == "failed"
         # No fence stops such a renewal, so with one the stream has timed out only because of a stall.
         assert not anonymous_renewals
