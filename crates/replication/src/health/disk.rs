@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tailwater_types::Heartbeat;
+
 use super::FailureDetector;
 
 /// A wait this long marks the disk as stalled, and leadership moves away.
@@ -12,6 +14,8 @@ const HANG_TIMEOUT: Duration = Duration::from_millis(2000);
 const STALL_DELAY_FACTOR: u32 = 3;
 /// The recent delay falls by one part in this many in each tick, which halves it in about a second.
 const DECAY_DIVISOR: u32 = 64;
+/// Halves the delay of hot reads in about four minutes, because a node may read only once in each flush interval.
+const HOT_READ_DECAY_DIVISOR: u32 = 16384;
 
 #[derive(Debug, Default)]
 pub(super) struct DiskSpeed {
@@ -19,16 +23,21 @@ pub(super) struct DiskSpeed {
     wait: Duration,
     recent_delay: Duration,
     is_stalled: bool,
+    recent_hot_read_delay: Duration,
     is_hot_read_stalled: bool,
+}
+
+/// Returns `recent_delay` after one tick with `wait`. Its limit keeps slow peers from hiding a hang.
+fn compute_recent_delay(recent_delay: Duration, wait: Duration, decay_divisor: u32) -> Duration {
+    wait.min(HANG_TIMEOUT).max(recent_delay - recent_delay / decay_divisor)
 }
 
 impl FailureDetector {
     /// Records the age of the oldest unfinished disk operation. Runs in each tick.
     pub(super) fn note_disk_wait(&mut self, wait: Duration) {
-        let decayed_delay = self.disk.recent_delay - self.disk.recent_delay / DECAY_DIVISOR;
         self.disk = DiskSpeed {
             wait,
-            recent_delay: wait.min(HANG_TIMEOUT).max(decayed_delay),
+            recent_delay: compute_recent_delay(self.disk.recent_delay, wait, DECAY_DIVISOR),
             is_stalled: self.exceeds_stall_timeout(wait),
             ..self.disk
         };
@@ -36,7 +45,12 @@ impl FailureDetector {
 
     /// Records the age of the oldest unfinished read of a hot file. Runs in each tick.
     pub(crate) fn note_hot_read_wait(&mut self, wait: Duration) {
-        self.disk.is_hot_read_stalled = self.exceeds_stall_timeout(wait);
+        self.disk.recent_hot_read_delay =
+            compute_recent_delay(self.disk.recent_hot_read_delay, wait, HOT_READ_DECAY_DIVISOR);
+        self.disk.is_hot_read_stalled = self.exceeds_stall_timeout(wait)
+            && wait
+                >= self.get_min_peer_delay(|heartbeat| heartbeat.hot_read_delay_ms.into())
+                    * STALL_DELAY_FACTOR;
     }
 
     /// Only lowers the fitness. The WAL may work, so this node can have the longest log, and must then campaign.
@@ -50,8 +64,12 @@ impl FailureDetector {
 
     /// Returns the recent delay of the fastest disk among the live peers, or zero.
     fn get_min_peer_disk_delay(&self) -> Duration {
+        self.get_min_peer_delay(|heartbeat| heartbeat.disk_delay_ms)
+    }
+
+    fn get_min_peer_delay(&self, get_delay_ms: impl Fn(&Heartbeat) -> u32) -> Duration {
         let heartbeats = self.peers.keys().filter_map(|&node| self.find_live_heartbeat(node));
-        Duration::from_millis(heartbeats.map(|heartbeat| heartbeat.disk_delay_ms).min().unwrap_or(0).into())
+        Duration::from_millis(heartbeats.map(get_delay_ms).min().unwrap_or(0).into())
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {
@@ -65,6 +83,11 @@ impl FailureDetector {
     /// Returns the longest recent wait.
     pub(super) fn get_disk_delay(&self) -> Duration {
         self.disk.recent_delay
+    }
+
+    /// Returns the longest recent read of a hot file, up to [`HANG_TIMEOUT`].
+    pub(super) fn get_hot_read_delay(&self) -> Duration {
+        self.disk.recent_hot_read_delay
     }
 
     /// Extends `timeout`, which covers WAL syncs on two nodes, while the disks of all nodes are slow.

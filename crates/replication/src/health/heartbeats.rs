@@ -64,6 +64,7 @@ impl Context {
             fitness: self.get_fitness(),
             leader_capacity: self.condition.limits.leader_capacity,
             disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
+            hot_read_delay_ms: self.health.get_hot_read_delay().as_millis() as u16,
             receiver_slowness: None,
             loss_rate: LossRate::default(),
             is_receiving: true,

@@ -131,9 +131,7 @@ fn start_no_transfer_to_node_that_cannot_receive() {
     cluster.wait_for_leader(&[3]);
 }
 
-/// Expected to fail. See journal/bugs/uniformly-slow-reads-move-leaders.md.
 #[test]
-#[should_panic(expected = "leadership moved to an equally slow node")]
 fn keep_leadership_when_hot_reads_are_slow_on_all_nodes() {
     let mut cluster = TestCluster::create();
     // Each read takes 1 s, and the nodes' reads start 300 ms apart.
@@ -146,4 +144,10 @@ fn keep_leadership_when_hot_reads_are_slow_on_all_nodes() {
         cluster.advance_time(Duration::from_millis(100));
         assert_eq!(cluster.find_leader(&[2, 3]), None, "leadership moved to an equally slow node");
     }
+    // The peers' reads finish, and that of the leader hangs.
+    for node_id in [2, 3] {
+        cluster[node_id].shard.set_condition(Default::default());
+    }
+    cluster.advance_time(Duration::from_secs(6));
+    assert!(cluster.find_leader(&[2, 3]).is_some());
 }

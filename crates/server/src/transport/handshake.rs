@@ -15,7 +15,7 @@ const MAGIC: [u8; 4] = *b"TWPR";
 /// How a TLS listener answers plaintext.
 const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 /// Covers the handshake, the frames and every message type.
-const WIRE_VERSION: u32 = 6;
+const WIRE_VERSION: u32 = 7;
 /// A response may be larger, because it can hold a log entry.
 pub(super) const MAX_HELLO_BYTES: usize = 1 << 20;
 
