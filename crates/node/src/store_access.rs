@@ -67,6 +67,7 @@ impl StoreMonitor {
     pub(crate) async fn watch_store_access(&self) {
         let shared = &self.shared;
         let (mut checked_failure_count, mut failed_probe_count) = (0, 0);
+        let mut healthy_peer_index = None;
         for check_index in 0u64.. {
             let metrics = shared.tiering.get_metrics();
             let counters = [&metrics.upload_failures, &metrics.get_failures, &metrics.missing_objects];
@@ -78,10 +79,21 @@ impl StoreMonitor {
             let can_transfer = !needs_probe || self.probe_store().await;
             if !needs_probe || (can_transfer && shared.tiering.probe_head(OWN_PROBE_TIMEOUT).await) {
                 (checked_failure_count, failed_probe_count) = (failure_count, 0);
-            } else if self.probe_store_on_peers(can_transfer).await {
-                failed_probe_count = MIN_FAILED_PROBE_COUNT.min(failed_probe_count + 1);
-            } else if failed_probe_count < MIN_FAILED_PROBE_COUNT {
-                failed_probe_count = 0;
+            } else {
+                // Other peers could share this node's failure of HEAD, which would end its cut-off.
+                let peer_index = healthy_peer_index
+                    .filter(|_| can_transfer)
+                    .unwrap_or_else(|| self.node.generate_random_number() as usize);
+                let peer_result = self.probe_store_on_peers(peer_index).await;
+                healthy_peer_index = (peer_result == ProbeResult::Succeeded).then_some(peer_index);
+                failed_probe_count = match peer_result {
+                    ProbeResult::HeadFailed if can_transfer => 0,
+                    ProbeResult::Succeeded | ProbeResult::HeadFailed => {
+                        MIN_FAILED_PROBE_COUNT.min(failed_probe_count + 1)
+                    }
+                    _ if failed_probe_count < MIN_FAILED_PROBE_COUNT => 0,
+                    _ => failed_probe_count,
+                };
             }
             let is_cut_off = failed_probe_count == MIN_FAILED_PROBE_COUNT;
             if shared.is_cut_off_from_store.swap(is_cut_off, Ordering::Relaxed) != is_cut_off {
@@ -195,26 +207,25 @@ impl StoreMonitor {
         node.call_nodes(&addresses, request).await.into_iter().map(Result::unwrap_or_default).collect()
     }
 
-    /// Returns whether any of a few random peers reaches the store. If none does and the failed GET also fails on
-    /// one of them, its cause is the object and not this node.
-    /// `requires_head` is set if only this node's HEAD has failed.
-    async fn probe_store_on_peers(&self, requires_head: bool) -> bool {
+    /// Returns the best result of a few peers, from `peer_index` modulo their number. If none reaches the store and
+    /// the failed GET also fails on one of them, its cause is the object and not this node.
+    async fn probe_store_on_peers(&self, peer_index: usize) -> ProbeResult {
         let mut addresses = self.node.addresses.list_peer_addresses(self.node.config.node_id);
-        let first_index = self.node.generate_random_number() as usize % addresses.len().max(1);
+        let first_index = peer_index % addresses.len().max(1);
         addresses.rotate_left(first_index);
         addresses.truncate(PROBED_PEER_COUNT);
         let failed_range = self.shared.tiering.get_failed_range();
         let results =
             self.node.call_nodes(&addresses, &ControlRequest::ProbeStore(failed_range.clone())).await;
         let results: Vec<ProbeResult> = results.into_iter().flatten().collect();
-        if results.contains(&ProbeResult::Succeeded)
-            || (!requires_head && results.contains(&ProbeResult::HeadFailed))
-        {
-            return true;
+        for result in [ProbeResult::Succeeded, ProbeResult::HeadFailed] {
+            if results.contains(&result) {
+                return result;
+            }
         }
         if let Some(range) = failed_range.filter(|_| results.contains(&ProbeResult::RangeUnreadable)) {
             self.shared.tiering.clear_failed_range(&range);
         }
-        false
+        ProbeResult::Failed
     }
 }

@@ -554,9 +554,7 @@ fn finish_erasure_in_steps_on_disk_that_holds_the_bucket() {
     });
 }
 
-/// See journal/bugs/node-stays-cut-off-without-head.md.
 #[test]
-#[should_panic(expected = "the node stays cut off")]
 fn lead_again_after_outage_of_store_that_refuses_every_head() {
     run_test(async |mut launcher| {
         let objects = InMemory::clone(&launcher.object_store);
