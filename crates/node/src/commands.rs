@@ -8,7 +8,7 @@ use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_
 use tailwater_types::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
+use crate::{ClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,10 +72,10 @@ impl Node {
         timeout(MEMBER_CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
     }
 
-    /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
+    /// Asks the coordinator to discard all other copies of the cluster. Succeeds once it has acknowledged that.
     /// The result appears in [`Self::get_bucket_ownership`].
-    pub fn claim_bucket(&self) -> bool {
-        self.get_joined().is_some_and(|joined| joined.ownership.claim_bucket())
+    pub async fn claim_bucket(&self) -> Result<(), ClaimError> {
+        self.get_running().ok_or(ClaimError::NoCoordinator)?.ownership_service.claim_bucket().await
     }
 
     /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket

@@ -8,7 +8,7 @@ use tailwater_tiering::find_catalog;
 use tailwater_types::{Bytes, codec};
 
 use crate::Node;
-use crate::cluster::StatusReport;
+use crate::cluster::{ClaimResponse, StatusReport};
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
 
@@ -58,6 +58,12 @@ impl Node {
                     running.shared.tiering.queue_delegated_repairs(group, &objects);
                 }
                 codec::encode(&())
+            }
+            ControlRequest::ClaimBucket { cluster_id, node, has_legacy_writer } => {
+                codec::encode(&match find_addressee(cluster_id, node) {
+                    Some(running) => running.ownership_service.queue_claim(has_legacy_writer).await,
+                    None => ClaimResponse::NotCoordinator,
+                })
             }
             ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,

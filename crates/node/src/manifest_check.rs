@@ -35,8 +35,8 @@ pub enum ClaimError {
     /// A group or the bucket did not answer. Retry.
     #[error("cannot check that the bucket has the cluster's objects: {0}")]
     Unchecked(String),
-    /// The node is starting, or knows no coordinator. Retry.
-    #[error("the metadata group has no leader")]
+    /// The node is starting, or no coordinator has acknowledged the claim. Retry.
+    #[error("the metadata group has no leader that answers this node")]
     NoCoordinator,
 }
 
@@ -144,6 +144,6 @@ impl Node {
         if let Some(path) = paths.values().next() {
             return Err(ClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });
         }
-        self.claim_bucket().then_some(()).ok_or(ClaimError::NoCoordinator)
+        self.claim_bucket().await
     }
 }

@@ -179,7 +179,7 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
 async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
     let result = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
         Ok(ClaimRequest { accept_loss: false }) => server.node.claim_intact_bucket().await,
-        Ok(_) => server.node.claim_bucket().then_some(()).ok_or(ClaimError::NoCoordinator),
+        Ok(_) => server.node.claim_bucket().await,
         Err(error) => return build_problem(400, "invalid_confirmation", error),
     };
     match result {

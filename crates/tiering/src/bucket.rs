@@ -405,8 +405,13 @@ impl Bucket {
         epoch: u32,
         predicate: impl Fn(&ObjectMeta) -> bool,
     ) -> Result<bool, RequestError> {
-        let listing = self.store.list(Some(&self.build_group_prefix(group, epoch)));
-        send_request(LIST_TIMEOUT, listing.try_any(|object| std::future::ready(predicate(&object)))).await
+        let mut listing = self.store.list(Some(&self.build_group_prefix(group, epoch)));
+        while let Some(object) = send_request(LIST_TIMEOUT, listing.try_next()).await? {
+            if predicate(&object) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn build_group_prefix(&self, group: GroupId, epoch: u32) -> Path {

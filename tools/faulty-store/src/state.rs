@@ -36,6 +36,8 @@ pub struct StoreState {
     pub unreadable_path: Option<&'static str>,
     /// A HEAD whose path contains this text fails.
     pub failed_head_path: Option<&'static str>,
+    /// A recursive listing whose prefix contains this text fails.
+    pub failed_list_path: Option<&'static str>,
     /// The GETs that `max_get_bytes` and `unreadable_path` select never finish, instead of failing.
     pub stalls_unreadable_gets: bool,
     /// The rate of a link that concurrent PUTs share equally.
@@ -58,6 +60,8 @@ pub struct StoreState {
     pub failed_delete_count: usize,
     /// Each listing waits this long.
     pub list_latency: Duration,
+    /// A recursive listing whose prefix contains this text waits this long for each entry.
+    pub slow_list_path: Option<(&'static str, Duration)>,
     /// This many listings never answer.
     pub stalled_list_count: usize,
     /// Every PUT overwrites, as if the store ignored `If-None-Match`.

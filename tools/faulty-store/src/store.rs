@@ -158,11 +158,21 @@ impl ObjectStore for FaultyStore {
         self.state.lock().list_count += 1;
         let (store, prefix) = (self.clone(), prefix.cloned());
         let list = |store: Self| async move {
+            let is_selected = |text| prefix.as_ref().is_some_and(|prefix| prefix.as_ref().contains(text));
+            let slow_path = store.state.lock().slow_list_path.filter(|&(text, _)| is_selected(text));
+            if store.state.lock().failed_list_path.is_some_and(is_selected) {
+                return Err(store.convert_fault(Fault::Failed));
+            }
             let mut objects: Vec<_> = store.objects.list(prefix.as_ref()).collect().await;
             if store.state.lock().is_listing_rotated && !objects.is_empty() {
                 objects.rotate_left(1);
             }
-            Ok(stream::iter(objects))
+            Ok(stream::iter(objects).then(move |object| async move {
+                if let Some((_, delay)) = slow_path {
+                    tokio::time::sleep(delay).await;
+                }
+                object
+            }))
         };
         async move { store.send_request(RequestKind::List, list).await }.try_flatten_stream().boxed()
     }

@@ -180,7 +180,7 @@ fn lose_claim_to_rolled_back_successor() {
 
         let processes = launcher.start_nodes(&backups);
         wait_for_ownership(&processes, Ownership::Superseded).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(Duration::from_secs(10)).await;
         drop(processes);

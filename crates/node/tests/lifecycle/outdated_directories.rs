@@ -78,7 +78,7 @@ fn elect_no_leader_in_superseded_cluster_until_claim() {
     run_test(async |mut launcher| {
         let (_machines, processes) = start_backups(&mut launcher).await;
         assert_eq!(count_stream_leaders(&processes).await, 0);
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         create_streams(&processes[0], 20..40).await;
     });
@@ -379,7 +379,7 @@ fn elect_no_leader_with_majority_of_lost_claims_until_claim_of_bucket() {
         assert_eq!(count_stream_leaders(&processes).await, 0);
         let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
         assert!(remedies.contains("claim-bucket"), "{remedies}");
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_until(async || count_stream_leaders(&processes).await == 8).await;
         check_streams(&processes[0], 20).await;
     });
@@ -493,7 +493,7 @@ fn complete_claim_after_failed_heartbeat() {
         let store = crate::store_binding::connect_faulty_store(&mut launcher);
         let (_machines, processes) = launcher.create_cluster().await;
         wait_for_ownership(&processes, Ownership::Owner).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(2)).await;
         store.state.lock().max_put_bytes = Some(0);
         sleep(Duration::from_secs(5)).await;

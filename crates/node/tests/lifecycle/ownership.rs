@@ -88,7 +88,7 @@ fn refuse_requests_in_copy_of_running_cluster() {
             for copy in &copies {
                 assert!(copy.node.find_unready_cause().await.unwrap().contains("another copy"));
             }
-            assert!(copies[1].node.claim_bucket());
+            copies[1].node.claim_bucket().await.unwrap();
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[1].node.get_bucket_ownership(), Some(Ownership::Superseded));
             assert_eq!(copy_objects(&launcher, 0).await, objects);
@@ -112,7 +112,7 @@ fn keep_objects_of_stopped_cluster_until_it_claims_them() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        assert!(originals[2].node.claim_bucket());
+        originals[2].node.claim_bucket().await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
         wait_until(async || originals[0].node.find_unready_cause().await.is_none()).await;
         check_streams(&originals[0], STREAM_COUNT).await;
@@ -146,7 +146,7 @@ fn delete_nothing_while_two_copies_run() {
         assert!(objects.iter().all(|(path, bytes)| remaining_objects.get(path) == Some(bytes)));
 
         drop(copies);
-        assert!(originals[0].node.claim_bucket());
+        originals[0].node.claim_bucket().await.unwrap();
         wait_until(async || copy_objects(&launcher, 0).await.is_empty()).await;
     });
 }
@@ -366,7 +366,7 @@ fn wait_for_claim_on_copy_of_cluster_without_heartbeats() {
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
         }
-        assert!(copies[0].node.claim_bucket());
+        copies[0].node.claim_bucket().await.unwrap();
         erase_streams(&launcher, &copies[0], STREAM_COUNT, 0).await;
     });
 }
@@ -425,12 +425,12 @@ fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
             let copies = launcher.start_nodes(&copy_machines(&machines));
             wait_for_ownership(&copies, initial_ownership).await;
             let path = put_legacy_object(&launcher, &copies[0]).await;
-            assert!(copies[0].node.claim_bucket());
+            copies[0].node.claim_bucket().await.unwrap();
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
 
             launcher.object_store.delete(&path).await.unwrap();
-            assert!(copies[0].node.claim_bucket());
+            copies[0].node.claim_bucket().await.unwrap();
             wait_for_ownership(&copies, Ownership::Owner).await;
         }
     });
@@ -487,9 +487,7 @@ fn wait_for_claim_after_upgrade_in_place_if_release_0_1_has_run_elsewhere() {
     });
 }
 
-/// See journal/bugs/claim-goes-to-former-coordinator.md.
 #[test]
-#[should_panic(expected = "the accepted claim is lost")]
 fn apply_claim_that_is_accepted_after_coordinator_crashes() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
@@ -499,7 +497,7 @@ fn apply_claim_that_is_accepted_after_coordinator_crashes() {
         wait_for_ownership(&processes, Ownership::Waiting).await;
         let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
         processes.remove(coordinator as usize - 1);
-        wait_until(async || processes[0].node.claim_bucket()).await;
+        wait_until(async || processes[0].node.claim_bucket().await.is_ok()).await;
         sleep(Duration::from_secs(15)).await;
         let ownership = processes[0].node.get_bucket_ownership();
         assert_eq!(ownership, Some(Ownership::Owner), "the accepted claim is lost");

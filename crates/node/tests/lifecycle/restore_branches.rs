@@ -160,7 +160,7 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
 
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        assert!(copies[0].node.claim_bucket());
+        copies[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         append_and_upload(&copies[0], 0..4, "-copy").await;
         drop(copies);
@@ -222,7 +222,7 @@ fn keep_merged_objects_of_original_after_claim_on_snapshots() {
         sleep(UPLOAD_DELAY).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
 
-        assert!(copies[0].node.claim_bucket());
+        copies[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         sleep(2 * UPLOAD_DELAY).await;
         assert!(copy_objects(&launcher, 0).await.keys().eq(objects.keys()));

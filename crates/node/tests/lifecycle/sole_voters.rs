@@ -152,7 +152,7 @@ fn ignore_positions_of_drill_after_claim() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        assert!(originals[0].node.claim_bucket());
+        originals[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
         check_streams(&originals[0], STREAM_COUNT).await;
     });
@@ -195,7 +195,7 @@ fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
         launcher.network = network;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         assert_no_quorum(&[&processes[index]]).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(10)).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -296,7 +296,7 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
         sleep(Duration::from_millis(200)).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(3)).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(15)).await;
         assert_no_quorum(&[&processes[index]]).await;
         let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
@@ -738,7 +738,7 @@ fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
         machines[index] = backup;
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        assert!(originals[0].node.claim_bucket());
+        originals[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
         assert_no_quorum(&[&originals[index]]).await;
     });

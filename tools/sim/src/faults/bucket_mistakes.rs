@@ -83,19 +83,24 @@ async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
             .is_some_and(|status| status.remedies.concat().contains("has claimed its clean stop"))
 }
 
+async fn claim_bucket(process: &Rc<Process>) {
+    let node = process.get_node().clone();
+    process.run(async move { node.claim_bucket().await.is_ok() }).await;
+}
+
 async fn claim_bucket_after_conflicts(cluster: &Cluster) {
     let mut conflict_time = Instant::now();
     while conflict_time.elapsed() < CONFLICT_FREE_DURATION {
         sleep(POLL_INTERVAL).await;
         for process in cluster.list_serving_processes().iter().filter(|process| has_conflict(process)) {
             count_path("operator claims the bucket");
-            process.get_node().claim_bucket();
+            claim_bucket(process).await;
             conflict_time = Instant::now();
         }
         for process in cluster.list_serving_processes() {
             if has_lost_claim(cluster, &process).await {
                 count_path("operator discards the claimant of a clean stop");
-                process.get_node().claim_bucket();
+                claim_bucket(&process).await;
             }
         }
         if cluster.are_faults_active() {

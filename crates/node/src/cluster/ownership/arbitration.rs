@@ -46,7 +46,7 @@ enum CheckError {
     CatalogUnverified,
 }
 
-fn decode_lineage(content: &[u8]) -> Result<(Lineage, Option<Heartbeat>), String> {
+pub(super) fn decode_lineage(content: &[u8]) -> Result<(Lineage, Option<Heartbeat>), String> {
     if content.is_empty() {
         return Ok(Default::default());
     }
@@ -200,7 +200,7 @@ impl Arbitration<'_> {
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        self.start_requested_claim(&lineage, &listing).await?;
+        self.start_requested_claim(&lineage, &listing);
         let answer_timeout = CHALLENGE_DURATION + get_answer_delay(listing_duration);
         self.allows_deletion |=
             self.first_heartbeat_time.is_some_and(|time| listing_time >= time + answer_timeout);
@@ -297,25 +297,12 @@ impl Arbitration<'_> {
         Ok(())
     }
 
-    /// After an error, the next check handles the request.
-    async fn start_requested_claim(
-        &mut self,
-        lineage: &Lineage,
-        listing: &OwnerListing,
-    ) -> Result<(), RequestError> {
-        let OwnershipService { node, cluster, ownership, tiering, .. } = self.service;
-        if ownership.knowledge.lock().claim_time.is_none_or(|time| time.elapsed() >= MAX_CLAIM_AGE) {
-            return Ok(());
+    fn start_requested_claim(&mut self, lineage: &Lineage, listing: &OwnerListing) {
+        let claim = self.service.ownership.knowledge.lock().queued_claim.take();
+        if let Some(claim) = claim.filter(|claim| claim.arrival_time.elapsed() < MAX_CLAIM_AGE) {
+            self.arbiter.set_legacy_writer(lineage.is_unclaimed() && claim.has_legacy_writer != Some(false));
+            self.arbiter.start_claim(listing);
         }
-        let has_legacy_writer = lineage.is_unclaimed() && {
-            let session_id = OwnerSessionId(node.generate_random_number());
-            let group_count = cluster.descriptor.group_count;
-            tiering.find_recent_legacy_upload(group_count, node.config.flush_interval, session_id).await?
-        };
-        ownership.knowledge.lock().claim_time = None;
-        self.arbiter.set_legacy_writer(has_legacy_writer);
-        self.arbiter.start_claim(listing);
-        Ok(())
     }
 
     fn issue_permits(&self, lineage: &Lineage, listing: &OwnerListing) {

@@ -1,6 +1,7 @@
 //! What a node knows about the ownership of the cluster's prefix, which the coordinator decides and announces.
 
 mod arbitration;
+mod claim;
 mod heartbeat_check;
 mod history;
 mod outdated_copy;
@@ -19,6 +20,7 @@ use tailwater_types::{NodeId, RunId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub(crate) use self::claim::ClaimResponse;
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};
 use self::session_file::LocalSessions;
@@ -64,9 +66,7 @@ pub(super) enum OwnershipMessage {
     Query(OwnerSessionId, RunId),
     /// The sender is part of the session. The coordinator also sends it after a commit.
     Running(OwnerSessionId),
-    /// To the coordinator, for `cluster claim-bucket`.
-    Claim,
-    /// From the coordinator, after that command has succeeded with this heartbeat.
+    /// From the coordinator, after `cluster claim-bucket` has succeeded with this heartbeat.
     Claimed(Heartbeat),
     /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
     PermitRequest(RunId),
@@ -96,8 +96,8 @@ struct OwnershipKnowledge {
     running_sessions: VecDeque<OwnerSessionId>,
     local: LocalSessions,
     permit: ServingPermit,
-    /// When the claim arrived that the next check handles.
-    claim_time: Option<Instant>,
+    /// The claim that the next check handles.
+    queued_claim: Option<claim::QueuedClaim>,
     /// The heartbeat of the last claim that has succeeded during this run.
     last_claim: Option<Heartbeat>,
     /// Until when another copy of the cluster was known to use the bucket.
@@ -192,13 +192,6 @@ impl BucketOwnership {
     /// Returns the heartbeat with which it has last succeeded.
     pub(crate) fn get_last_claim(&self) -> Option<Heartbeat> {
         self.knowledge.lock().last_claim
-    }
-
-    /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
-    /// The result appears in [`Self::get_bucket_ownership`].
-    pub(crate) fn claim_bucket(&self) -> bool {
-        let coordinator = self.cluster.find_coordinator();
-        coordinator.inspect(|&node| self.send_ownership_message(node, OwnershipMessage::Claim)).is_some()
     }
 
     /// Returns whether this node's bucket has the coordinator's heartbeat, and no node has reported another bucket.
@@ -353,7 +346,6 @@ impl OwnershipService {
                 }
             }
             OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
-            OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
             OwnershipMessage::Claimed(heartbeat) => {
                 knowledge.lock().last_claim = Some(heartbeat);
                 // This node may have missed the announcement of a rollback.

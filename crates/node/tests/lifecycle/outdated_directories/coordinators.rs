@@ -103,7 +103,7 @@ fn recover_backup_of_sole_coordinator_after_claim() {
         restart_nodes(&mut launcher, &mut processes, &backups);
         sleep(Duration::from_secs(5)).await;
         let node = &processes[&1].node;
-        assert!(node.claim_bucket());
+        node.claim_bucket().await.unwrap();
         wait_until(async || node.get_bucket_ownership() == Some(Ownership::Owner)).await;
         node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
         check_streams(&processes[&1], 40).await;

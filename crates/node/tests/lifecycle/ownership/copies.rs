@@ -44,7 +44,7 @@ fn refuse_claim_beside_running_cluster_with_slow_listings() {
             wait_for_ownership(&copies, Ownership::Superseded).await;
             store.state.lock().list_latency = Duration::from_secs(original_seconds);
             copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
-            assert!(copies[0].node.claim_bucket());
+            copies[0].node.claim_bucket().await.unwrap();
             sleep(Duration::from_secs(70)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
         });
@@ -77,7 +77,7 @@ fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
         store.state.lock().is_down = true;
-        assert!(copies[0].node.claim_bucket());
+        copies[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         create_streams(&copies[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
@@ -164,7 +164,7 @@ fn notice_upload_of_release_0_1_behind_a_million_objects() {
                 .unwrap();
         }
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(127)).await;
-        assert!(copies[0].node.claim_bucket());
+        copies[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(10)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
@@ -215,5 +215,46 @@ fn rebuild_two_disks_after_crash_and_resume_in_store_outage() {
         processes.remove(0);
         store.state.lock().is_down = false;
         check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// Returns an unclaimed cluster whose group 0 takes at least 40 s to list.
+async fn create_cluster_with_slow_listing(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    let machines = copy_machines(&create_groups_without_heartbeats(launcher, 8).await);
+    let store = connect_faulty_store(launcher);
+    let processes = launcher.start_nodes(&machines);
+    wait_for_ownership(&processes, Ownership::Unclaimed).await;
+    let cluster_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+    for index in 0..10 {
+        let key = ObjectKey { epoch: 0, term: Term(1), attempt: u64::MAX - index };
+        launcher.object_store.put(&format_object_path(cluster_id, GroupId(0), key), "".into()).await.unwrap();
+    }
+    sleep(Duration::from_secs(15)).await;
+    store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(4)));
+    (machines, processes)
+}
+
+#[test]
+fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = create_cluster_with_slow_listing(&mut launcher).await;
+        processes[0].node.claim_bucket().await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Owner));
+    });
+}
+
+#[test]
+fn answer_challenge_of_copy_during_search_for_uploads_of_release_0_1() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
+        let claim = async { originals[0].node.claim_bucket().await.unwrap() };
+        tokio::join!(claim, async {
+            sleep(Duration::from_secs(5)).await;
+            launcher.switch_to_new_network();
+            let copies = launcher.start_nodes(&copy_machines(&machines));
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+        });
     });
 }

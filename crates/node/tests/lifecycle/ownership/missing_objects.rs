@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tailwater_placement::MemberChange;
 use tailwater_storage::DiskOperation;
 use tailwater_tiering::Ownership;
-use tailwater_types::{NodeId, Operation};
+use tailwater_types::{NodeId, Operation, Outcome};
 use tokio::time::sleep;
 
 use super::rollback::replace_bucket;
-use super::{copy_machines, start_copy_during_pause, wait_for_ownership};
+use super::{copy_machines, create_groups_without_heartbeats, start_copy_during_pause, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
-use crate::store_binding::{connect_faulty_store, connect_store, count_failed_reads};
+use crate::store_binding::{connect_faulty_store, connect_store, count_failed_reads, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(15);
@@ -66,7 +69,7 @@ fn repair_missing_object_before_takeover_delay_has_passed() {
             wait_for_ownership(&processes, Ownership::Waiting).await;
             sleep(REPAIR_DELAY).await;
             assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 0, "{is_merged}");
-            assert!(processes[0].node.claim_bucket());
+            processes[0].node.claim_bucket().await.unwrap();
             wait_for_ownership(&processes, Ownership::Owner).await;
             drop(processes);
             let restored = run_restore(&mut launcher, Default::default()).await.unwrap();
@@ -92,7 +95,7 @@ fn repair_missing_object_after_all_replicas_have_moved_during_rollback() {
         wait_until(async || count_members().await == 3).await;
         drop(old_processes);
         sleep(Duration::from_secs(3)).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(copy_objects(&launcher, 0).await.len(), 2);
@@ -178,7 +181,7 @@ fn report_cold_object_that_an_accepted_rollback_has_removed() {
         sleep(Duration::from_secs(6)).await;
         replace_bucket(&launcher, &earlier_state).await;
         wait_for_ownership(&processes, Ownership::RolledBack).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 1);

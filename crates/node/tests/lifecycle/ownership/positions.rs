@@ -177,7 +177,7 @@ fn route_requests_on_node_that_was_removed_before_claim() {
         wait_for_ownership(&processes, Ownership::Superseded).await;
         processes[0].node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
         wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 3).await;
-        assert!(processes[0].node.claim_bucket());
+        processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes[..3], Ownership::Owner).await;
         sleep(Duration::from_secs(2)).await;
         check_streams(&processes[3], 40).await;

@@ -1,0 +1,70 @@
+//! Delivers `cluster claim-bucket` to the coordinator.
+
+use serde::{Deserialize, Serialize};
+use tailwater_tiering::OwnerSessionId;
+use tokio::time::Instant;
+
+use super::OwnershipService;
+use super::arbitration::decode_lineage;
+use crate::ClaimError;
+use crate::control::ControlRequest;
+
+#[derive(Clone, Copy)]
+pub(super) struct QueuedClaim {
+    pub arrival_time: Instant,
+    /// Whether a search has found a recent upload of release 0.1. Absent without a search.
+    pub has_legacy_writer: Option<bool>,
+}
+
+/// The answer to [`ControlRequest::ClaimBucket`].
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ClaimResponse {
+    Queued,
+    /// The lineage is unclaimed, and the request lacks `has_legacy_writer`.
+    SearchRequired,
+    NotCoordinator,
+}
+
+impl OwnershipService {
+    /// Succeeds once the coordinator has queued the claim. The search for uploads of release 0.1 runs here, because
+    /// it has no time limit, and the coordinator's checks must keep answering challenges.
+    pub(crate) async fn claim_bucket(&self) -> Result<(), ClaimError> {
+        let mut response = self.send_claim(None).await;
+        if response == Some(ClaimResponse::SearchRequired) {
+            if !self.binding.is_catalog_verified() {
+                return Err(ClaimError::Unchecked("this node has not read cluster.json".into()));
+            }
+            let session_id = OwnerSessionId(self.node.generate_random_number());
+            let (group_count, flush_interval) =
+                (self.cluster.descriptor.group_count, self.node.config.flush_interval);
+            let search = self.tiering.find_recent_legacy_upload(group_count, flush_interval, session_id);
+            let has_legacy_writer = search.await.map_err(|error| ClaimError::Unchecked(error.to_string()))?;
+            response = self.send_claim(Some(has_legacy_writer)).await;
+        }
+        (response == Some(ClaimResponse::Queued)).then_some(()).ok_or(ClaimError::NoCoordinator)
+    }
+
+    async fn send_claim(&self, has_legacy_writer: Option<bool>) -> Option<ClaimResponse> {
+        let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.cluster.find_coordinator()?);
+        if node == self.node.config.node_id {
+            return Some(self.queue_claim(has_legacy_writer).await);
+        }
+        let request = ControlRequest::ClaimBucket { cluster_id, node, has_legacy_writer };
+        self.node.call_node(&self.node.addresses.find_address(node)?, &request).await.ok()
+    }
+
+    /// Answers [`ControlRequest::ClaimBucket`].
+    pub(crate) async fn queue_claim(&self, has_legacy_writer: Option<bool>) -> ClaimResponse {
+        let Some((_, metadata)) = self.cluster.find_metadata_leadership().await else {
+            return ClaimResponse::NotCoordinator;
+        };
+        if has_legacy_writer.is_none()
+            && decode_lineage(&metadata.lineage).is_ok_and(|(lineage, _)| lineage.is_unclaimed())
+        {
+            return ClaimResponse::SearchRequired;
+        }
+        self.ownership.knowledge.lock().queued_claim =
+            Some(QueuedClaim { arrival_time: Instant::now(), has_legacy_writer });
+        ClaimResponse::Queued
+    }
+}
