@@ -4,7 +4,7 @@
 //! Candidates come from cold reads, from any voter's confirmations, and from a sample of the newest objects in each run and
 //! after each rollback, which an outdated copy of the bucket lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -164,12 +164,17 @@ impl TieringContext {
 pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
     let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
-    let mut rollback_count = 0;
+    let (mut rollback_count, mut failed_groups) = (0, VecDeque::new());
     loop {
         sleep(POLL_INTERVAL).await;
         let current_count = context.rollback_count.load(Ordering::Relaxed);
         if std::mem::replace(&mut rollback_count, current_count) != current_count {
             sampled_groups.clear();
+            failed_groups.clear();
+        }
+        // Each pass repeats one failed sample, because its retries delay the repairs.
+        if let Some(group) = failed_groups.pop_front() {
+            sampled_groups.remove(&group);
         }
         if host.get_write_access() != WriteAccess::Upload {
             upload_only_time = Instant::now();
@@ -185,9 +190,12 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
             if led_group.status.first_uncommitted_segment > SegmentId(0)
                 && sampled_groups.len() < SAMPLED_GROUP_COUNT
                 && sampled_groups.insert(group)
-                && let Some(newest) = sample_object(context, led_group, rollback_count > 0).await
             {
-                context.missing_objects.add_candidate(group, newest);
+                match sample_object(context, led_group, rollback_count > 0).await {
+                    Ok(Some(newest)) => context.missing_objects.add_candidate(group, newest),
+                    Ok(None) => {}
+                    Err(_) => failed_groups.push_back(group),
+                }
             }
         }
         let entries = context.missing_objects.retain_groups(|group| led_groups.contains_key(&group));
@@ -215,15 +223,14 @@ async fn sample_object(
     context: &TieringContext,
     led_group: &LedGroup,
     follows_rollback: bool,
-) -> Option<ObjectDescriptor> {
+) -> Result<Option<ObjectDescriptor>, RequestError> {
     let manifest = read_manifest(context, led_group.group, SegmentId(0), usize::MAX).await;
     if follows_rollback {
-        return retry_with_limit(|| context.list_unlisted_objects(led_group.group, &manifest))
-            .await
-            .ok()?
-            .pop();
+        return Ok(retry_with_limit(|| context.list_unlisted_objects(led_group.group, &manifest))
+            .await?
+            .pop());
     }
-    manifest.into_iter().filter(|object| object.key.term < led_group.term).max_by_key(|object| object.key)
+    Ok(manifest.into_iter().filter(|object| object.key.term < led_group.term).max_by_key(|object| object.key))
 }
 
 /// Adds the candidates that confirmations do not reach, because they stop at the first missing object.

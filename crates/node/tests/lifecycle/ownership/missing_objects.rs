@@ -317,3 +317,30 @@ fn finish_delegated_repair_after_transient_read_errors() {
         assert_eq!(copy_objects(&launcher, 0).await.len(), object_count, "objects stay missing");
     });
 }
+
+#[test]
+fn report_object_that_rollback_has_lost_after_listings_fail() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = create_cluster(&mut launcher).await;
+        let earlier_state = launcher.object_store.fork();
+        append_and_upload(&processes[0], 0..2, "more").await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(6)).await;
+        replace_bucket(&launcher, &earlier_state).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        store.state.lock().failed_list_path = Some("/0/0");
+        processes[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(REPAIR_DELAY).await;
+        store.state.lock().failed_list_path = None;
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 1);
+        assert!(processes.iter().any(|process| get_missing_object_counter(process) > 0));
+    });
+}
+
+fn get_missing_object_counter(process: &Process) -> u64 {
+    let counters = process.node.list_tiering_counters();
+    counters.into_iter().find(|&(name, ..)| name == "missing_objects").unwrap().2
+}
