@@ -71,7 +71,8 @@ impl StoreMonitor {
         for check_index in 0u64.. {
             let metrics = shared.tiering.get_metrics();
             let counters = [&metrics.upload_failures, &metrics.get_failures, &metrics.missing_objects];
-            let failure_count = counters.iter().map(|counter| counter.get_value()).sum();
+            let failure_count = counters.iter().map(|counter| counter.get_value()).sum::<u64>()
+                + shared.tiering.get_confirmation_miss_count();
             let has_failed = failure_count != checked_failure_count
                 || shared.tiering.get_failed_put_bytes() > 0
                 || shared.tiering.has_failed_get();

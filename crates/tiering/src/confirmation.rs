@@ -89,7 +89,7 @@ async fn confirm_object(
         Some(true) if host.has_shared_bucket() => return true,
         Some(true) => {}
         Some(false) => {
-            context.metrics.missing_objects.add(1);
+            context.confirmation_misses.add(1);
             context.missing_objects.add_candidate(group, object);
             if context.take_warning_permit() {
                 tracing::warn!(%group, ?object.key, "a committed object is not in the bucket; keeping its local copy");
@@ -106,7 +106,12 @@ async fn confirm_object(
     if !is_half_full {
         context.peer_lookup_rate.wait_for_bytes(1).await;
     }
-    has_enough_evidence(own_result, &host.find_object_on_peers(group, object).await, is_half_full)
+    let peer_results = host.find_object_on_peers(group, object).await;
+    // An outdated manifest has objects that a merge has deleted. The leader verifies and counts those that no voter finds.
+    if own_result == Some(false) && peer_results.contains(&Some(true)) {
+        context.metrics.missing_objects.add(1);
+    }
+    has_enough_evidence(own_result, &peer_results, is_half_full)
 }
 
 /// A majority must find the object, and none may miss it. To stay within its hot budget, a node that `is_half_full`
@@ -124,6 +129,11 @@ fn has_enough_evidence(own_result: Option<bool>, peer_results: &[Option<bool>], 
 }
 
 impl TieringContext {
+    /// Returns how often the bucket has lacked an object of a local manifest, which may be outdated.
+    pub fn get_confirmation_miss_count(&self) -> u64 {
+        self.confirmation_misses.get_value()
+    }
+
     /// Returns whether this node's bucket has `object`, or `None` if the request fails.
     pub async fn find_object(&self, group: GroupId, object: ObjectDescriptor) -> Option<bool> {
         self.has_object(group, object).await.ok()

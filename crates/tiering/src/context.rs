@@ -20,6 +20,7 @@ use crate::catalog::build_catalog_path;
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
 use crate::delegated_repairs::DelegatedRepairs;
 use crate::disk_space::DiskSpace;
+use crate::metrics::Counter;
 use crate::metrics::RequestDurations;
 use crate::missing_objects::MissingObjects;
 use crate::{LifecycleConfig, TieringMetrics};
@@ -116,6 +117,7 @@ pub struct TieringContext {
     pub(crate) backoff: Backoff,
     pub(crate) restore_errors: Mutex<BTreeMap<GroupId, String>>,
     pub(crate) missing_objects: MissingObjects,
+    pub(crate) confirmation_misses: Counter,
     pub(crate) delegated_repairs: DelegatedRepairs,
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
@@ -154,6 +156,7 @@ impl TieringContext {
             backoff,
             restore_errors,
             missing_objects: MissingObjects::default(),
+            confirmation_misses: Counter::default(),
             delegated_repairs: DelegatedRepairs::default(),
             peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,

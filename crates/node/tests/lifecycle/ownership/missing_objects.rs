@@ -344,3 +344,23 @@ fn get_missing_object_counter(process: &Process) -> u64 {
     let counters = process.node.list_tiering_counters();
     counters.into_iter().find(|&(name, ..)| name == "missing_objects").unwrap().2
 }
+
+#[test]
+fn count_no_missing_object_on_isolated_node_whose_objects_were_merged() {
+    run_test(async |mut launcher| {
+        launcher.hot_retention = Duration::from_secs(600);
+        enable_frequent_erasure(&mut launcher);
+        let (machines, mut processes) = create_cluster(&mut launcher).await;
+        let old_objects = copy_objects(&launcher, 0).await;
+        processes.pop();
+        append_and_upload(&processes[0], 0..2, "more").await;
+        wait_until(async || {
+            copy_objects(&launcher, 0).await.keys().all(|path| !old_objects.contains_key(path))
+        })
+        .await;
+        launcher.switch_to_new_network();
+        let isolated = launcher.start_node(3, &machines[2]).unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(get_missing_object_counter(&isolated), 0);
+    });
+}
