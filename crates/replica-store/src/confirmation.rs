@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tailwater_types::{GroupId, SegmentId};
@@ -55,13 +56,21 @@ impl ReplicaStore {
     /// unconfirmed segments too, except those up to a damaged one. Does not block.
     pub(crate) fn get_first_snapshot_segment(&self, view: &GroupView) -> SegmentId {
         let Range { start, end } = self.get_unconfirmed_segments(view);
-        // Only a lasting loss keeps this much. Snapshots would grow with all later bytes of its group.
+        // Unless repairs are pending, only an unrepairable loss keeps this much. Snapshots would grow with all
+        // later bytes of its group.
         let stats = self.get_stats();
-        if stats.live_bytes.saturating_sub(stats.untiered_bytes) / 2 > self.config.hot_budget_bytes {
+        if stats.live_bytes.saturating_sub(stats.untiered_bytes) / 2 > self.config.hot_budget_bytes
+            && !self.are_repairs_pending.load(Ordering::Relaxed)
+        {
             return end;
         }
         let damaged_segment = view.get_machine().and_then(|machine| self.find_last_damaged_segment(machine));
         damaged_segment.map_or(start, |segment| start.max(SegmentId(segment.0 + 1))).min(end)
+    }
+
+    /// While repairs of missing objects are pending, a snapshot has the unconfirmed segments whatever their size.
+    pub fn set_repairs_pending(&self, are_pending: bool) {
+        self.are_repairs_pending.store(are_pending, Ordering::Relaxed);
     }
 
     /// Keeps all local segments until they are confirmed again. Does not block.

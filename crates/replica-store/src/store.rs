@@ -1,6 +1,7 @@
 //! The store's thread-safe interface.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tailwater_storage::{Disk, RowSnapshot, RowStore};
@@ -70,6 +71,7 @@ pub struct ReplicaStore {
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
+    pub(crate) are_repairs_pending: AtomicBool,
     pub(crate) abandoned_generations: AbandonedGenerations,
 }
 
@@ -99,6 +101,7 @@ impl ReplicaStore {
             config,
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
+            are_repairs_pending: AtomicBool::new(false),
             abandoned_generations: AbandonedGenerations::default(),
             writer: Mutex::new(Ok(writer)),
         };

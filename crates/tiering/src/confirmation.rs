@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 const OBJECTS_PER_PASS: usize = 16;
 const CUT_OFF_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Repairs of missing objects count as pending until the bucket's ownership has allowed them for this long.
+const REPAIR_DURATION: Duration = Duration::from_secs(60);
 /// Each lookup opens a connection to each other voter.
 pub(crate) const MAX_PEER_LOOKUPS_PER_SECOND: u64 = 100;
 
@@ -25,7 +27,12 @@ pub(crate) const MAX_PEER_LOOKUPS_PER_SECOND: u64 = 100;
 pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     // The failure count and the time of the next attempt.
     let mut retries = FxHashMap::<GroupId, (u32, Instant)>::default();
+    let mut repair_deadline = Instant::now();
     loop {
+        if host.suspects_other_copy() {
+            repair_deadline = Instant::now() + REPAIR_DURATION;
+        }
+        context.replicas.set_repairs_pending(Instant::now() < repair_deadline);
         sleep(POLL_INTERVAL).await;
         if host.is_bucket_suspected() {
             context.replicas.clear_confirmations();

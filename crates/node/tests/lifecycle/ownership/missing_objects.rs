@@ -364,3 +364,36 @@ fn count_no_missing_object_on_isolated_node_whose_objects_were_merged() {
         assert_eq!(get_missing_object_counter(&isolated), 0);
     });
 }
+
+#[test]
+fn repair_object_after_catch_ups_above_twice_the_hot_budget_in_unclaimed_cluster() {
+    run_test(async |mut launcher| {
+        (launcher.hot_retention, launcher.hot_budget_bytes) = (Duration::from_secs(600), 1 << 20);
+        let machines = copy_machines(&create_groups_without_heartbeats(&mut launcher, 1).await);
+        let processes = launcher.start_nodes(&machines);
+        wait_for_ownership(&processes, Ownership::Unclaimed).await;
+        append_and_upload(&processes[0], 0..1, "more").await;
+        drop(processes);
+        assert!(!copy_objects(&launcher, 0).await.is_empty());
+        delete_objects(&launcher, "/0/0/").await;
+        let mut processes = launcher.start_nodes(&machines);
+        let (router, mut generator) = (processes[0].wait_for_router().await, StdRng::seed_from_u64(1));
+        for _ in 0..12 {
+            let mut data = vec![0; 256 << 10];
+            generator.fill_bytes(&mut data);
+            let result = router.submit_write(build_name(1), build_append(data)).await;
+            assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+            sleep(Duration::from_secs(2)).await;
+        }
+        for id in 1..=3 {
+            processes.remove(0);
+            processes.push(launcher.start_node(id, &Machine::default()).unwrap());
+            sleep(Duration::from_secs(12)).await;
+        }
+        processes[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(REPAIR_DELAY).await;
+        check_suffixes(&processes[0], 0..1, "more").await;
+        processes[0].node.claim_intact_bucket().await.unwrap();
+    });
+}
