@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use tailwater_tiering::{
-    Arbiter, DISCARDING_CHALLENGE_DURATION, OwnerRecords, OwnerSessionId, Ownership, retry_with_limit,
+    Arbiter, CHALLENGE_DURATION, DISCARDING_CHALLENGE_DURATION, OwnerRecords, OwnerSessionId, Ownership,
+    retry_with_limit,
 };
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +22,30 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 impl ForcedRecovery {
     /// Fails if the bucket shows that the cluster runs elsewhere, or if `plan` has become outdated meanwhile.
     pub(super) async fn challenge_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
+        let mut ownership = self.find_ownership(plan).await?;
+        if ownership == Ownership::Unclaimed {
+            let start_time = Instant::now();
+            self.require_no_legacy_writer(OwnerSessionId(self.node.generate_random_number())).await?;
+            // The cluster may have started elsewhere, and begun to serve after its own challenge.
+            if start_time.elapsed() >= CHALLENGE_DURATION {
+                ownership = self.find_ownership(plan).await?;
+            }
+        }
+        match ownership {
+            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed => {}
+            Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
+            // The record of recoveries may lack an epoch that is in use.
+            Ownership::RolledBack => {
+                return Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()));
+            }
+        }
+        if self.compute_plan().await?.plan_id != plan.plan_id {
+            return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
+        }
+        Ok(())
+    }
+
+    async fn find_ownership(&self, plan: &RecoveryPlan) -> Result<Ownership, RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
         // The coordinator of a cluster that only WAL positions supersede neither makes nor answers a challenge.
@@ -37,19 +62,7 @@ impl ForcedRecovery {
             }
             self.wait_for_ownership().await?
         };
-        match ownership {
-            Ownership::Owner | Ownership::Waiting => {}
-            Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await?,
-            Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
-            // The record of recoveries may lack an epoch that is in use.
-            Ownership::RolledBack => {
-                return Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()));
-            }
-        }
-        if self.compute_plan().await?.plan_id != plan.plan_id {
-            return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
-        }
-        Ok(())
+        Ok(ownership)
     }
 
     async fn find_ownership_without_coordinator(

@@ -258,3 +258,21 @@ fn answer_challenge_of_copy_during_search_for_uploads_of_release_0_1() {
         });
     });
 }
+
+#[test]
+fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_release_0_1() {
+    run_test(async |mut launcher| {
+        // Without uploads, only the search lists the group.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, _) = create_cluster_with_slow_listing(&mut launcher).await;
+        let copy = launcher.start_node(3, &copy_machines(&machines)[2]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+        let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id, false), async {
+            sleep(Duration::from_secs(30)).await;
+            launcher.switch_to_new_network();
+            launcher.start_nodes(&machines)
+        });
+        assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+    });
+}
