@@ -8,6 +8,6 @@
 
 **Fix** (53b2ef5). It lists every group. A refusal at the limit was rejected, because such a cluster could never be claimed, and so would never erase.
 
-**Cost.** One LIST for each thousand objects, 64 at a time. The command gives up waiting after 60 s, and the claim can then still succeed.
+**Cost.** One LIST for each thousand objects, 64 at a time. The long search [blocked challenges](legacy-search-blocks-challenges.md) and [outlasted the command](failed-claim-takes-effect-later.md) until 4fec61e8.
 
 **Test.** `notice_upload_of_release_0_1_behind_a_million_objects` in `crates/node/tests/lifecycle/ownership/copies.rs` fails without the fix.

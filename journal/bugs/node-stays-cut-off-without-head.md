@@ -1,4 +1,4 @@
-# A node stays cut off after a store outage, if `HEAD` fails for all nodes (open)
+# A node stays cut off after a store outage, if `HEAD` fails for all nodes
 
 **Found by** an independent tester (a model), on real processes. It is a regression.
 
@@ -6,6 +6,8 @@
 
 **Cause.** In `watch_store_access`, only a successful `HEAD` resets a `failed_probe_count` that has reached its limit.
 
-**Fix.** None was attempted.
+**Fix** (61cfe455). The count is also reset if only `HEAD` fails here, and that is the best result of the probed peers. Such a node keeps probing the same peers while one of them succeeds,
+so that a random pair with its own fault does not end the cut-off. No test covers that choice, which needs over three nodes.
 
-**Test.** `lead_again_after_outage_of_store_that_refuses_every_head` in `crates/node` is expected to fail.
+**Test.** `lead_again_after_outage_of_store_that_refuses_every_head` in `crates/node` fails without the fix. The leaders returned in both runs of the tester's script. In the first, on overloaded cores,
+the script still failed, because the third node kept its leaders during its own outage. The cause was not determined; a peer's probe must succeed within 1.5 s. The second run passed.
