@@ -205,3 +205,34 @@ impl RowSource for GroupView {
         Ok(rows.into_iter().map(|(key, value)| (key.slice(GENERATION_PREFIX_BYTES..), value)).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tailwater_storage::MemoryDisk;
+
+    use super::*;
+
+    /// Requires that each of its reads is among the pending reads, by which the node detects a hang.
+    struct CheckedRows(Arc<HotFiles>);
+
+    impl RowSnapshot for CheckedRows {
+        fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+            self.scan(key..key, 1).map(|_| None)
+        }
+
+        fn scan(&self, _range: Range<&[u8]>, _limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+            assert!(self.0.pending_reads.get_oldest_id().is_some(), "the row read is not timed");
+            Ok(Vec::new())
+        }
+    }
+
+    /// Expected to fail. See journal/bugs/hung-row-read-keeps-leadership.md.
+    #[test]
+    #[should_panic(expected = "the row read is not timed")]
+    fn report_unfinished_read_of_rows() {
+        let hot_files = Arc::new(HotFiles::new(Arc::new(MemoryDisk::new())));
+        let rows = Arc::new(CheckedRows(hot_files.clone()));
+        let view = GroupView { group: GroupId(0), record: None, rows, _file_pins: Arc::new([]), hot_files };
+        view.visit_fragments_until(Generation::default(), SegmentId(0), |_| Ok(false)).unwrap();
+    }
+}
