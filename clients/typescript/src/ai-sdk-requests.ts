@@ -140,8 +140,13 @@ export class RequestHistory {
     const { id: answeredId, userMessage, data: continuedMessage } = continuation;
     const index = messages.findIndex(({ id }) => id === answeredId);
     if (index >= 0 && findLastUserMessage(messages.slice(index + 1))) return true;
-    // Another device's response is not the answer to a message that still lacks one.
-    if (answeredId !== undefined && index < 0 && messages.at(-1)?.role === "user") return true;
+    const lastMessage = messages.at(-1);
+    if (answeredId !== undefined && index < 0 && lastMessage?.role === "user") {
+      // Another device's response is not the answer to a message that still lacks one.
+      if (userMessage?.id !== lastMessage.id) return true;
+      // It is a later step of an answer, which this chat's own request has replaced.
+      if (this.#lastRequest?.lastMessageId === lastMessage.id) return true;
+    }
     const chatVersion = computeVersion(messages.find(({ id }) => id === userMessage?.id));
     if (chatVersion && userMessage && this.#isOtherVersion(chatVersion, userMessage)) return true;
     const lastRequest = this.#lastRequest;

@@ -128,6 +128,28 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     },
   );
 
+  await context.test("a chat with only the question resumes a later step of its answer", async () => {
+    const stream = client.getStream("later-step");
+    await stream.create({ contentType: "application/json" });
+    const buildMessage = (id, role, text) => ({ id, role, parts: [{ type: "text", text }] });
+    const messages = [buildMessage("q", "user", "Hi"), buildMessage("a", "assistant", "One.")];
+    const chunks = ["text-start", "text-delta"].map((type) => ({ type, id: "text", delta: "Two." }));
+    await stream.createMessageProducer().pipeFrom(includeContinuedMessage({ messages }, chunks));
+    const fetch = async (_, { method }) =>
+      Response.json({ stream: stream.name }, { status: method === "POST" ? 429 : 200 });
+    const resumeQuestion = async (question, isRegenerated) => {
+      const transport = new TailwaterChatTransport({ client, fetch });
+      const chat = createMemoryChat(sdk, { transport, messages: [question] });
+      if (isRegenerated) await chat.regenerate();
+      await chat.resumeStream();
+      return chat.getResponseText();
+    };
+    assert.equal(await resumeQuestion(messages[0], false), "One.Two.");
+    assert.equal(await resumeQuestion(messages[0], true), "");
+    assert.equal(await resumeQuestion(buildMessage("q", "user", "Edited"), false), "");
+    assert.equal(await resumeQuestion(buildMessage("other", "user", "Hi"), false), "");
+  });
+
   await context.test("a response continues a message that exceeds the limit of an append", async () => {
     const stream = client.getStream("long-message");
     await stream.create({ contentType: "application/json" });
