@@ -1,6 +1,6 @@
 # A waiting Python task appends after a refused value
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **Found by** an independent tester (a model).
 
@@ -11,9 +11,11 @@
 **Fix** (7faef51b, 977a315f). Each other task or thread that exists at the refusal gets `previous_value_refused` once, until the producer accepts a value.
 The first version [refused too much](python-refusal-rejects-later-values.md). A permanent failure would have broken every loop that skips an invalid value.
 
-A task that is created after the refusal, or a pool's thread that has itself received the error, still continues. The producer sees exactly those calls from a program that handles the error.
+**Still open.** A task that is created after the refusal, or a pool's thread that has itself received the error, still continues. A second tester showed that with `wait_for` in Python 3.11.
+The producer sees exactly those calls from a program that handles the error, which is why the first version failed.
 TypeScript has no task identity, so its documented rule stays: a value that follows after a wait is stored.
 
 **Cost.** An independent task that shares the producer must pass its value again. A refusal lists all tasks.
 
 **Test.** `test_leave_no_gap_if_later_task_waits_for_semaphore` in `clients/python/tests/test_incarnations.py` fails without the fix. The tester's script passes.
+`test_leave_no_gap_if_later_task_appends_through_new_task` is expected to fail.

@@ -312,6 +312,18 @@ async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles):
     assert await read_state(handles[1]) == ("old text one two three", None)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/waiting-task-leaves-gap.md")
+async def test_leave_no_gap_if_later_task_appends_through_new_task(handles):
+    producer, semaphore = handles[1].create_producer(), asyncio.Semaphore(1)
+
+    async def append_value(value):
+        async with semaphore:
+            await asyncio.shield(producer.append(value))
+
+    await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
+    assert await read_state(handles[1]) == ("old text one", None)
+
+
 async def test_continue_after_refused_value_with_task_for_each_call(handles):
     producer = handles[1].create_producer()
     with pytest.raises(TypeError):
