@@ -454,6 +454,36 @@ fn restart_new_disk_before_first_publication(stops_cleanly: bool, restarts_witne
     });
 }
 
+/// No node can replace the removed directory's position with the key of its removal.
+#[test]
+fn lead_with_id_that_was_removed_and_reused_during_store_outage() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (node, machine) = (processes[(index + 1) % 3].node.clone(), Machine::default());
+        store.state.lock().is_down = true;
+        node.change_members(MemberChange::Remove(vec![NodeId(index as u32 + 1)])).await.unwrap();
+        wait_until(async || node.get_cluster_status().await.nodes.len() == 2).await;
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        sleep(Duration::from_secs(20)).await;
+        assert!(!processes[index].node.list_group_statuses().await.is_empty());
+
+        let backup = copy_to_new_machine(&machine);
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        store.state.lock().is_down = false;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(node.get_cluster_status().await.groups_available, 8);
+        check_streams(&processes[index], STREAM_COUNT).await;
+
+        // A position of the same admission still counts, also without the witnesses.
+        sleep(PUBLICATION_DELAY).await;
+        drop(processes);
+        let process = launcher.start_node(index as u32 + 1, &backup).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_remedy(&process, "has served from a later data directory").await;
+    });
+}
+
 #[test]
 fn lead_on_disk_that_was_replaced_during_store_outage() {
     restart_new_disk_before_first_publication(false, false);
