@@ -351,6 +351,17 @@ impl EmptyNode {
         nodes.into_iter().find(|&node| report.identity == Some((cluster_id, node)))
     }
 
+    /// Returns the newest of `map` and the maps of the reachable nodes that it names for the metadata group.
+    async fn update_map_from_metadata_group(&self, map: ClusterMap, cluster_id: ClusterId) -> ClusterMap {
+        let nodes = map.get_group(map.get_metadata_group()).list_nodes();
+        let members = nodes.iter().filter_map(|node| map.members.get(node));
+        let addresses: Vec<_> = members.map(|member| member.address.clone()).collect();
+        let request = ControlRequest::GetMapUpdate { cluster_id, base_version: map.version };
+        let results = self.node.call_nodes::<Option<MapUpdate>>(&addresses, &request).await;
+        let newest = results.into_iter().flatten().flatten().max_by_key(|update| update.changes.version);
+        newest.and_then(|update| map.apply_changes(update.changes)).unwrap_or(map)
+    }
+
     /// Returns a map that lists this empty node, through the member at `address`, or `None` if the
     /// attempt should be repeated. A replacement for a listed node needs no metadata group.
     async fn request_admission(
@@ -363,10 +374,15 @@ impl EmptyNode {
         let mut map = ClusterMap::create_initial(descriptor);
         for has_joined in [false, true] {
             let request = ControlRequest::GetMapUpdate { cluster_id, base_version: map.version };
-            let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(address, &request).await else {
+            let Ok(Some(update)) = self.node.call_node::<Option<MapUpdate>>(address, &request).await else {
                 break;
             };
-            map = map.apply_changes(changes).unwrap_or(map);
+            let has_coordinator = update.has_coordinator();
+            map = map.apply_changes(update.changes).unwrap_or(map);
+            // A member that hears no coordinator may have missed the removal of this node's ID.
+            if !has_coordinator && map.members.contains_key(&node.id) {
+                map = self.update_map_from_metadata_group(map, cluster_id).await;
+            }
             if map.check_replacement(&node).map_err(refuse)? {
                 return Ok(Some(map));
             } else if !has_joined {

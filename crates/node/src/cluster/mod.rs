@@ -78,6 +78,12 @@ pub(crate) struct MapUpdate {
     pub changes: MapChanges,
 }
 
+impl MapUpdate {
+    pub(crate) fn has_coordinator(&self) -> bool {
+        self.coordinator.is_some()
+    }
+}
+
 /// A node's view of the cluster.
 pub(crate) struct ClusterView {
     node: Arc<LocalNode>,

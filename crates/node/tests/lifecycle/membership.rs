@@ -314,6 +314,40 @@ async fn remove_node_4(launcher: &mut Launcher) -> (Machine, BTreeMap<u32, Proce
     (machines[3].clone(), processes)
 }
 
+/// The only seed, node 5, has missed the removal, and gets no message while the empty node starts.
+#[test]
+fn admit_removed_id_through_seed_with_outdated_map() {
+    for address in ["a4", "elsewhere"] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+            let node = processes[&1].node.clone();
+            let is_member = || node.get_cluster_map().unwrap().iter_members().any(|(id, _)| id == NodeId(4));
+            node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+            wait_until(async || processes[&4].node.list_group_statuses().await.is_empty()).await;
+            processes.remove(&5);
+            node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
+            wait_until(async || !is_member()).await;
+            processes.remove(&4);
+
+            let network = launcher.switch_to_new_network();
+            let seed = launcher.start_node(5, &machines[4]).unwrap();
+            let seed_network = std::mem::replace(&mut launcher.network, network);
+            launcher.add_faults(|faults| faults.cut_links.extend((1..=4).map(|id| (id, 5))));
+            launcher.network.route_address(&seed);
+            (launcher.address_prefix, launcher.seed_count) = ("b", 1);
+            launcher.network.aliases.lock().insert("b1".into(), vec!["a5".into()]);
+            let process = launcher.start_node_at(4, address, &Machine::default()).unwrap();
+            sleep(Duration::from_secs(1)).await;
+
+            launcher.clear_faults();
+            processes.values().chain([&process]).for_each(|process| seed_network.route_address(process));
+            sleep(Duration::from_secs(10)).await;
+            assert!(is_member() && !process.task.is_finished(), "{address}");
+            check_streams(&process, 40).await;
+        });
+    }
+}
+
 #[test]
 fn admit_removed_id_at_another_address_and_stop_its_old_directory() {
     for is_old_process_running in [false, true] {
