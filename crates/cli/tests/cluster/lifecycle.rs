@@ -178,15 +178,19 @@ fn fail_restore_that_lacks_an_object_until_the_loss_is_accepted() {
         .with_setting("object_store.url", &format!("file://{}", bucket.path().display()));
     let mut cluster = start_cluster(ClusterOptions { group_count: 1, ..options });
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
-    for _ in 0..2 {
+    let source_id = cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned();
+    let mut upload_segment = || {
         stream.append_generated_bytes(0, 1000);
         wait_until_tiered(&cluster, ALL_NODES);
-    }
-    let source_id = cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned();
+    };
+    upload_segment();
+    // After a change of leader, several objects can contain the first segment.
+    let first_objects: Vec<_> = fs::read_dir(bucket.path().join(source_id).join("0/0")).unwrap().collect();
+    upload_segment();
     cluster.kill_all_nodes();
-    let paths =
-        fs::read_dir(bucket.path().join(source_id).join("0/0")).unwrap().map(|entry| entry.unwrap().path());
-    fs::remove_file(paths.min().unwrap()).unwrap();
+    // The temporary file of a former leader's upload may have been renamed since the listing.
+    let paths = first_objects.into_iter().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
     for &index in ALL_NODES {
         cluster.erase_node_data(index);
         cluster.restart_node(index);
