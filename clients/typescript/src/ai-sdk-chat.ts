@@ -54,8 +54,8 @@ function wrapSetStatus(): () => void {
  */
 export class ChatSearch {
   chat: Chat | undefined;
-  /** The signal of the chat's active request when it was found. At `submitted`, that is still the previous one. */
-  activeSignal: AbortSignal | undefined;
+  /** The chat's active request when it was found. At `submitted`, that is still the previous one. */
+  activeResponse: Chat["activeResponse"];
   /** The chat's value when it was found. */
   stopGeneration: number | undefined;
 
@@ -70,7 +70,7 @@ export class ChatSearch {
   endSearch(chat?: Chat): void {
     this.chat ??= chat;
     this.stopGeneration ??= chat?.stopGeneration;
-    this.activeSignal ??= chat?.activeResponse?.abortController.signal;
+    this.activeResponse ??= chat?.activeResponse;
     if (!searches.delete(this) || searches.size > 0) return;
     removeWrapper?.();
     removeWrapper = undefined;

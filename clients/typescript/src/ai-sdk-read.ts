@@ -158,6 +158,8 @@ export class ResponseRead implements ChatView {
   #replacedRead: ResponseRead | undefined;
   #search: ChatSearch | undefined;
   #isChatFoundAtStart = false;
+  /** The SDK's state of this read, if it is a resumption. */
+  #resumptionState: Chat["activeResponse"];
   readonly #end = createDeferred<void>();
   readonly #replay: ResponseReplay;
   /** The ID of the message that the SDK holds after the read of `unreadPredecessor`. */
@@ -194,6 +196,10 @@ export class ResponseRead implements ChatView {
     const { chatId, getMessages, getSentMessages } = this.options;
     // `getMessages` may return those of the last render, or of the next mount.
     return this.#search?.chat?.messages ?? getMessages?.(chatId) ?? getSentMessages();
+  }
+
+  getStreamedMessage(): UIMessage | undefined {
+    return (this.options.isResumption ? this.#resumptionState : this.#search?.activeResponse)?.state.message;
   }
 
   findChatAtNextChange(): void {
@@ -324,6 +330,7 @@ export class ResponseRead implements ChatView {
       // The chat sets its status before it starts to read.
       this.#search?.endSearch();
       this.#isChatFoundAtStart = this.#search?.chat !== undefined;
+      this.#resumptionState = this.#search?.chat?.activeResponse;
       this.#followStop();
       this.#replaceInitialRead();
       yield* this.#readPredecessor();
@@ -426,7 +433,7 @@ export class ResponseRead implements ChatView {
     const isSendingChat =
       chat !== undefined &&
       (chat === (initialRead.chat ?? read.#search?.chat) ||
-        this.#search?.activeSignal === read.options.abortSignal);
+        this.#search?.activeResponse?.abortController.signal === read.options.abortSignal);
     // With two copies of `ai`, no chat is found, and only a message's identity remains.
     if (!isSendingChat && !(userMessage && this.getChatMessages().includes(userMessage))) return;
     initialRead.chat = chat;

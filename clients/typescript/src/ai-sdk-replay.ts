@@ -65,6 +65,8 @@ export interface ChatView {
   isReplaced(): boolean;
   /** May lack the response's message unless `isChatKnown`. */
   getChatMessages(): readonly UIMessage[];
+  /** The SDK's own copy of the read's message, which outlasts its removal from the chat. */
+  getStreamedMessage(): UIMessage | undefined;
   findChatAtNextChange(): void;
   /** Returns when a running `onToolCall` has ended and its output is in the messages, if the chat was found. */
   waitForToolCallback(): Promise<void>;
@@ -317,7 +319,9 @@ export class ResponseReplay {
   }
 
   #findCurrentPart(call: ToolCall): Part | undefined {
-    return this.#findToolPart(call, this.#findChatMessage(this.messageId ?? ""));
+    const part = this.#findToolPart(call, this.#findChatMessage(this.messageId ?? ""));
+    const message = this.chat.getStreamedMessage();
+    return part ?? (message?.id === this.messageId ? this.#findToolPart(call, message) : undefined);
   }
 
   /** An unmount stops the chat, which then sends no output. The next mount resumes with a new chat object. */
@@ -340,6 +344,8 @@ export class ResponseReplay {
 
   #restoreToolCall(call: ToolCall): UIMessageChunk[] {
     const { chunk } = call;
+    if (call.replay.chat.isReplaced() && !hasOutput(call.part))
+      call.part = call.replay.#findCurrentPart(call) ?? call.part;
     const chatPart = this.#findToolPart(call, this.#chatMessage);
     if (hasOutput(chatPart) || !hasOutput(call.part)) call.part = chatPart ?? call.part;
     call.replay = this;

@@ -42,9 +42,9 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     return view;
   }
 
-  async function remountUntilCall(view) {
-    const resumption = view.mountChat().resumeStream();
-    await waitUntil("the call is shown", () => view.chat.lastMessage.parts.some((part) => part.toolCallId));
+  async function resumeUntilCall(chat) {
+    const resumption = chat.resumeStream();
+    await waitUntil("the call is shown", () => chat.lastMessage.parts.some((part) => part.toolCallId));
     return { resumption };
   }
 
@@ -81,7 +81,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     await context.test(name, async () => {
       const view = await startToolCall(sharesMessages);
       const stop = view.chat.stop();
-      const { resumption } = await remountUntilCall(view);
+      const { resumption } = await resumeUntilCall(view.mountChat());
       view.toolGate.resolve();
       await stop;
       await assertOneOutput(view, resumption);
@@ -93,7 +93,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     view.chat.resumeStream();
     await waitUntil("the resumption waits for the tool", () => view.chat.status === "submitted");
     const stop = view.chat.stop();
-    const { resumption } = await remountUntilCall(view);
+    const { resumption } = await resumeUntilCall(view.mountChat());
     view.toolGate.resolve();
     await stop;
     await assertOneOutput(view, resumption);
@@ -111,6 +111,29 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     assert.deepEqual([getOutput(view.chat.lastMessage), view.chat.status], [undefined, "ready"]);
   });
 
+  for (const isResumed of [false, true]) {
+    const name = `a resumption keeps the output of a message that was removed, isResumed = ${isResumed}`;
+    await context.test(name, async () => {
+      const view = await startToolCall(false, false);
+      const { chat } = view;
+      if (isResumed) {
+        chat.resumeStream();
+        const producer = view.backend.responses[0].stream.createMessageProducer();
+        await waitUntil(
+          "the send is replaced",
+          () => chat.activeResponse.abortController === chat.activeResumeRequest?.abortController,
+        );
+        await producer.append({ type: "data-marker", data: 1 });
+        await waitUntil("the replay has passed the call", () => chat.lastMessage.parts.at(-1)?.data === 1);
+      }
+      view.toolGate.resolve();
+      await waitUntil("the call has an output", () => getOutput(chat.lastMessage));
+      chat.messages = view.backend.savedMessages;
+      const { resumption } = await resumeUntilCall(chat);
+      await assertOneOutput(view, resumption);
+    });
+  }
+
   const todo = "journal/bugs/remount-loses-tool-output.md";
   await context.test(
     "a remounted chat receives the output of a tool that is not awaited",
@@ -119,7 +142,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
       const view = await startToolCall(false, false);
       const oldChat = view.chat;
       await oldChat.stop();
-      const { resumption } = await remountUntilCall(view);
+      const { resumption } = await resumeUntilCall(view.mountChat());
       view.toolGate.resolve();
       view.backend.gates[0].resolve();
       await resumption;
