@@ -152,3 +152,23 @@ fn name_remedy_for_dead_and_for_empty_majority() {
         }
     });
 }
+
+/// See journal/bugs/coordinator-counts-as-cut-off.md.
+#[test]
+#[should_panic(expected = "the node is cut off from its peers")]
+fn become_ready_as_recovered_coordinator_without_stream_replicas() {
+    run_test(async |mut launcher| {
+        launcher.seed_count = 2;
+        let mut processes = Vec::from([1, 2].map(|id| launcher.start_node(id, &Machine::default()).unwrap()));
+        processes[0].node.initialize_cluster(1, Some(1)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let lost_id = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        processes.remove(lost_id as usize - 1);
+        sleep(Duration::from_secs(5)).await;
+        let node = &processes[0].node;
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        let _replacement = launcher.start_node(lost_id, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(node.find_unready_cause().await.map(|cause| cause.to_string()), None);
+    });
+}
