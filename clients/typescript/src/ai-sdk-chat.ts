@@ -77,6 +77,23 @@ export class ChatSearch {
   }
 }
 
+/**
+ * Empties the message of a resumption without access to its chat, and returns whether the SDK supports that.
+ * Such an SDK reads the ID of a `start` chunk twice to detect a change, after which it empties the message, and
+ * at least three more times to set the ID.
+ */
+export function* forceMessageReset(messageId: string, metadata: unknown): Generator<UIMessageChunk, boolean> {
+  let readCount = 0;
+  yield {
+    type: "start",
+    get messageId() {
+      return ++readCount <= 2 ? `${messageId}/reset` : messageId;
+    },
+    messageMetadata: metadata,
+  };
+  return readCount >= 5;
+}
+
 /** Waits until the stream has a message ID or any content, and returns all of its current chunks. */
 async function readStoredChunks(stream: Stream, signal: AbortSignal): Promise<UIMessageChunk[]> {
   for await (const { data } of stream.readMessages<UIMessageChunk>({ signal })) {

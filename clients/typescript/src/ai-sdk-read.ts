@@ -1,7 +1,7 @@
 /** One read of a response by a chat. */
 
 import type { UIMessage, UIMessageChunk } from "ai";
-import { type Chat, ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
+import { type Chat, ChatSearch, forceMessageReset, inferContinuedMessage } from "./ai-sdk-chat.js";
 import {
   type ChatView,
   CONTINUATION_TYPE,
@@ -249,6 +249,8 @@ export class ResponseRead implements ChatView {
     // Before 6.0.90, two resumptions can overlap, and `activeResponse` is that of the later one.
     if (isEmptiedBySdk || (!this.options.abortSignal && this.response.chat !== this)) return;
     if (this.getChatMessages().find(({ id }) => id === messageId)?.parts.length === 0) return;
+    if (!this.#search?.chat && this.options.abortSignal && (yield* forceMessageReset(messageId, metadata)))
+      return;
     // In later versions of the SDK, `start` sets no status.
     if (!this.#search?.chat) yield { type: "text-start", id: messageId };
     const message = this.#search?.chat?.activeResponse?.state.message;

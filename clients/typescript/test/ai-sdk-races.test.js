@@ -1204,6 +1204,28 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     assert.match(chat.error.message, /getMessages/);
   });
 
+  for (const hasPartialCall of [false, true]) {
+    const name = `a resumption that cannot find the chat repeats no text, hasPartialCall = ${hasPartialCall}`;
+    await context.test(name, { skip }, async () => {
+      // The SDK continues a message with a partial call instead of starting an empty one.
+      const callChunks = hasPartialCall ? [{ ...buildCall("a"), type: "tool-input-start" }] : [];
+      const { completion, producer, createChat } = await startChat([...callChunks, ...buildText("One.")]);
+      const { transport } = createChat();
+      // Like `useChat` of @ai-sdk/react 3, this hides `resumeStreamIsReplay`.
+      const reconnectToStream = (options) => transport.reconnectToStream(options);
+      const chat = createMemoryChat(sdk7, { transport: { reconnectToStream } });
+      const resumption = chat.resumeStream();
+      await waitUntil("the resumption has an outcome", () => chat.error || chat.getResponseText());
+      await Promise.all([chat.stop(), resumption]);
+      await Promise.all([producer.pipeFrom(buildText("Two.")), completion]);
+      await chat.resumeStream();
+      assert.deepEqual(
+        [chat.error, chat.messages.length, chat.getResponseText()],
+        [undefined, 1, "One.Two."],
+      );
+    });
+  }
+
   await context.test("a message ID after the first part adds no second message", async () => {
     const sources = ["a", "b"].map((sourceId) => ({ type: "source-url", sourceId, url: "/" }));
     const { chat, completion, producer, createChat } = await startChat(sources);
