@@ -150,6 +150,29 @@ fn copy_few_large_forks_at_once_and_let_small_ones_pass() {
     });
 }
 
+/// Expected to fail. See `journal/bugs/equal-forks-repeat-each-page.md`.
+#[test]
+#[should_panic(expected = "equal forks repeat their pages")]
+fn copy_each_page_once_for_equal_concurrent_forks() {
+    run_test(async |server| {
+        let (client, text) = (server.create_memory_client(), generate_text(200_000));
+        client.create_stream("s", &[TEXT], &text).await;
+        let copied_bytes = Rc::new(Cell::new(0));
+        let counter = copied_bytes.clone();
+        server.set_reply_delay(move |request| {
+            if let Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) = request
+                && let ForkStep::Copy { data, .. } = &**step
+            {
+                counter.set(counter.get() + data.len());
+            }
+            Duration::from_millis(10)
+        });
+        pause();
+        join_all((0..4).map(|_| send_fork(&client, "fork", "s"))).await;
+        assert!(copied_bytes.get() <= text.len(), "equal forks repeat their pages: {copied_bytes:?}");
+    });
+}
+
 #[test]
 fn purge_two_levels_of_forks_with_a_linear_number_of_requests() {
     run_test(async |server| {

@@ -8,6 +8,7 @@ use tailwater_types::*;
 use tokio::time::sleep;
 
 use crate::cluster::run_test;
+use crate::forced_recovery::{get_stream_info, recover_groups};
 use crate::{build_name, create_streams};
 
 async fn create_with_timeout(router: &RouterHandle, name: StreamName, timeout_seconds: u32) {
@@ -81,5 +82,29 @@ fn free_root_when_the_queue_has_begun_the_same_release() {
         router.release_pin(*release).await.unwrap();
         let result = router.inspect_stream(&build_name(0)).await;
         assert!(result.is_err(), "the root outlives the release");
+    });
+}
+
+/// Expected to fail. See `journal/bugs/lost-fork-holds-source-name.md`.
+#[test]
+#[should_panic(expected = "a lost fork holds its source")]
+fn free_source_whose_fork_a_recovery_has_lost() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        // The survivor gets the pin, and no entry of the fork.
+        let source_id = get_stream_info(&processes[0], 0).await.stream_id;
+        let fork = Incarnation { name: build_name(1), stream_id: StreamId(source_id.0 + 1) };
+        let pin = Operation::Fork(Box::new(ForkStep::Pin { source_id, fork, fence: 0 }));
+        processes[0].wait_for_router().await.submit_write(build_name(0), pin).await.unwrap();
+        sleep(Duration::from_secs(6)).await;
+        drop(processes);
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        recover_groups(&launcher, &survivor).await;
+        let router = survivor.wait_for_router().await;
+        router.submit_write(build_name(0), Operation::Delete).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert!(router.inspect_stream(&build_name(0)).await.is_err(), "a lost fork holds its source");
     });
 }
