@@ -1,10 +1,32 @@
 # A burst of large appends exceeded 30 s and the memory budget
 
-**Found by** a developer (a model), in one full run of `tests/promises/run.py` at 6ed9e1e, beside a build and a simulator run. It is **open**.
+**Found by** a developer (a model), in one full run of `tests/promises/run.py` at 6ed9e1e, beside a build and a simulator run. The test can **still fail** on a busy machine.
 
 **How it showed.** Of 18,006 checks of bursts, 561 failed. The three that were printed are among 3,000 simultaneous appends of 8 MiB, and got 204 after 30.07 s.
 One node with two workers peaked at 516 MiB of its 512 MiB. All checks of stored and returned data passed.
 
-**Cause.** Unknown. The client's time includes its upload. No fix was tried.
+**Cause of the memory.** A temporary allocator wrapper listed the blocks above 1 MiB at each node's peak. A group accepted up to four uncommitted appends of 8 MiB at any budget,
+and a checkpoint saved them in one row. The row store's copies of such rows took 72 to 146 MiB, in no budget.
 
-**Test.** The full run, which CI omits. Its short form sends 12 such appends, and passes.
+**Causes of the time.** An upload counted nothing toward the deadline, so its waits of 15 s for memory and 20 s in all began late. By the kernel's receive times, one 503 arrived after 34 s.
+The test's client also reads no answer while its uploads keep moving: answers lay in its sockets for up to 16 s.
+
+**Fixes.** A group defers writes above 64 KiB while its proposals exceed a quarter of the log's budget (1495fba). A large body's upload counts toward both waits and the deadline, for up to 18 s (c2dd0a0).
+
+| The bursts alone, mostly beside a build on the same five cores | Runs | Highest node | Latest arrival of an answer |
+|---|---|---|---|
+| Before | 3 | 407-475 MiB | 26 s in the one run that measured it |
+| With the first fix | 2 | 374-377 MiB | 26 and 34 s |
+| With both | 12 | 358-385 MiB | 18-28 s |
+
+The full run then passed at its first attempt, with a peak of 398 MiB. In one of the two runs with only the first fix, 371 of the 3,000 writer timeouts before the bursts were late. That was not examined.
+
+**Failed attempt.** Sending a refusal before discarding the rest of its body did not reduce the client's uploads of 17 to 20 GB, or its stalls.
+
+**Remaining failures.** In two of the twelve runs, 70 and 71 requests had no answer. In the one that was examined, they ended 14 to 16 s after their connections opened. That fits the client's
+timeout of 40 s, which includes its wait for a connection: its event loop stalled for 25 of the first 26 s. The test is unchanged.
+
+**Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After an upload of 18 to 27 s, a write waits
+for only 2 s in queues, and has 9 s in all. Such an upload can still be answered after 30 s, which the [limits](../../docs/http-api.md#limits) allow.
+
+**Tests.** `defer_bulk_writes_behind_an_uncommitted_largest_append` in `crates/replication` and `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` in `crates/gateway` fail without their fixes.
