@@ -1,6 +1,6 @@
 # A cancellation left the stream of Python's `async with` open
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **Found by** an independent tester (a model).
 
@@ -13,3 +13,6 @@
 **Cost.** One task for each block.
 
 **Test.** `test_close_although_exit_of_block_is_cancelled` in `clients/python/tests/test_client.py` fails without the fix. The tester's script passes.
+
+**Still open.** If the cancellation also closes the client, the closure is not sent, like any unflushed value. Waiting for it there was not tried.
+`test_close_stream_before_client_after_cancelled_exit` is expected to fail.

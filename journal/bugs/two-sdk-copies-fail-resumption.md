@@ -1,6 +1,6 @@
 # With two copies of `ai`, every resumption under `@ai-sdk/react` 3 failed
 
-**Status: fixed.**
+**Status: fixed; another fault with two copies is open.**
 
 **Found by** an independent tester (a model).
 
@@ -14,3 +14,6 @@ Assuming an empty message would have repeated the text of one with a partial too
 **Cost.** It depends on the order in which the SDK reads that field, which is the same in 6.0.304, 6.0.357, 7.0.138 and 7.1.25. If the SDK reads it less often, the error remains.
 
 **Test.** "a resumption that cannot find the chat repeats no text" in `clients/typescript/test/ai-sdk-races.test.js` fails without the fix. The tester's script passes.
+
+**Still open.** With two copies and without `getMessages`, a new transport knows none of the chat's messages, and shows a response to an earlier one. Under `@ai-sdk/react` 3, the error had hidden that.
+Refusing it would again fail every resumption. "a resumption that cannot find the chat ignores an earlier response" is expected to fail.

@@ -238,6 +238,20 @@ def test_close_although_exit_of_block_is_cancelled(endpoints, stream):
     assert (asyncio.run(read_until_closure()), read_text(stream)) == ("cancelled", "queued")
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/python-cancelled-exit-leaves-stream-open.md"
+)
+def test_close_stream_before_client_after_cancelled_exit(endpoints, stream):
+    async def cancel_exit():
+        async with AsyncClient(endpoints) as client, client.get_stream(stream.name).create_producer():
+            asyncio.current_task().cancel()
+
+    stream.create()
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(cancel_exit())
+    assert stream.get_info().close_reason
+
+
 def test_replace_silent_connections(endpoints):
     async def copy_text():
         policy = RetryPolicy(idle_timeout=1)

@@ -1226,6 +1226,31 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  const unknownChatOptions = { skip, todo: !skip && "journal/bugs/two-sdk-copies-fail-resumption.md" };
+  await context.test(
+    "a resumption that cannot find the chat ignores an earlier response",
+    unknownChatOptions,
+    async () => {
+      const routes = createEchoRoutes([502, 429]);
+      const chat = routes.createChat();
+      for (const text of ["a", "b"]) await chat.sendMessage({ text });
+      const { transport } = routes.createChat();
+      assert.equal(await resumeTexts(createMemoryChat(sdk7, { transport, messages: chat.messages })), "a,b");
+    },
+  );
+
+  const newTransportOptions = { todo: "journal/bugs/transport-per-render-repeats-tool.md" };
+  await context.test("a chat's next transport repeats no tool call", newTransportOptions, async () => {
+    const onToolCall = context.mock.fn();
+    const chunks = [...START_CHUNKS, buildCall("a"), ...buildText("One.")];
+    const { chat, producer, createChat } = await startChat(chunks, { onToolCall });
+    await waitForText(chat, "One.");
+    await Promise.all([chat.stop(), producer.close()]);
+    chat.transport = createChat().transport;
+    await chat.resumeStream();
+    assert.equal(onToolCall.mock.callCount(), 1);
+  });
+
   await context.test("a message ID after the first part adds no second message", async () => {
     const sources = ["a", "b"].map((sourceId) => ({ type: "source-url", sourceId, url: "/" }));
     const { chat, completion, producer, createChat } = await startChat(sources);
