@@ -179,8 +179,8 @@ async fn explain_invalid_handshakes_and_keep_serving() {
         for (input, expected_text) in [
             (&b"GET "[..], "does not speak"),
             (b"TWPR\x09\0\0\0", "unsupported wire version 9"),
-            (b"TWPR\x06\0\0\0\xff\xff\xff\xff\0\0\0\0", "exceeds the limit"),
-            (b"TWPR\x06\0\0\0\x01\0\0\0\0\0\0\0x", "wrong checksum"),
+            (b"TWPR\x07\0\0\0\xff\xff\xff\xff\0\0\0\0", "exceeds the limit"),
+            (b"TWPR\x07\0\0\0\x01\0\0\0\0\0\0\0x", "wrong checksum"),
         ] {
             let mut stream = TcpStream::connect(&address).await.unwrap();
             stream.write_all(input).await.unwrap();
