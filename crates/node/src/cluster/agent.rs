@@ -160,6 +160,8 @@ impl ClusterAgent {
             );
             if destination != self.node.config.node_id {
                 self.cluster.unanswered_report_count.fetch_add(1, Ordering::Relaxed);
+            } else if self.cluster.find_coordinator() == Some(destination) {
+                self.cluster.unanswered_report_count.store(0, Ordering::Relaxed);
             }
             self.cluster.send_cluster_message(
                 destination,

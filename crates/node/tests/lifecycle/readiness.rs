@@ -153,9 +153,7 @@ fn name_remedy_for_dead_and_for_empty_majority() {
     });
 }
 
-/// See journal/bugs/coordinator-counts-as-cut-off.md.
 #[test]
-#[should_panic(expected = "the node is cut off from its peers")]
 fn become_ready_as_recovered_coordinator_without_stream_replicas() {
     run_test(async |mut launcher| {
         launcher.seed_count = 2;
