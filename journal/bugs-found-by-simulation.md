@@ -148,6 +148,7 @@ that entry, seed 72016964 got no answer within 15 s, like bug 47 but with its fi
 Of 60,000 swarm seeds from 1,700,000,000 on, two failed. Neither lost data or gave a wrong answer.
 
 - Seed 1700004017 resembles bug 48: with a budget of 2 bytes for stored reads, tails were still advancing through a stream of 21 MB after 240 s.
+  No configuration reaches that, or the budget of bug 48: the server's is at least 20 MiB for each worker. With only that value changed, the seed passes at ecb7816 in 95 simulated seconds.
 - In seed 1700015298, a sole voter with a full disk took its own directory for an old copy after a restart. Commit 32ea605 fixes that.
 
 ## What is not fixed
