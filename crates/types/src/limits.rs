@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// A request is answered within 30 s. The rest is for a delayed refusal and a busy worker. Neither the time
-/// that a client takes to send its body nor a long-poll's wait counts.
+/// A request is answered within 30 s. The rest is for a delayed refusal and a busy worker. A long-poll's wait
+/// does not count, nor does an upload unless it has waited for memory.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(27);
 /// Longest stream name, in UTF-8 bytes.
 pub const MAX_NAME_BYTES: usize = 1024;

@@ -50,7 +50,7 @@ pub struct ParsedRequest {
     write_count: usize,
     /// Present if the request is shed.
     refusal_delay: Option<Duration>,
-    /// For how long the body has waited for memory.
+    /// The part of the deadline that the upload has used.
     pub queue_time: Duration,
     trace: Option<Rc<TraceOptions>>,
     options: ResponseOptions,

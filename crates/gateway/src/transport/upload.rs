@@ -27,7 +27,7 @@ const FIRST_CREDIT_BYTES: usize = 512 << 10;
 const MAX_CREDIT_STEP_BYTES: usize = 1 << 20;
 /// An upload that waits this long for memory is refused. The wait counts toward its request's deadline.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A large body's whole upload counts toward that deadline, up to this time, which leaves it 2 s in the queues.
+/// After a pause, the whole upload counts toward that deadline, up to this time, which leaves it 2 s in the queues.
 const MAX_COUNTED_UPLOAD_TIME: Duration = Duration::from_secs(18);
 /// A pause also ends once this much has counted.
 const PAUSE_END_TIME: Duration = Duration::from_secs(20);
@@ -202,10 +202,11 @@ impl Upload {
 
     /// Returns the part of its request's deadline that the upload has used.
     pub fn get_counted_time(&self) -> Duration {
-        if self.body.len() <= SMALL_BODY_BYTES {
-            return self.get_pause_time();
+        let pause_time = self.get_pause_time();
+        if pause_time.is_zero() {
+            return Duration::ZERO;
         }
-        self.get_pause_time().max(count_upload_time(self.start_time, Instant::now()))
+        pause_time.max(count_upload_time(self.start_time, Instant::now()))
     }
 
     /// Returns for how long the upload has waited for memory.

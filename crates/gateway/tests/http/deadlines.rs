@@ -1,6 +1,7 @@
 //! Requests that wait in queues or take many steps. The clock is paused, so these tests do not take real time.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -78,27 +79,43 @@ async fn begin_largest_append(server: &TestServer, byte_count: usize) -> DuplexS
     socket
 }
 
+/// Uploads a largest append in 17 s to a group without a leader, while another upload holds the memory for
+/// `hold_seconds`. Its 503 must come within `expected_seconds` of its start.
+fn check_refusal_of_slow_upload(hold_seconds: u64, expected_seconds: Range<u64>) {
+    let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..Default::default() };
+    run_test_with_config(config, async |server| {
+        server.depose_leader();
+        pause();
+        let other_socket = begin_largest_append(&server, MAX_APPEND_BYTES - 1).await;
+        sleep(Duration::from_secs(1)).await;
+        tokio::task::spawn_local(async move {
+            drop((sleep(Duration::from_secs(hold_seconds)).await, other_socket))
+        });
+        let start_time = Instant::now();
+        let mut socket = begin_largest_append(&server, 1 << 20).await;
+        sleep(Duration::from_secs(17)).await;
+        socket.write_all(&vec![b'x'; MAX_APPEND_BYTES - (1 << 20)]).await.unwrap();
+        let mut status_line = [0; 12];
+        socket.read_exact(&mut status_line).await.unwrap();
+        let duration = start_time.elapsed();
+        assert!(
+            expected_seconds.contains(&duration.as_secs()),
+            "{duration:?} with hold_seconds={hold_seconds}"
+        );
+        assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 503"));
+    });
+}
+
 #[test]
 fn count_slow_upload_toward_its_waits_for_memory_and_for_a_leader() {
-    for lacks_memory in [false, true] {
-        let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..Default::default() };
-        run_test_with_config(config, async |server| {
-            server.depose_leader();
-            pause();
-            let held_bytes = if lacks_memory { MAX_APPEND_BYTES - 1 } else { 0 };
-            let _other_socket = begin_largest_append(&server, held_bytes).await;
-            sleep(Duration::from_secs(1)).await;
-            let start_time = Instant::now();
-            let mut socket = begin_largest_append(&server, 1 << 20).await;
-            sleep(Duration::from_secs(17)).await;
-            socket.write_all(&vec![b'x'; MAX_APPEND_BYTES - (1 << 20)]).await.unwrap();
-            let mut status_line = [0; 12];
-            socket.read_exact(&mut status_line).await.unwrap();
-            let duration = start_time.elapsed();
-            assert!(duration < Duration::from_secs(28), "{duration:?} with lacks_memory={lacks_memory}");
-            assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 503"));
-        });
+    for hold_seconds in [18, 60] {
+        check_refusal_of_slow_upload(hold_seconds, 19..28);
     }
+}
+
+#[test]
+fn keep_all_waits_of_slow_upload_that_did_not_lack_memory() {
+    check_refusal_of_slow_upload(0, 17 + 19..17 + 28);
 }
 
 #[test]
