@@ -436,8 +436,10 @@ export class ResponseRead implements ChatView {
       chat !== undefined &&
       (chat === (initialRead.chat ?? read.#search?.chat) ||
         this.#search?.activeResponse?.abortController.signal === read.options.abortSignal);
-    // With two copies of `ai`, no chat is found, and only a message's identity remains.
-    if (!isSendingChat && !(userMessage && this.getChatMessages().includes(userMessage))) return;
+    // With two copies of `ai`, no chat is found, so any chat with that message counts as the sending one.
+    const isSentMessage = (message: UIMessage) =>
+      chat ? message === userMessage : message.id === userMessage?.id;
+    if (!isSendingChat && !this.getChatMessages().some(isSentMessage)) return;
     initialRead.chat = chat;
     this.#replacedRead = read;
     read.#replacement.abort(buildAbortError());

@@ -1226,6 +1226,21 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  await context.test(
+    "a resumption that cannot find the chat replaces a send with copied messages",
+    { skip },
+    async () => {
+      const sendAutomaticallyWhen = context.mock.fn(() => false);
+      const options = { chatSdk: sdk7, sendAutomaticallyWhen, sharesMessages: true };
+      const { chat, completion, producer } = await startChat(buildText("One."), options);
+      await waitForText(chat, "One.");
+      chat.messages = structuredClone(chat.messages);
+      const { resumption } = await startResumption(chat);
+      await Promise.all([producer.close(), completion, resumption]);
+      assert.deepEqual([chat.status, sendAutomaticallyWhen.mock.callCount()], ["ready", 1]);
+    },
+  );
+
   const unknownChatOptions = { skip, todo: !skip && "journal/bugs/two-sdk-copies-fail-resumption.md" };
   await context.test(
     "a resumption that cannot find the chat ignores an earlier response",
