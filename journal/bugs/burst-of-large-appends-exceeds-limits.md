@@ -12,6 +12,7 @@ and a checkpoint saved them in one row. The row store's copies of such rows took
 The test's client also reads no answer while its uploads keep moving: answers lay in its sockets for up to 16 s.
 
 **Fixes.** A group defers writes above 64 KiB while its proposals exceed a quarter of the log's budget (1495fba). A large body's upload counts toward both waits and the deadline, for up to 18 s (c2dd0a0).
+Since the runs below, it counts [only if it has waited for memory](slow-upload-shortens-waits-of-batch.md).
 
 | The bursts alone, mostly beside a build on the same five cores | Runs | Highest node | Latest arrival of an answer |
 |---|---|---|---|
@@ -26,7 +27,7 @@ The full run then passed at its first attempt, with a peak of 398 MiB. In one of
 **Remaining failures.** In two of the twelve runs, 70 and 71 requests had no answer. In the one that was examined, they ended 14 to 16 s after their connections opened. That fits the client's
 timeout of 40 s, which includes its wait for a connection: its event loop stalled for 25 of the first 26 s. The test is unchanged.
 
-**Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After an upload of 18 to 27 s, a write waits
+**Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After a counted upload of 18 to 27 s, a write waits
 for only 2 s in queues, and has 9 s in all. Such an upload can still be answered after 30 s, which the [limits](../../docs/http-api.md#limits) allow.
 
 **Tests.** `defer_bulk_writes_behind_an_uncommitted_largest_append` in `crates/replication` and `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` in `crates/gateway` fail without their fixes.
