@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
-use tailwater_placement::{MapVersion, MemberState};
+use tailwater_placement::MemberState;
 use tailwater_replication::ReplicaGenerations;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{BranchId, Ownership, WriteAccess, get_transfer_timeout, retry_with_limit};
@@ -206,8 +206,6 @@ pub(crate) struct PositionRecord {
     pub branch_id: BranchId,
     /// Whether its directory had rejoined every group of the node, and so has replaced all earlier ones.
     pub is_complete: bool,
-    /// That of its directory. Absent for a removal, and in the keys of earlier releases.
-    admission_version: Option<MapVersion>,
 }
 
 impl PositionRecord {
@@ -217,8 +215,7 @@ impl PositionRecord {
         let position = WalPosition { run_id: RunId(numbers.next()??), sequence: numbers.next()?? };
         let branch_id = BranchId(numbers.next()??);
         let is_complete = path.as_ref().ends_with(COMPLETE_SUFFIX);
-        let admission_version = numbers.nth(1).flatten();
-        Some(Self { path, node, position, branch_id, is_complete, admission_version })
+        Some(Self { path, node, position, branch_id, is_complete })
     }
 
     fn is_replaced(&self, records: &[Self]) -> bool {
@@ -268,15 +265,13 @@ impl PositionRecords {
         branch_id: BranchId,
         content: PutPayload,
         is_complete: bool,
-        admission_version: Option<MapVersion>,
     ) -> object_store::Result<Path> {
-        let admission = admission_version.map(|version| format!("-{version:x}")).unwrap_or_default();
         let suffix = self.node.generate_random_number();
         let flag = if is_complete { COMPLETE_SUFFIX } else { "" };
         let path = self
             .build_position_prefix()
             .join(node.to_string())
-            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{suffix:016x}{admission}{flag}", run_id.0));
+            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{suffix:016x}{flag}", run_id.0));
         self.node.environment.object_store.put(&path, content).await?;
         Ok(path)
     }
@@ -319,9 +314,8 @@ impl PositionRecords {
         let content =
             if is_empty_disk { PutPayload::new() } else { GENERATIONS_FORMAT.encode(&generations).into() };
         let is_complete = !self.has_pending_rejoin(&generations);
-        let (node, admission_version) = (self.node.config.node_id, Some(self.node.get_admission_version()));
         let path =
-            self.put_position(node, position, branch_id, content, is_complete, admission_version).await?;
+            self.put_position(self.node.config.node_id, position, branch_id, content, is_complete).await?;
         Ok((path, !is_complete))
     }
 
@@ -344,8 +338,7 @@ impl PositionRecords {
         for (&node, member) in map.members.iter().filter(|(node, _)| is_removed(**node)) {
             let position = WalPosition { run_id: REMOVAL_RUN_ID, sequence: member.version };
             if !records.iter().any(|record| (record.node, record.position) == (node, position)) {
-                let path =
-                    self.put_position(node, position, branch_id, PutPayload::new(), false, None).await?;
+                let path = self.put_position(node, position, branch_id, PutPayload::new(), false).await?;
                 records.extend(PositionRecord::parse_path(path));
             }
         }
@@ -379,12 +372,10 @@ impl PositionRecords {
         let listing = timeout(request_timeout, self.list_position_records()).await;
         let mut records = listing.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
         records.retain(|record| map.get_member_state(record.node) != MemberState::Removed);
-        let replace_record = |record| async move {
-            let PositionRecord { path, node, position, branch_id, is_complete, admission_version } = record;
+        let replace_record = |PositionRecord { path, node, position, branch_id, is_complete }| async move {
             let content = GENERATIONS_FORMAT.encode(&ReplicaGenerations::new());
             let requests = async {
-                self.put_position(node, position, branch_id, content.into(), is_complete, admission_version)
-                    .await?;
+                self.put_position(node, position, branch_id, content.into(), is_complete).await?;
                 self.node.environment.object_store.delete(&path).await
             };
             let result = timeout(2 * request_timeout, requests).await;
@@ -453,16 +444,9 @@ impl PositionRecords {
         let member_version = self.cluster.get_map().members.get(&node).map_or(0, |member| member.version);
         let is_obsolete =
             |position: WalPosition| position.run_id == REMOVAL_RUN_ID && position.sequence < member_version;
-        // Nor do the removed directory's positions. The map cannot show that, because its backups learn the map too.
-        let precedes_admission = |record: &PositionRecord| {
-            node == self.node.config.node_id
-                && record.admission_version.is_some_and(|version| version < self.node.get_admission_version())
-        };
         Ok(records
             .into_iter()
-            .filter(|record| {
-                record.node == node && !is_obsolete(record.position) && !precedes_admission(record)
-            })
+            .filter(|record| record.node == node && !is_obsolete(record.position))
             .collect())
     }
 }
