@@ -18,4 +18,4 @@ in each round, so a large cluster needs more rounds to notice such a partition.
 **Cost.** One counter, and a set of silent nodes. The node also ends its SSE responses, like any that is cut off. The return of one of its six peers no longer makes it ready.
 
 **Tests.** `become_unready_without_replicas_only_while_cut_off` in `crates/node` fails without the first fix, and `become_unready_without_replicas_while_cut_off_with_a_neighbor`
-without the second. Both also require that the node stays ready while all voters of the metadata group are down.
+without the second. Both also require that the node stays ready while all voters of the metadata group are down, and that it becomes ready again without a coordinator.

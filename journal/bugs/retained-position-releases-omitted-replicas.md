@@ -8,6 +8,7 @@
 
 **Fix** (0aa363f). A position's key ends in `-complete` if its directory has rejoined every group.
 
-**Cost.** None is known.
+**Cost.** `has_own_record` is computed before the positions of discarded branches are dropped, so a drill's complete position counts too. By reading, that can only make more replicas vote as lost,
+beside another position that the directory lacks. The order stays, because the other one would remove a restriction.
 
 **Test.** `elect_no_leader_with_omitted_replica_beside_retained_position` in `crates/node/tests/lifecycle/outdated_directories.rs` fails without the fix. The tester's script passes.

@@ -37,5 +37,15 @@ have no evidence either, and the documented return after a power loss would end.
   [stops at its next listing or heartbeat](memory-snapshot-shares-session.md). Until then it can delete uploads that no heartbeat follows.
   `refuse_appends_on_memory_snapshot_before_it_reads_bucket` and `keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` are expected to fail.
 - **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), and [get no permit beside a running original](copy-gets-permit-beside-original.md). One that takes the place of a stopped node does, and the copies acknowledge appends after they have split off.
-  To each copy, that looks like a reboot beside running peers that then failed, in which a unanimous election must serve without the bucket. Dropping the permit
-  once the bucket shows the conflict was not built: it would stop a running cluster beside a drill.
+  Until the original answers in the bucket, that looks to each copy like a reboot beside running peers that then rebooted too.
+
+A developer (a model) built four prototypes against those two cases, and ran them on in-memory nodes. None is in the code.
+
+| Attempt | Result |
+|---|---|
+| A node stops deleting once it lists a key of its own run and term that it has not allocated | It keeps the object in the expected failure, which sweeps every 100 ms. With sweeps every 30 s, the object is deleted: the copy's counter has passed the key, which then looks like its own failed upload. The default is 10 minutes |
+| A `contested` cluster drops its permit | The offset is reused all the same. It would also stop a running cluster beside a drill |
+| A node passes its permit on only once it has no unverified replica | The offset is reused all the same |
+| The directory check of unverified replicas ends only once the coordinator's first heartbeat has stayed unanswered | The copy acknowledges nothing, but 15 other lifecycle tests fail. In nine, `cluster recover` refuses, because it waits for that check. Others lack the leaders that they need, as in a `contested` cluster |
+
+The last one might work with a separate state that `cluster recover` ignores, which was not built. Elections would then depend on the metadata group, and a paused original would still go unnoticed.

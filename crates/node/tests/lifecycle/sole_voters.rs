@@ -11,7 +11,7 @@ use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
 use crate::identity::{assert_no_quorum, copy_to_new_machine, get_startup_trust};
 use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
-use crate::store_binding::connect_faulty_store;
+use crate::store_binding::{connect_faulty_store, copy_bucket};
 use crate::{check_streams, create_streams};
 
 /// Exceeds the pause between two publications of a WAL position by one of three nodes.
@@ -497,6 +497,30 @@ fn lead_on_disk_that_was_replaced_during_store_outage() {
 #[should_panic(expected = "the new disk leads no group")]
 fn lead_on_disk_that_was_replaced_without_store_and_witnesses() {
     restart_new_disk_before_first_publication(false, true);
+}
+
+/// Expected to fail. See journal/bugs/second-bucket-copy-outdates-sole-voter.md.
+#[test]
+#[should_panic(expected = "the new disk leads no group")]
+fn lead_on_new_disk_after_position_of_replaced_one_returns() {
+    run_test(async |mut launcher| {
+        let (mut machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (id, node) = (NodeId(index as u32 + 1), processes[(index + 1) % 3].node.clone());
+        let (destination, machine) = (launcher.object_store.fork(), Machine::default());
+        node.change_members(MemberChange::Drain(vec![id])).await.unwrap();
+        wait_until(async || processes[index].node.list_group_statuses().await.is_empty()).await;
+        restart_node(&mut launcher, &mut processes, index, &machine);
+        node.change_members(MemberChange::Undrain(vec![id])).await.unwrap();
+        sleep(2 * PUBLICATION_DELAY).await;
+        drop(processes);
+
+        copy_bucket(&launcher.object_store, &destination).await;
+        (launcher.object_store, machines[index]) = (destination.into(), machine);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        let status = processes[0].node.get_cluster_status().await;
+        assert_eq!(status.groups_available, 8, "the new disk leads no group: {:?}", status.remedies);
+    });
 }
 
 #[test]

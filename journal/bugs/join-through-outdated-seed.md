@@ -1,0 +1,13 @@
+# A removed ID that joined through an outdated seed never became a member
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** The seed had been down during the removal, and started together with the empty node. That node saved its identity, but stayed "not a member", also after a restart.
+
+**Cause.** The seed's map still listed the ID, so the node took itself for a replaced disk, and requested no join.
+
+**Fix** (a1c6316). If the seed hears no coordinator, the node also asks the metadata group's nodes for their maps. Requiring a coordinator was rejected, because a replaced disk must start without one.
+
+**Cost.** Such a start takes up to 2 s longer beside a silent node. If none of those nodes answers with a later map, the bug remains; empty the directory again.
+
+**Test.** `admit_removed_id_through_seed_with_outdated_map` in `crates/node/tests/lifecycle/membership.rs` fails without the fix. The tester's script passes.
