@@ -8,6 +8,9 @@
 
 **Fix** (a1c6316). If the seed hears no coordinator, the node also asks the metadata group's nodes for their maps. Requiring a coordinator was rejected, because a replaced disk must start without one.
 
-**Cost.** Such a start takes up to 2 s longer beside a silent node. If none of those nodes answers with a later map, the bug remains; empty the directory again.
+**Cost.** Such a start takes up to 2 s longer beside a silent node.
+
+**What stays open.** The bug remains if none of those nodes answers with a later map. Another tester (a model) showed that with one replica, where the map names only the removed coordinator.
+`admit_id_of_removed_coordinator_through_seed_with_outdated_map` is expected to fail.
 
 **Test.** `admit_removed_id_through_seed_with_outdated_map` in `crates/node/tests/lifecycle/membership.rs` fails without the fix. The tester's script passes.

@@ -523,6 +523,34 @@ fn lead_on_new_disk_after_position_of_replaced_one_returns() {
     });
 }
 
+/// The seed's outdated map names only the removed node for the metadata group.
+/// Expected to fail. See journal/bugs/join-through-outdated-seed.md.
+#[test]
+#[should_panic(expected = "the empty node has not joined")]
+fn admit_id_of_removed_coordinator_through_seed_with_outdated_map() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, seed_index) = create_unreplicated_cluster(&mut launcher).await;
+        let node = processes[(seed_index + 1) % 3].node.clone();
+        let (seed_id, id) = (seed_index as u32 + 1, node.get_cluster_status().await.coordinator.unwrap());
+        let is_member = || node.get_cluster_map().unwrap().iter_members().any(|(member, _)| member.0 == id);
+        node.change_members(MemberChange::Drain(vec![NodeId(seed_id)])).await.unwrap();
+        wait_until(async || processes[seed_index].node.list_group_statuses().await.is_empty()).await;
+        processes.remove(seed_index);
+        node.change_members(MemberChange::Remove(vec![NodeId(id)])).await.unwrap();
+        wait_until(async || !is_member()).await;
+        processes.retain(|process| process.node.get_config().node_id.0 != id);
+
+        let network = launcher.switch_to_new_network();
+        let seed = launcher.start_node(seed_id, &machines[seed_index]).unwrap();
+        let process = launcher.start_node(id, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(1)).await;
+        [&seed, &process].into_iter().for_each(|process| network.route_address(process));
+        launcher.network.route_address(&processes[0]);
+        sleep(Duration::from_secs(15)).await;
+        assert!(is_member(), "the empty node has not joined");
+    });
+}
+
 #[test]
 fn trust_new_disk_after_return_of_former_witness() {
     check_new_disk_beside_former_witness(false);
