@@ -38,7 +38,8 @@ and refuse its next producer. `report_a_stale_read_after_another_tasks_read` and
 **Cost.** Rust keeps one ID for each such task. After a stored copy, the record lasts as long as the process if one of them never reads again.
 
 **Still open.** The copy can follow a read whose fence fails, or one beside a Rust producer with an explicit ID. If another task then gets `stale_read` and reads again, the successor is not told
-in TypeScript, which has no task identity, or if one task reads and another creates it.
+in TypeScript, which has no task identity, or if one task reads and another creates it. A tester showed that with Python 3.11's `wait_for`,
+and the case `reads_in_new_task` of `test_report_stale_read_after_read_of_other_task` is expected to fail.
 An explicit ID's retry and its late copy are the same request, so no client can make a node accept only one. That needs a fence within an epoch, in the nodes' stored state, which was not built.
 Fencing an explicit ID at every read was tried. No copy followed the read, but `retry_append` failed with `stale_epoch` after any read of the process, which needs only a 503 and no proxy.
 That is worse, so it was undone. Resending the append instead would store a value whose error said that it was not stored.

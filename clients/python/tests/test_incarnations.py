@@ -268,7 +268,19 @@ async def test_repeat_no_copy_after_read_without_write_token(endpoints, transpor
         assert await read_state(stream) == ("old text one two three", None)
 
 
-async def test_report_stale_read_after_read_of_other_task(endpoints, transport, handles):
+@pytest.mark.parametrize(
+    "reads_in_new_task",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, strict=True, reason="journal/bugs/refused-copy-skips-fence.md"
+            ),
+        ),
+    ],
+)
+async def test_report_stale_read_after_read_of_other_task(endpoints, transport, handles, reads_in_new_task):
     stream, other_stream = handles
     transport.refusal = (401, "token_expired")
 
@@ -279,7 +291,8 @@ async def test_report_stale_read_after_read_of_other_task(endpoints, transport, 
         await other_stream.create_producer().append(value)
 
     async with fail_write(endpoints, transport, stream.name):
-        assert await read_state(stream) == ("old text one", None)
+        read = asyncio.shield(read_state(stream)) if reads_in_new_task else read_state(stream)
+        assert await read == ("old text one", None)
         await transport.deliver_first_request()
         await asyncio.create_task(append_after_stale_read(" other"))
         await append_after_stale_read(" three")
