@@ -59,9 +59,9 @@ impl Node {
                 }
                 codec::encode(&())
             }
-            ControlRequest::ClaimBucket { cluster_id, node, has_legacy_writer } => {
+            ControlRequest::ClaimBucket { cluster_id, node, search } => {
                 codec::encode(&match find_addressee(cluster_id, node) {
-                    Some(running) => running.ownership_service.queue_claim(has_legacy_writer).await,
+                    Some(running) => running.ownership_service.queue_claim(search).await,
                     None => ClaimResponse::NotCoordinator,
                 })
             }

@@ -1,7 +1,7 @@
 //! Delivers `cluster claim-bucket` to the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::OwnerSessionId;
+use tailwater_tiering::{Heartbeat, OwnerRecords, OwnerSessionId, RequestError};
 use tokio::time::Instant;
 
 use super::OwnershipService;
@@ -9,11 +9,17 @@ use super::arbitration::decode_lineage;
 use crate::ClaimError;
 use crate::control::ControlRequest;
 
-#[derive(Clone, Copy)]
 pub(super) struct QueuedClaim {
     pub arrival_time: Instant,
-    /// Whether a search has found a recent upload of release 0.1. Absent without a search.
-    pub has_legacy_writer: Option<bool>,
+    pub search: Option<LegacySearch>,
+}
+
+/// The result of a search for recent uploads of release 0.1.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LegacySearch {
+    pub has_legacy_writer: bool,
+    /// Listed before the search. Any other heartbeat of another copy fails the claim.
+    pub earlier_heartbeats: Vec<Heartbeat>,
 }
 
 /// The answer to [`ControlRequest::ClaimBucket`].
@@ -34,37 +40,44 @@ impl OwnershipService {
             if !self.binding.is_catalog_verified() {
                 return Err(ClaimError::Unchecked("this node has not read cluster.json".into()));
             }
-            let session_id = OwnerSessionId(self.node.generate_random_number());
-            let (group_count, flush_interval) =
-                (self.cluster.descriptor.group_count, self.node.config.flush_interval);
-            let search = self.tiering.find_recent_legacy_upload(group_count, flush_interval, session_id);
-            let has_legacy_writer = search.await.map_err(|error| ClaimError::Unchecked(error.to_string()))?;
-            response = self.send_claim(Some(has_legacy_writer)).await;
+            let search =
+                self.run_legacy_search().await.map_err(|error| ClaimError::Unchecked(error.to_string()))?;
+            response = self.send_claim(Some(search)).await;
         }
         (response == Some(ClaimResponse::Queued)).then_some(()).ok_or(ClaimError::NoCoordinator)
     }
 
-    async fn send_claim(&self, has_legacy_writer: Option<bool>) -> Option<ClaimResponse> {
+    async fn run_legacy_search(&self) -> Result<LegacySearch, RequestError> {
+        let earlier_heartbeats = OwnerRecords::new(&self.tiering).list_records().await?.heartbeats;
+        let session_id = OwnerSessionId(self.node.generate_random_number());
+        let (group_count, flush_interval) =
+            (self.cluster.descriptor.group_count, self.node.config.flush_interval);
+        let has_legacy_writer =
+            self.tiering.find_recent_legacy_upload(group_count, flush_interval, session_id).await?;
+        Ok(LegacySearch { has_legacy_writer, earlier_heartbeats })
+    }
+
+    async fn send_claim(&self, search: Option<LegacySearch>) -> Option<ClaimResponse> {
         let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.cluster.find_coordinator()?);
         if node == self.node.config.node_id {
-            return Some(self.queue_claim(has_legacy_writer).await);
+            return Some(self.queue_claim(search).await);
         }
-        let request = ControlRequest::ClaimBucket { cluster_id, node, has_legacy_writer };
+        let request = ControlRequest::ClaimBucket { cluster_id, node, search };
         self.node.call_node(&self.node.addresses.find_address(node)?, &request).await.ok()
     }
 
     /// Answers [`ControlRequest::ClaimBucket`].
-    pub(crate) async fn queue_claim(&self, has_legacy_writer: Option<bool>) -> ClaimResponse {
+    pub(crate) async fn queue_claim(&self, search: Option<LegacySearch>) -> ClaimResponse {
         let Some((_, metadata)) = self.cluster.find_metadata_leadership().await else {
             return ClaimResponse::NotCoordinator;
         };
-        if has_legacy_writer.is_none()
+        if search.is_none()
             && decode_lineage(&metadata.lineage).is_ok_and(|(lineage, _)| lineage.is_unclaimed())
         {
             return ClaimResponse::SearchRequired;
         }
         self.ownership.knowledge.lock().queued_claim =
-            Some(QueuedClaim { arrival_time: Instant::now(), has_legacy_writer });
+            Some(QueuedClaim { arrival_time: Instant::now(), search });
         ClaimResponse::Queued
     }
 }

@@ -276,3 +276,20 @@ fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_relea
         assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
     });
 }
+
+#[test]
+fn refuse_claim_of_copy_whose_original_answers_only_during_search() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
+        launcher.switch_to_new_network();
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        let claim = async { copies[0].node.claim_bucket().await.unwrap() };
+        tokio::join!(claim, async {
+            sleep(Duration::from_secs(10)).await;
+            drop(originals);
+        });
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+    });
+}
