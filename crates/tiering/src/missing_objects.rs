@@ -162,9 +162,11 @@ impl TieringContext {
 
 /// Never returns.
 pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
-    let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
-    let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
-    let (mut rollback_count, mut failed_groups) = (0, VecDeque::new());
+    futures::join!(sample_groups(host, context), repair_candidates(host, context));
+}
+
+async fn sample_groups(host: &impl TieringHost, context: &TieringContext) {
+    let (mut rollback_count, mut sampled_groups, mut failed_groups) = (0, BTreeSet::new(), VecDeque::new());
     loop {
         sleep(POLL_INTERVAL).await;
         let current_count = context.rollback_count.load(Ordering::Relaxed);
@@ -172,16 +174,11 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
             sampled_groups.clear();
             failed_groups.clear();
         }
-        // Each pass repeats one failed sample, because its retries delay the repairs.
+        // Each pass repeats one failed sample, because its retries delay the other samples.
         if let Some(group) = failed_groups.pop_front() {
             sampled_groups.remove(&group);
         }
-        if host.get_write_access() != WriteAccess::Upload {
-            upload_only_time = Instant::now();
-        }
-        let may_own_bucket = upload_only_time.elapsed() < DELETE_ACCESS_TIMEOUT;
-        let is_idle = sampled_groups.len() == SAMPLED_GROUP_COUNT && objects.lock().is_empty();
-        if is_idle || host.get_write_access() == WriteAccess::None {
+        if sampled_groups.len() == SAMPLED_GROUP_COUNT || host.get_write_access() == WriteAccess::None {
             continue;
         }
         let led_groups: BTreeMap<_, _> =
@@ -198,6 +195,24 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
                 }
             }
         }
+    }
+}
+
+async fn repair_candidates(host: &impl TieringHost, context: &Arc<TieringContext>) {
+    let objects = &context.missing_objects.0;
+    let (mut next_scan_time, mut upload_only_time) = (Instant::now(), Instant::now());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if host.get_write_access() != WriteAccess::Upload {
+            upload_only_time = Instant::now();
+        }
+        let may_own_bucket = upload_only_time.elapsed() < DELETE_ACCESS_TIMEOUT;
+        let is_idle = objects.lock().is_empty();
+        if is_idle || host.get_write_access() == WriteAccess::None {
+            continue;
+        }
+        let led_groups: BTreeMap<_, _> =
+            host.list_led_groups().await.into_iter().map(|led| (led.group, led)).collect();
         let entries = context.missing_objects.retain_groups(|group| led_groups.contains_key(&group));
         for (id @ (group, _), (object, state)) in entries {
             match repair_object(host, context, led_groups[&group], object, state, may_own_bucket).await {

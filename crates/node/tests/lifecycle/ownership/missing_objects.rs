@@ -397,3 +397,27 @@ fn repair_object_after_catch_ups_above_twice_the_hot_budget_in_unclaimed_cluster
         processes[0].node.claim_intact_bucket().await.unwrap();
     });
 }
+
+#[test]
+fn report_lost_objects_of_other_groups_while_one_listing_hangs() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..40).await;
+        wait_until_trimmed(&processes).await;
+        let (earlier_state, earlier_objects) =
+            (launcher.object_store.fork(), copy_objects(&launcher, 0).await);
+        append_and_upload(&processes[0], 0..40, "more").await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(6)).await;
+        let mut expected = copy_objects(&launcher, 0).await;
+        expected.retain(|path, _| !earlier_objects.contains_key(path) && !path.as_ref().contains("/0/7"));
+        replace_bucket(&launcher, &earlier_state).await;
+        wait_for_ownership(&processes, Ownership::RolledBack).await;
+        store.state.lock().slow_list_path = Some(("/0/7", Duration::from_secs(600)));
+        processes[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        sleep(REPAIR_DELAY).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, expected.len());
+    });
+}
