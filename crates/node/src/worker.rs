@@ -284,6 +284,7 @@ impl Worker {
             is_cluster_superseded: self.is_superseded,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
+            next_hot_read_id: self.shared.store.get_next_hot_read_id(),
             oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             fitness: self.health.get_fitness(),

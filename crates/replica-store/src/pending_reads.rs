@@ -28,6 +28,11 @@ impl PendingReads {
 }
 
 impl ReplicaStore {
+    /// Returns the ID of the next read of a hot file. IDs are consecutive. Does not block.
+    pub fn get_next_hot_read_id(&self) -> u64 {
+        self.hot_files.pending_reads.next_id.load(Ordering::Relaxed)
+    }
+
     /// Identifies the oldest unfinished read of a hot file. IDs are not reused. Does not block.
     pub fn get_oldest_hot_read_id(&self) -> Option<u64> {
         self.hot_files.pending_reads.get_oldest_id()

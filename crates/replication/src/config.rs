@@ -90,6 +90,8 @@ pub struct NodeCondition {
     pub retention_ms: u64,
     /// Identifies the node's oldest unfinished read of a hot file, which may serve a request, an upload or a snapshot.
     pub oldest_hot_read_id: Option<u64>,
+    /// The ID of the next such read. IDs are consecutive.
+    pub next_hot_read_id: u64,
 }
 
 impl NodeCondition {

@@ -182,7 +182,7 @@ pub struct Heartbeat {
     pub leader_capacity: crate::LeaderCapacity,
     /// The sender's recent wait for its disk.
     pub disk_delay_ms: u32,
-    /// The sender's longest read of a hot file in the last minutes.
+    /// The sender's longest read of a hot file in the last minutes, unless a fast one has followed.
     pub hot_read_delay_ms: u16,
     /// How the receiver compares with the sender's other followers, if known.
     pub receiver_slowness: Option<Slowness>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tailwater_types::Heartbeat;
 
 use super::FailureDetector;
+use crate::NodeCondition;
 
 /// A wait this long marks the disk as stalled, and leadership moves away.
 const STALL_TIMEOUT: Duration = Duration::from_millis(750);
@@ -24,6 +25,8 @@ pub(super) struct DiskSpeed {
     recent_delay: Duration,
     is_stalled: bool,
     recent_hot_read_delay: Duration,
+    /// [`NodeCondition::next_hot_read_id`] in the last tick.
+    next_hot_read_id: u64,
     is_hot_read_stalled: bool,
 }
 
@@ -44,7 +47,14 @@ impl FailureDetector {
     }
 
     /// Records the age of the oldest unfinished read of a hot file. Runs in each tick.
-    pub(crate) fn note_hot_read_wait(&mut self, wait: Duration) {
+    pub(crate) fn note_hot_read_wait(&mut self, wait: Duration, condition: &NodeCondition) {
+        let first_new_id = std::mem::replace(&mut self.disk.next_hot_read_id, condition.next_hot_read_id);
+        // A read has started and finished since the last tick, so reads are fast again.
+        if first_new_id < condition.next_hot_read_id
+            && condition.oldest_hot_read_id.is_none_or(|id| id > first_new_id)
+        {
+            self.disk.recent_hot_read_delay = Duration::ZERO;
+        }
         self.disk.recent_hot_read_delay =
             compute_recent_delay(self.disk.recent_hot_read_delay, wait, HOT_READ_DECAY_DIVISOR);
         self.disk.is_hot_read_stalled = self.exceeds_stall_timeout(wait)

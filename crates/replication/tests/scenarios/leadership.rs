@@ -151,3 +151,24 @@ fn keep_leadership_when_hot_reads_are_slow_on_all_nodes() {
     cluster.advance_time(Duration::from_secs(6));
     assert!(cluster.find_leader(&[2, 3]).is_some());
 }
+
+#[test]
+fn transfer_leadership_when_hot_reads_of_peers_are_fast_again() {
+    let mut cluster = TestCluster::create();
+    // All nodes have a slow read, then a fast one, and then only node 1 has a slow one.
+    for (last_node_id, oldest_hot_read_id, next_hot_read_id) in
+        [(3, Some(0), 1), (3, None, 2), (1, Some(2), 3)]
+    {
+        assert_eq!(cluster.find_leader(&[1]), Some(1));
+        for node_id in 1..=last_node_id {
+            let condition = tailwater_replication::NodeCondition {
+                oldest_hot_read_id,
+                next_hot_read_id,
+                ..Default::default()
+            };
+            cluster[node_id].shard.set_condition(condition);
+        }
+        cluster.advance_time(Duration::from_secs(3));
+    }
+    assert!(cluster.find_leader(&[2, 3]).is_some());
+}
