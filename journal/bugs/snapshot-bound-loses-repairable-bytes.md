@@ -8,7 +8,7 @@
 
 **Fix** (35978075). The bound applies only once the ownership has allowed repairs for a minute. Removing it was rejected, because behind an unrepairable object no follower could catch up.
 
-**Cost.** Until the claim, such a group's snapshots hold all its later bytes, and need that much disk on their receiver.
+**Cost.** Until the claim, such a group's snapshots hold all its later bytes, and need that much disk on their receiver. Under load, it [may not catch up](unbounded-snapshot-never-catches-up.md).
 
 **Limit.** An object that is still not repaired after that minute, for any reason, has the bound as before.
 

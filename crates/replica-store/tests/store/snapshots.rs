@@ -1,6 +1,7 @@
 //! Full snapshot transfers between two stores.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -285,4 +286,27 @@ async fn pace_pages_by_spare_rate_without_timeout() {
         scenario.assert_transfer_succeeds(&network).await;
         assert!(expected_ms.contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
     }
+}
+
+/// Expected to fail. See journal/bugs/unbounded-snapshot-never-catches-up.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the transfer repeats the received segments")]
+async fn omit_received_segments_from_repeated_snapshot_while_repairs_are_pending() {
+    let mut scenario = Scenario::create_with_unconfirmed_segments();
+    scenario.source =
+        scenario.source_storage.open(StoreConfig { hot_budget_bytes: 20_000, ..build_config() });
+    scenario.source.set_repairs_pending(true);
+    let byte_count = Arc::new(AtomicUsize::new(0));
+    let counter = byte_count.clone();
+    let network = scenario.connect(move |_, payload| {
+        counter.fetch_add(payload.len(), Ordering::Relaxed);
+        Some(payload)
+    });
+    scenario.assert_transfer_succeeds(&network).await;
+    let first_byte_count = byte_count.swap(0, Ordering::Relaxed);
+    scenario.assert_transfer_succeeds(&network).await;
+    assert!(
+        byte_count.load(Ordering::Relaxed) < first_byte_count / 2,
+        "the transfer repeats the received segments"
+    );
 }
