@@ -733,3 +733,41 @@ The old assertion without a neighbor stays replaced. It required readiness with 
 
 An independent tester (a model) read 0598bdc. The simulator was wrong, since the gateway runs a fork under its deadline of 27 s. The check of 30 s is unchanged, but
 can no longer fail for these forks, so their bound rests on the gateway's tests.
+
+## Independent check of the changes after ecb7816
+
+An independent tester (a model) that wrote none of them read every change to existing tests from ecb7816 to 4fdf08b. It ran no test.
+
+| Weaker | Was the old test wrong? | Now |
+|---|---|---|
+| 5e82d49: Python's and TypeScript's tests of a fenced idle producer became expected failures. They also lost their checks of the renewals before the fence, of the error and of the content. Python's was not strict | No. [The fix was reverted](bugs/fenced-idle-producer-renews.md), and the README lists the bug | See eab8396 below |
+| 0598bdc: a simulated fork is cancelled after 27 s, and repeated | Yes, [as above](#the-deadline-of-simulated-forks) | `answer_long_fork_in_time_and_continue_it_when_repeated` covers the bound |
+
+The changes in af85fcf, 8c13777, 910521f, 942afba, 4b2e887, dd75fc2 and 6c501a3 are as strict.
+910521f replaced the setup of `free_source_before_acknowledging_deletion_whose_first_reply_was_lost`, and did not keep the earlier one as a second case.
+
+## Independent check of the changes after 4fdf08b
+
+An independent reviewer (a model) that wrote none of them read every change to existing tests, the simulator and CI from 4fdf08b to 656d14b, including tests that were added in that range.
+No checker, seed or CI step changed. The verdicts come from reading.
+
+| Weaker | Was the old test wrong? | Now |
+|---|---|---|
+| After the change to wire version 7, `close_peer_connection_that_sends_garbage` still sent 6. It passed, but its three malformed frames were not parsed | No | Restored by d38dbd7 |
+| 40d9e26: "cancelResponse closes a response that follows its own", new in e700950, is an expected failure if the first response is open | No. That part of the fix [closed a later response](bugs/cancellation-closes-other-devices-next-response.md) | The README lists the bug. The first half of "a failed lookup fails cancelResponse only if that has cancelled nothing" no longer reaches a lookup |
+| 40d9e26: in "a resumption compares data parts and embedded files", new in fa0392a, a question with an added file must now get the response | Partly: the input is the same for an edit and for [an application that saves more parts](bugs/saved-link-counts-as-edit.md) | The README lists the bug. Its expected failure covers only a replaced link |
+| 99022fb: an upload of 17 s that does not wait for memory must get its 503 within 28 s of its end. c2dd0a0 had counted from its start | That bound made a healthy cluster [refuse parts of a batch](bugs/slow-upload-shortens-waits-of-batch.md) | The bound stays for uploads that wait for memory. All cases have a lower bound too |
+| a673f38: `lead_with_id_that_was_removed_and_reused_during_store_outage`, new in c1ca747, is an expected failure | No. [The fix lost appends](bugs/removed-position-outdates-reused-id.md), and was reverted | The workload is the same, and the README lists the bug |
+
+| Other change | Verdict |
+|---|---|
+| eab8396: the renewal tests | Mostly restored. Both clients must renew twice with an explicit identity, and then store exactly one value. Python's expected failure is strict. The expected failures still check neither the error's type nor the case with an earlier append. TypeScript shows that a stream outlasts its writer timeout only with a random ID |
+| f5edd81: Python's expected failure also accepts a stream that has ended before the fence | The old test raised `UnboundLocalError` after a stall. It passes under the same conditions as before |
+| eac254a: the pipelining test measures and kills the node with the most appends | The old test [was wrong](bugs/pipelining-test-assumes-first-node.md). As strict: the same workload and assertions, and the killed node has carried traffic |
+| d670fe5: the restore test removes every object that precedes the second append | The old test [was wrong](bugs/restore-test-removes-an-orphan.md). As strict: the same failure and message are required |
+| 3381223: readiness after a partition | Stricter: no coordinator returns, and readiness must last 10 s |
+| eeb7223: four expected failures of an ignored response must pass, and wait for the start of the check | The old wait for the lookup would deadlock, since the check is now part of the lookup. The assertions are the same. The output's request is now refused, and must still be sent exactly once |
+| 4fec61e: tests and the simulator await `claim_bucket` | Stricter in tests: the coordinator must acknowledge the claim, where it only had to be sent. Later waits are as long, but start at the acknowledgement. The simulator ignores the result, as before |
+| 977a315: a Python task gets `previous_value_refused` instead of the other task's `TypeError` | As strict: the content comparisons are the same |
+| 4fec61e, 5869b5e, 61cfe45, dafd222, caa70bb, 7faef51, fa0392a, e700950, 6c754ca: expected failures must now pass | Stricter, with the same workloads |
+| 30a9ec1: wire version 7 in the test of handshakes. 3597807: the launcher's hot budget. The faulty store's two faults of listings | As strict: the assertions and defaults are the same |
