@@ -35,9 +35,11 @@ impl TieringContext {
                 && parse_object_path(&object.location)
                     .is_some_and(|(_, _, key)| key.attempt <= MAX_LEGACY_ATTEMPT)
         };
-        stream::iter((0..group_count).map(GroupId))
-            .map(|group| {
-                let epoch = self.get_local_epoch(group);
+        // A forced recovery of this copy leaves release 0.1 in an earlier epoch.
+        let list_epochs = |group| (0..=self.get_local_epoch(group)).map(move |epoch| (group, epoch));
+        let prefixes: Vec<_> = (0..group_count).map(GroupId).flat_map(list_epochs).collect();
+        stream::iter(prefixes)
+            .map(|(group, epoch)| {
                 retry_with_limit(move || self.bucket.contains_object_matching(group, epoch, is_recent_upload))
             })
             .buffer_unordered(CONCURRENT_LISTING_COUNT)

@@ -293,3 +293,22 @@ fn refuse_claim_of_copy_whose_original_answers_only_during_search() {
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
     });
 }
+
+#[test]
+fn notice_upload_of_release_0_1_after_recovery_of_copy() {
+    run_test(async |mut launcher| {
+        // The store's modification times are not simulated.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let machines = create_groups_without_heartbeats(&mut launcher, 8).await;
+        let copies = [launcher.start_node(3, &copy_machines(&machines)[2]).unwrap()];
+        sleep(Duration::from_secs(2)).await;
+        let node = &copies[0].node;
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        wait_for_ownership(&copies, Ownership::Unclaimed).await;
+        sleep(Duration::from_secs(15)).await;
+        put_legacy_object_in_group(&launcher, &copies[0], GroupId(5)).await;
+        node.claim_bucket().await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(node.get_bucket_ownership(), Some(Ownership::Unclaimed));
+    });
+}
