@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashSet;
 use tailwater_types::{
@@ -20,6 +20,8 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Most groups in progress, for timers and for releases. A release that waits for an unavailable group holds a
 /// slot for 20 s.
 const MAX_ACTIVE_GROUP_COUNT: usize = 128;
+/// Most searches of one pass for the releases of removed sources. Each scans a release queue.
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
 /// Far longer than the interval between two passes.
 const LOOKBACK_MS: u64 = 60_000;
 /// A group's first pass, and then one in this many, reads the timer index from its start.
@@ -141,9 +143,13 @@ async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) ->
 async fn release_pins(router: RouterHandle, group: GroupId) {
     while let Ok(Answer::Releases(releases)) = router.submit_query(group, Query::ListReleases).await {
         let unpins = releases.iter().map(|(_, release)| router.unpin_ancestors(release.clone()));
+        let mut missing_sources =
+            stream::iter(join_all(unpins).await.into_iter().map_while(Result::ok).fuse())
+                .map(|missing_source| router.filter_queued_source(missing_source))
+                .buffered(MAX_CONCURRENT_SEARCH_COUNT);
         // One cascade at a time, so that the releases of one chain visit each ancestor once.
         let (mut released_count, mut visited_streams) = (0, FxHashSet::default());
-        for missing_source in join_all(unpins).await.into_iter().map_while(Result::ok) {
+        while let Some(Ok(missing_source)) = missing_sources.next().await {
             if router.finish_cascade(missing_source, &mut visited_streams).await.is_err() {
                 break;
             }

@@ -53,6 +53,16 @@ impl RouterHandle {
         }
     }
 
+    /// Returns `missing_source` if its own release is still queued, so that it needs [`Self::finish_cascade`].
+    pub(super) async fn filter_queued_source(
+        &self,
+        missing_source: Option<Incarnation>,
+    ) -> Result<Option<Incarnation>> {
+        let Some(source) = missing_source else { return Ok(None) };
+        let group = self.find_group(&source.name).ok_or(crate::RouteError::Unknown)?;
+        Ok(self.find_release(group, Query::FindForkRelease(source.stream_id)).await?.map(|_| source))
+    }
+
     /// Continues the cascade that removed `missing_source`, up to its end or to one of `visited_streams`.
     ///
     /// A group drops a release from its queue only after this call, so the cascade of an absent one has ended.

@@ -75,3 +75,37 @@ fn complete_release_only_after_the_cascade_of_its_removed_source() {
         [ForkStep::Unpin(release), ForkStep::Unpin(source_release), ForkStep::CompleteReleases(1)]
     );
 }
+
+#[test]
+fn search_releases_of_removed_sources_concurrently() {
+    let (mut harness, mut runner) = (Harness::new(), PendingTaskRunner::default());
+    let build_entry = |index| {
+        let [source, fork] =
+            ["source", "fork"].map(|name| Incarnation { name: build_name(name), stream_id: StreamId(index) });
+        (index, PinRelease { source, fork, raises_fence: false })
+    };
+    let mut search_count = 0;
+    for _ in 0..10 {
+        runner.handle_tick(Duration::ZERO, &harness.router, || vec![GROUP]);
+        runner.poll_releases(&mut Context::from_waker(Waker::noop()));
+        for sent in harness.take_requests() {
+            let reply = match &sent.request {
+                Request::Query(query) => Reply::Answer(Box::new(match **query {
+                    Query::ListReleases => Answer::Releases((0..4).map(build_entry).collect()),
+                    Query::FindForkRelease(_) => {
+                        search_count += 1;
+                        continue;
+                    }
+                    _ => Answer::PendingTasks(PendingTasks { has_releases: true, timers: Vec::new() }),
+                })),
+                _ => Reply::Applied {
+                    outcome: Outcome::Rejected(StreamError::NotFound),
+                    index: LogIndex(1),
+                    feedback: Default::default(),
+                },
+            };
+            harness.send_reply(&sent, reply);
+        }
+    }
+    assert_eq!(search_count, 4);
+}
