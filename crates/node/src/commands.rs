@@ -75,7 +75,7 @@ impl Node {
     /// Asks the coordinator to discard all other copies of the cluster. Succeeds once it has acknowledged that.
     /// The result appears in [`Self::get_bucket_ownership`].
     pub async fn claim_bucket(&self) -> Result<(), ClaimError> {
-        self.get_running().ok_or(ClaimError::NoCoordinator)?.ownership_service.claim_bucket().await
+        self.get_running().ok_or(ClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
     }
 
     /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket

@@ -131,7 +131,7 @@ pub(crate) enum ControlRequest {
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
     /// Answered with a `ClaimResponse`.
-    ClaimBucket { cluster_id: ClusterId, node: NodeId, search: Option<crate::cluster::LegacySearch> },
+    ClaimBucket { cluster_id: ClusterId, node: NodeId, checks: crate::cluster::ClaimChecks },
     /// Answered with a `ProbeResult`. It has the target of the sender's failed GET, if any.
     ProbeStore(Option<tailwater_tiering::ObjectRange>),
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.

@@ -59,9 +59,9 @@ impl Node {
                 }
                 codec::encode(&())
             }
-            ControlRequest::ClaimBucket { cluster_id, node, search } => {
+            ControlRequest::ClaimBucket { cluster_id, node, checks } => {
                 codec::encode(&match find_addressee(cluster_id, node) {
-                    Some(running) => running.ownership_service.queue_claim(search).await,
+                    Some(running) => running.ownership_service.queue_claim(checks).await,
                     None => ClaimResponse::NotCoordinator,
                 })
             }

@@ -134,16 +134,18 @@ impl ManifestCheck<'_> {
 }
 
 impl Node {
-    /// Calls [`Self::claim_bucket`] if the bucket has every object to which the groups refer.
+    /// Like [`Self::claim_bucket`], but only if the bucket has every object to which the groups refer.
     pub async fn claim_intact_bucket(&self) -> Result<(), ClaimError> {
         let running = self.get_running().ok_or(ClaimError::NoCoordinator)?;
         let (cluster_id, map) = (running.cluster.descriptor.cluster_id, running.cluster.get_map());
         let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
         let check = ManifestCheck { node: &running.node, cluster_id, tiering: &running.shared.tiering };
+        // Another copy that runs during the check can merge the objects of a group that has passed it.
+        let earlier_heartbeats = running.ownership_service.list_heartbeats().await?;
         let paths = check.find_missing_objects(groups).await.map_err(ClaimError::Unchecked)?;
         if let Some(path) = paths.values().next() {
             return Err(ClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });
         }
-        self.claim_bucket().await
+        running.ownership_service.claim_bucket(Some(earlier_heartbeats)).await
     }
 }

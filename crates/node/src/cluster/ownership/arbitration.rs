@@ -300,10 +300,8 @@ impl Arbitration<'_> {
     fn start_requested_claim(&mut self, lineage: &Lineage, listing: &OwnerListing) {
         let claim = self.service.ownership.knowledge.lock().queued_claim.take();
         if let Some(claim) = claim.filter(|claim| claim.arrival_time.elapsed() < MAX_CLAIM_AGE) {
-            let (may_have_legacy_writer, heartbeats) = match claim.search {
-                Some(search) => (search.has_legacy_writer, search.earlier_heartbeats),
-                None => (true, listing.heartbeats.clone()),
-            };
+            let may_have_legacy_writer = claim.checks.has_legacy_writer != Some(false);
+            let heartbeats = claim.checks.earlier_heartbeats.unwrap_or_else(|| listing.heartbeats.clone());
             self.arbiter.set_legacy_writer(lineage.is_unclaimed() && may_have_legacy_writer);
             self.arbiter.start_claim(&OwnerListing { heartbeats, ..OwnerListing::default() });
         }

@@ -20,7 +20,7 @@ use tailwater_types::{NodeId, RunId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub(crate) use self::claim::{ClaimResponse, LegacySearch};
+pub(crate) use self::claim::{ClaimChecks, ClaimResponse};
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};
 use self::session_file::LocalSessions;

@@ -312,3 +312,25 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
         assert_eq!(node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
 }
+
+#[test]
+fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&originals).await;
+        launcher.switch_to_new_network();
+        let store = connect_faulty_store(&mut launcher);
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
+        let claim = async { copies[0].node.claim_intact_bucket().await.unwrap() };
+        tokio::join!(claim, async {
+            create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            sleep(Duration::from_secs(10)).await;
+            drop(originals);
+        });
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+    });
+}
