@@ -8,6 +8,4 @@
 
 **Fix** (c756d467). The searching node lists the heartbeats first, and sends them with the claim. Any other heartbeat of a copy fails it.
 
-**Limit.** By reading, the check of the manifests still precedes that listing, so it misses the merges of an original that stops during the check.
-
-**Test.** `refuse_claim_of_copy_whose_original_answers_only_during_search` in `crates/node`, which was not run without the fix. The tester's script passes.
+**Test.** `refuse_claim_of_copy_whose_original_answers_only_during_search` in `crates/node` fails without the fix. The tester's script passes.

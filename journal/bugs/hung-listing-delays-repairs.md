@@ -8,4 +8,4 @@
 
 **Fix** (a0dd97cc). Samples and repairs are concurrent loops.
 
-**Test.** `report_lost_objects_of_other_groups_while_one_listing_hangs` in `crates/node`, which was not run without the fix. The tester's script passes.
+**Test.** `report_lost_objects_of_other_groups_while_one_listing_hangs` in `crates/node` fails without the fix. The tester's script passes.

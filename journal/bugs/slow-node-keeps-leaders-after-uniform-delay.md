@@ -10,4 +10,4 @@
 
 **Cost.** If all nodes have both slow and fast reads, a slow one moves leaders, as before 5869b5e0.
 
-**Test.** `transfer_leadership_when_hot_reads_of_peers_are_fast_again` in `crates/replication`, which was not run without the fix. The tester's script passes.
+**Test.** `transfer_leadership_when_hot_reads_of_peers_are_fast_again` in `crates/replication` fails without the fix. The tester's script passes.
