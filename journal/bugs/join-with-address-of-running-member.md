@@ -11,3 +11,6 @@
 **Cost.** One call in that case. A node that advertises a stopped member's address without listening there still joins, as with any wrong address.
 
 **Test.** `refuse_new_node_with_address_of_running_member` in `crates/node/tests/lifecycle/membership.rs` fails without the fix. On real processes, the node now exits.
+
+**What stays open.** An independent tester (a model) paused the member for 4 s, and the node joined: an unanswered call counts as a stopped member. There was no time to require the node's own answer instead.
+`refuse_new_node_with_address_of_briefly_unreachable_member` is expected to fail.
