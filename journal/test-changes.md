@@ -748,7 +748,7 @@ The changes in af85fcf, 8c13777, 910521f, 942afba, 4b2e887, dd75fc2 and 6c501a3 
 
 ## Independent check of the changes after 4fdf08b
 
-An independent reviewer (a model) that wrote none of them read every change to existing tests, the simulator and CI from 4fdf08b to 656d14b, including tests that were added in that range.
+An independent reviewer (a model) that wrote none of them read every change to existing tests, the simulator and CI from 4fdf08b to e1d6e9d, including tests that were added in that range.
 No checker, seed or CI step changed. The verdicts come from reading.
 
 | Weaker | Was the old test wrong? | Now |
@@ -756,7 +756,7 @@ No checker, seed or CI step changed. The verdicts come from reading.
 | After the change to wire version 7, `close_peer_connection_that_sends_garbage` still sent 6. It passed, but its three malformed frames were not parsed | No | Restored by d38dbd7 |
 | 40d9e26: "cancelResponse closes a response that follows its own", new in e700950, is an expected failure if the first response is open | No. That part of the fix [closed a later response](bugs/cancellation-closes-other-devices-next-response.md) | The README lists the bug. The first half of "a failed lookup fails cancelResponse only if that has cancelled nothing" no longer reaches a lookup |
 | 40d9e26: in "a resumption compares data parts and embedded files", new in fa0392a, a question with an added file must now get the response | Partly: the input is the same for an edit and for [an application that saves more parts](bugs/saved-link-counts-as-edit.md) | The README lists the bug. Its expected failure covers only a replaced link |
-| 99022fb: an upload of 17 s that does not wait for memory must get its 503 within 28 s of its end. c2dd0a0 had counted from its start | That bound made a healthy cluster [refuse parts of a batch](bugs/slow-upload-shortens-waits-of-batch.md) | The bound stays for uploads that wait for memory. All cases have a lower bound too |
+| 99022fb: an upload of 17 s that does not wait for memory must get its 503 within 28 s of its end. c2dd0a0 had counted from its start | That bound made a healthy cluster [refuse parts of a batch](bugs/slow-upload-shortens-waits-of-batch.md) | The bound stays for uploads that wait for memory. All cases have a lower bound too. This answer comes 36 to 45 s after the request starts, so the guaranteed 30 s hold only from the end of the body |
 | a673f38: `lead_with_id_that_was_removed_and_reused_during_store_outage`, new in c1ca747, is an expected failure | No. [The fix lost appends](bugs/removed-position-outdates-reused-id.md), and was reverted | The workload is the same, and the README lists the bug |
 
 | Other change | Verdict |
