@@ -64,6 +64,17 @@ fn defer_bulk_writes_behind_an_uncommitted_largest_append() {
     cluster.wait_until(|cluster| crate::cluster::is_appended(cluster.find_reply(small_request_id)));
 }
 
+/// Expected to fail. See `journal/bugs/large-append-refuses-batch-items.md`.
+#[test]
+#[should_panic(expected = "a batch item would get 503")]
+fn accept_moderate_write_behind_an_uncommitted_largest_append() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.log_cache_bytes = 30 << 20);
+    cluster.delay_packets(|packet| packet.destination != 1);
+    cluster.send_request(1, 1, build_append(0, limits::MAX_APPEND_BYTES));
+    let request_id = cluster.send_request(1, 1, build_append(1, 100_000));
+    assert_eq!(cluster.find_reply(request_id), None, "a batch item would get 503");
+}
+
 /// A node with a slow disk exhausts its budgets, and routers still send it writes of the groups that it has led.
 #[test]
 fn redirect_writes_that_wait_for_the_budget_of_a_follower() {
