@@ -22,4 +22,4 @@ URL or not at all, whose answers [must be resumed](saved-text-is-not-resumed.md)
 The editing tab is in that state too once a later request is answered.
 
 **Tests.** "a resumption shows no answer to a replaced file", "a reloaded tab remembers its unanswered edit ..." and "a resumption compares data parts and embedded files" in
-`clients/typescript/test/ai-sdk-races.test.js` fail without the fixes. "another tab shows no answer to a replaced link" is expected to fail.
+`clients/typescript/test/ai-sdk-races.test.js` fail without the fixes. The four cases of "another tab recognizes an edit ..." are expected to fail.

@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from support import HttpProxy
 
-from tailwater import AsyncClient, Client, ProducerIdentity, StreamClosedError, TailwaterError
+from tailwater import AsyncClient, Client, FencedError, ProducerIdentity, StreamClosedError, TailwaterError
 
 pytestmark = pytest.mark.anyio
 
@@ -152,21 +152,28 @@ async def test_renew_at_once_if_with_block_starts_late(endpoints, monkeypatch, i
             await has_renewed.wait()
 
 
-async def test_renew_repeatedly_with_explicit_identity(endpoints):
+@pytest.mark.parametrize("values", [[], ["before"]])
+async def test_renew_repeatedly_with_explicit_identity(endpoints, values):
     has_renewed = asyncio.Event()
     async with create_renewal_proxy(endpoints, has_renewed) as proxy, AsyncClient([proxy.url]) as client:
-        stream = client.get_stream("explicit-identity")
+        stream = client.get_stream(f"explicit-identity/{len(values)}")
         await stream.create(writer_timeout_seconds=20)
-        async with stream.create_producer(identity=ProducerIdentity("a", 0)) as producer:
-            for _ in range(2):
-                await asyncio.wait_for(has_renewed.wait(), 120)
-                has_renewed.clear()
-            await producer.append("after")
-        assert "".join([chunk.data async for chunk in stream.read_text()]) == "after"
+        with pytest.raises(FencedError):
+            async with stream.create_producer(identity=ProducerIdentity("a", 0)) as producer:
+                for value in values:
+                    await producer.append(value)
+                for _ in range(2):
+                    await asyncio.wait_for(has_renewed.wait(), 120)
+                    has_renewed.clear()
+                await producer.append("after")
+                await stream.create_producer(identity=ProducerIdentity("a", 1)).flush()
+        assert (await stream.close("cancelled")).close_reason == "cancelled"
+        assert "".join([chunk.data async for chunk in stream.read_text()]) == "".join([*values, "after"])
 
 
+@pytest.mark.parametrize("values", [[], ["before"]])
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fenced-idle-producer-renews.md")
-async def test_stop_renewals_when_idle_producer_is_fenced(endpoints):
+async def test_stop_renewals_when_idle_producer_is_fenced(endpoints, values):
     anonymous_renewals = []
 
     async def record_renewal(request, forward_request):
@@ -179,12 +186,17 @@ async def test_stop_renewals_when_idle_producer_is_fenced(endpoints):
         AsyncClient([proxy.url]) as proxy_client,
         AsyncClient(endpoints) as client,
     ):
-        stream, abandoned_stream = client.get_stream("fenced"), client.get_stream("fenced/abandoned")
+        stream = client.get_stream(f"fenced/{len(values)}")
+        abandoned_stream = client.get_stream(f"{stream.name}/abandoned")
         await stream.create(writer_timeout_seconds=4)
         # A stall can end the stream before the fence.
         info = None
         with suppress(TailwaterError):
-            async with proxy_client.get_stream("fenced").create_producer(identity=ProducerIdentity("a", 0)):
+            async with proxy_client.get_stream(stream.name).create_producer(
+                identity=ProducerIdentity("a", 0)
+            ) as producer:
+                for value in values:
+                    await producer.append(value)
                 await stream.create_producer(identity=ProducerIdentity("a", 1)).flush()
                 await abandoned_stream.create(writer_timeout_seconds=14)
                 assert [chunk.close_reason async for chunk in abandoned_stream.read_text()][-1] == "failed"

@@ -425,6 +425,7 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   for (const [description, oldParts, newParts] of [
     ["replaces a link", [oldFile], [newFile]],
     ["adds the first file", [], [newFile]],
+    ["adds an embedded file", [buildFile("data:,a")], ["data:,a", "data:,b"].map(buildFile)],
     ["removes the last file", [oldFile], []],
   ]) {
     await context.test(
@@ -437,13 +438,13 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
         assert.equal(await resumeQuestion([savedFile], 1), "a,Re: a");
       },
     );
-  }
 
-  const otherTabOptions = { todo: "journal/bugs/resumption-answers-replaced-file.md" };
-  await context.test("another tab shows no answer to a replaced link", otherTabOptions, async () => {
-    const resumeQuestion = await editAttachments([oldFile], [newFile], 429);
-    assert.equal(await resumeQuestion([newFile], 0), "a");
-  });
+    const todo = "journal/bugs/resumption-answers-replaced-file.md";
+    await context.test(`another tab recognizes an edit that ${description}`, { todo }, async () => {
+      const resumeQuestion = await editAttachments(oldParts, newParts, 429);
+      assert.equal(await resumeQuestion(newParts, 0), "a");
+    });
+  }
 
   await context.test("a resumption compares data parts and embedded files", async () => {
     const buildData = (data) => ({ type: "data-form", data });

@@ -21,18 +21,53 @@ test("an idle producer with an explicit identity renews repeatedly", TEST_OPTION
   assert.equal(await collectText(stream.readText()), "after");
 });
 
+test(
+  "an idle producer with an explicit identity outlasts its writer timeout",
+  TEST_OPTIONS,
+  async (context) => {
+    const client = new Client({ endpoints: (await startCluster(context)).endpoints });
+    const checkRenewals = async (value) => {
+      const [stream, abandonedStream] = ["renewed", "abandoned"].map((name) =>
+        client.getStream(name + value),
+      );
+      await stream.create({ writerTimeoutSeconds: 8 });
+      const producer = stream.createProducer({ identity: { id: "a", epoch: 0 } });
+      await producer.keepAlive(producer.append(value));
+      await producer.keepAlive(
+        abandonedStream
+          .create({ writerTimeoutSeconds: 15 })
+          .then(() => collectText(abandonedStream.readText())),
+      );
+      assert.equal((await producer.keepAlive(stream.getMetadata())).closeReason, undefined);
+      await stream.createProducer({ identity: { id: "a", epoch: 1 } }).flush();
+      await assert.rejects(producer.append("late"), { code: "stale_epoch" });
+      await stream.close();
+      assert.equal(await collectText(stream.readText()), value);
+    };
+    await Promise.all(["", "before"].map(checkRenewals));
+  },
+);
+
 const todo = "journal/bugs/fenced-idle-producer-renews.md";
 
 test("a fenced idle producer stops its renewals", { ...TEST_OPTIONS, todo }, async (context) => {
   const client = new Client({ endpoints: (await startCluster(context)).endpoints });
-  const [stream, abandonedStream] = ["fenced", "abandoned"].map((name) => client.getStream(name));
-  await stream.create({ writerTimeoutSeconds: 4 });
-  const controller = new AbortController();
-  const producer = stream.createProducer({ identity: { id: "a", epoch: 0 }, signal: controller.signal });
-  producer.keepAlive(createGate()).catch(() => {});
-  await stream.createProducer({ identity: { id: "a", epoch: 1 } }).flush();
-  await abandonedStream.create({ writerTimeoutSeconds: 14 });
-  await collectText(abandonedStream.readText());
-  controller.abort();
-  assert.equal((await stream.getMetadata()).closeReason, "failed");
+  const fenceProducer = async (value) => {
+    const [stream, abandonedStream] = ["fenced", "abandoned"].map((name) => client.getStream(name + value));
+    await stream.create({ writerTimeoutSeconds: 4 });
+    const controller = new AbortController();
+    const producer = stream.createProducer({ identity: { id: "a", epoch: 0 }, signal: controller.signal });
+    const failure = producer.keepAlive(createGate()).catch((error) => error);
+    try {
+      await producer.append(value);
+      await stream.createProducer({ identity: { id: "a", epoch: 1 } }).flush();
+      await abandonedStream.create({ writerTimeoutSeconds: 14 });
+      await collectText(abandonedStream.readText());
+    } finally {
+      controller.abort();
+    }
+    return [(await stream.getMetadata()).closeReason, (await failure).code];
+  };
+  const results = await Promise.allSettled(["", "before"].map(fenceProducer));
+  assert.deepEqual(results, Array(2).fill({ status: "fulfilled", value: ["failed", "stream_closed"] }));
 });
