@@ -18,7 +18,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::RecoveryError;
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::Disk;
-use tailwater_testkit::FaultyStore;
+use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{Ownership, format_object_path};
 use tailwater_types::{GroupId, ObjectKey, Operation, ReadRequest, ReadStart, Term};
 use tokio::time::{sleep, timeout};
@@ -275,6 +275,36 @@ fn wait_for_store_or_operator_after_power_loss_during_outage() {
             create_streams(&processes[0], 0..STREAM_COUNT).await;
         });
     }
+}
+
+/// Gives the store `faults` for 15 s from the first election after a power loss. Requires service 15 s after their end.
+fn check_service_after_power_loss_and_store_fault(faults: StoreState) {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_tiered_cluster(&mut launcher).await;
+        let store = connect_faulty_store(&mut launcher);
+        // Like a reboot, a copy has no marker and another `Environment::location`.
+        let processes = launcher.start_nodes(&copy_machines(&machines));
+        wait_until(async || processes[0].node.get_cluster_status().await.coordinator.is_some()).await;
+        *store.state.lock() = faults;
+        sleep(Duration::from_secs(15)).await;
+        *store.state.lock() = StoreState::default();
+        sleep(Duration::from_secs(15)).await;
+        let status = processes[0].node.get_cluster_status().await;
+        assert_eq!(status.groups_available, 8, "groups are unavailable 15 s after the store's return");
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn serve_soon_after_power_loss_and_store_errors() {
+    check_service_after_power_loss_and_store_fault(StoreState { is_down: true, ..StoreState::default() });
+}
+
+/// Expected to fail. See journal/bugs/stalled-listing-extends-challenge.md.
+#[test]
+#[should_panic(expected = "groups are unavailable 15 s after the store's return")]
+fn serve_soon_after_power_loss_and_store_stall() {
+    check_service_after_power_loss_and_store_fault(StoreState { is_paused: true, ..StoreState::default() });
 }
 
 #[test]
