@@ -1,0 +1,12 @@
+# A claim misses a merge that runs during its manifest check
+
+**Found by** an independent tester (a model), on real processes. It shows on 1668b295 and on 4fdf08b2.
+
+**How it showed.** A `superseded` copy ran `cluster claim-bucket` without `--accept-loss`, and one group's listing took 25 s. Meanwhile the original merged and deleted objects of the other group, and was then killed.
+The command exited with 0, `missing_objects` was up to 16, and bytes that both clusters had got 503. The same happened when the `tiering.gc_grace` of an earlier merge ended during the check. If the original keeps running, the command fails.
+
+**Cause.** Since 1668b295, another copy's heartbeat during the check fails the claim. But a merge or a deletion needs no heartbeat, an idle owner writes one in 60 s, and the claim's challenge follows the check.
+
+**Fix.** None yet. The claim could repeat the check after its challenge has gone unanswered.
+
+**Test.** `tests/known-bugs/claim_misses_concurrent_merge.py`, which is expected to fail.
