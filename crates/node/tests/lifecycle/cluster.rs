@@ -34,6 +34,8 @@ pub struct Faults {
     pub cut_links: BTreeSet<(u32, u32)>,
     /// Nodes that run no code.
     pub paused_nodes: BTreeSet<u32>,
+    /// Nodes that never answer the control calls that arrive meanwhile.
+    pub hung_control_nodes: BTreeSet<u32>,
     /// Nodes whose WAL syncs do not finish.
     pub hung_wal_nodes: BTreeSet<u32>,
     /// Nodes whose checkpoints do not finish.
@@ -97,6 +99,9 @@ impl ControlTransport for Network {
             sleep(Duration::from_millis(1)).await;
             let node =
                 self.find_node(&self.list_addresses(address)[0]).ok_or(io::ErrorKind::ConnectionRefused)?;
+            if self.faults.lock().hung_control_nodes.contains(&node.get_config().node_id.0) {
+                return std::future::pending().await;
+            }
             node.handle_control_request(&request).await.map_err(io::Error::other)
         })
     }

@@ -307,6 +307,41 @@ fn serve_soon_after_power_loss_and_store_stall() {
     check_service_after_power_loss_and_store_fault(StoreState { is_paused: true, ..StoreState::default() });
 }
 
+/// Pauses or kills a follower of the metadata group after the elections that follow a power loss. Requires service 6 s later.
+fn check_service_after_power_loss_and_node_fault(is_paused: bool) {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_tiered_cluster(&mut launcher).await;
+        let mut processes = launcher.start_nodes(&copy_machines(&machines));
+        for process in &processes {
+            wait_until(async || process.is_ready().await).await;
+        }
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        let follower = if coordinator == 3 { 2 } else { 3 };
+        if is_paused {
+            launcher.add_faults(|faults| {
+                faults.paused_nodes.insert(follower);
+                faults.hung_control_nodes.insert(follower);
+            });
+        } else {
+            processes.remove(follower as usize - 1);
+        }
+        let result = timeout(Duration::from_secs(6), check_streams(&processes[0], STREAM_COUNT)).await;
+        assert!(result.is_ok(), "reads still wait 6 s after the node's fault");
+    });
+}
+
+#[test]
+fn serve_soon_after_power_loss_and_node_crash() {
+    check_service_after_power_loss_and_node_fault(false);
+}
+
+/// Expected to fail. See journal/bugs/silent-member-delays-permit.md.
+#[test]
+#[should_panic(expected = "reads still wait 6 s after the node's fault")]
+fn serve_soon_after_power_loss_and_node_pause() {
+    check_service_after_power_loss_and_node_fault(true);
+}
+
 #[test]
 fn resume_only_if_reachable_bucket_shows_no_other_copy() {
     run_test(async |mut launcher| {
