@@ -1255,6 +1255,71 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     },
   );
 
+  const secondViewOptions = { skip, todo: !skip && "journal/bugs/second-view-truncates-sender.md" };
+  await context.test(
+    "a second chat that is not found leaves the sender's read",
+    secondViewOptions,
+    async () => {
+      const routes = Object.assign(createEchoRoutes([]), { keepsStreamsOpen: true });
+      const transport = new TailwaterChatTransport({
+        client: backendClient,
+        fetch: routes.createChat().transport.fetch,
+        getMessages: () => secondChat.messages,
+      });
+      const [chat, secondChat] = [0, 1].map(() => createMemoryChat(sdk7, { id: "chat", transport }));
+      const completion = chat.sendMessage({ text: "a" });
+      await waitForText(chat, "Re: a");
+      secondChat.messages = structuredClone(chat.messages.slice(0, 1));
+      const { resumption } = await startReplay(secondChat);
+      await routes.streams[0].createMessageProducer().pipeFrom(buildText("!"));
+      await Promise.all([completion, resumption]);
+      assert.equal(chat.getResponseText(), "Re: a!");
+    },
+  );
+
+  const emptyResponseOptions = { todo: "journal/bugs/resumption-before-text-ignores-later-response.md" };
+  await context.test(
+    "a chat whose response has no text follows a loaded message",
+    emptyResponseOptions,
+    async () => {
+      const { chat, completion, producer, streams } = await startChat([]);
+      chat.messages = [...chat.messages, { id: "later", role: "user", parts: [{ type: "text", text: "b" }] }];
+      const stream = backendClient.getStream(crypto.randomUUID());
+      await stream.create({ contentType: "application/json" });
+      await stream
+        .createMessageProducer()
+        .pipeFrom(includeContinuedMessage({ messages: chat.messages }, buildText("Re: b")));
+      streams.push(stream);
+      const { resumption } = await startResumption(chat);
+      await Promise.all([producer.close(), completion, resumption]);
+      assert.equal(chat.getResponseText(), "Re: b");
+    },
+  );
+
+  const loadedOutputOptions = { todo: "journal/bugs/ignored-response-sends-loaded-output.md" };
+  await context.test(
+    "an ignored response sends no output of a loaded message",
+    loadedOutputOptions,
+    async () => {
+      const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse(
+        { sendAutomaticallyWhen },
+        [429],
+      );
+      await Promise.all([routes.streams[1].close(), completion]);
+      const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
+      const { resumption } = await startCheck();
+      const part = { type: "tool-lookUp", toolCallId: "a", state: "output-available", input: {}, output: 1 };
+      chat.messages = [
+        ...chat.messages,
+        { id: "question", role: "user", parts: [{ type: "text", text: "b" }] },
+        { id: "answer", role: "assistant", parts: [part] },
+      ];
+      readGate.resolve();
+      await resumption;
+      assert.equal(sendMock.callCount(), 0);
+    },
+  );
+
   const newTransportOptions = { todo: "journal/bugs/transport-per-render-repeats-tool.md" };
   await context.test("a chat's next transport repeats no tool call", newTransportOptions, async () => {
     const onToolCall = context.mock.fn();
