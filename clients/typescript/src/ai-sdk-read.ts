@@ -42,8 +42,8 @@ export interface ChatResponse extends ResponseHistory {
     | undefined;
   /** The earlier response whose resumption the SDK has aborted for this one, until it is read to its end. */
   unreadPredecessor: ChatResponse | undefined;
-  /** The tool calls of the chat's last message, with their states, when the first resumption began to read. */
-  initialCallStates?: string[];
+  /** The ID of the chat's last message, and the states of its calls, when the first resumption began to read. */
+  initialMessage?: { id: string | undefined; callStates: string[] };
 }
 
 export interface ResponseReadOptions {
@@ -338,7 +338,10 @@ export class ResponseRead implements ChatView {
       yield* this.#readPredecessor();
     }
     let isAccepted = !this.options.isResumption;
-    if (!isAccepted) response.initialCallStates ??= listCallStates(this.getChatMessages().at(-1));
+    if (!isAccepted) {
+      const message = this.getChatMessages().at(-1);
+      response.initialMessage ??= { id: message?.id, callStates: listCallStates(message) };
+    }
     const { isPredecessor } = this.options;
     const chunks = isPredecessor
       ? readUntilIdle(stream, signal)
@@ -375,14 +378,16 @@ export class ResponseRead implements ChatView {
 
   /**
    * The SDK sends no tool output or approval during a resumption, nor after an aborted one. If the last message
-   * has received one since `initialCallStates`, the read therefore completes instead of throwing.
+   * has received one since `initialMessage`, the read therefore completes instead of throwing.
    */
   #endIgnoredRead(): void {
     if (this.options.isPredecessor || this.options.hasLaterSend()) throw buildAbortError();
     const message = this.getChatMessages().at(-1);
+    const { id, callStates = [] } = this.response.initialMessage ?? {};
     if (
       !message ||
-      listCallStates(message).every((state) => this.response.initialCallStates?.includes(state))
+      message.id !== id ||
+      listCallStates(message).every((state) => callStates.includes(state))
     ) {
       this.#resumeQueueAfterAbort();
       throw buildAbortError();

@@ -1296,11 +1296,10 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     },
   );
 
-  const loadedOutputOptions = { todo: "journal/bugs/ignored-response-sends-loaded-output.md" };
-  await context.test(
-    "an ignored response sends no output of a loaded message",
-    loadedOutputOptions,
-    async () => {
+  for (const isSameMessage of [false, true]) {
+    const name = `an ignored response sends no output of a loaded message, isSameMessage = ${isSameMessage}`;
+    const todo = isSameMessage && "journal/bugs/ignored-response-sends-loaded-output.md";
+    await context.test(name, { todo }, async () => {
       const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse(
         { sendAutomaticallyWhen },
         [429],
@@ -1308,17 +1307,18 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       await Promise.all([routes.streams[1].close(), completion]);
       const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
       const { resumption } = await startCheck();
-      const part = { type: "tool-lookUp", toolCallId: "a", state: "output-available", input: {}, output: 1 };
-      chat.messages = [
-        ...chat.messages,
-        { id: "question", role: "user", parts: [{ type: "text", text: "b" }] },
-        { id: "answer", role: "assistant", parts: [part] },
+      const parts = [
+        { type: "tool-lookUp", toolCallId: "a", state: "output-available", input: {}, output: 1 },
       ];
+      const question = { id: "question", role: "user", parts: [{ type: "text", text: "b" }] };
+      chat.messages = isSameMessage
+        ? chat.messages.with(-1, { ...chat.lastMessage, parts })
+        : [...chat.messages, question, { id: "answer", role: "assistant", parts }];
       readGate.resolve();
       await resumption;
       assert.equal(sendMock.callCount(), 0);
-    },
-  );
+    });
+  }
 
   const newTransportOptions = { todo: "journal/bugs/transport-per-render-repeats-tool.md" };
   await context.test("a chat's next transport repeats no tool call", newTransportOptions, async () => {
