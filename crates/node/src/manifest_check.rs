@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
+use tailwater_tiering::{ManifestPage, Ownership, TieringContext, format_object_path, retry_with_limit};
 use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, SegmentId};
 
 use crate::Node;
@@ -142,6 +142,10 @@ impl Node {
         let check = ManifestCheck { node: &running.node, cluster_id, tiering: &running.shared.tiering };
         // Another copy that runs during the check can merge the objects of a group that has passed it.
         let earlier_heartbeats = running.ownership_service.list_heartbeats().await?;
+        // A merge writes no heartbeat, and the owner may stop before the coordinator challenges it.
+        if self.get_bucket_ownership() == Some(Ownership::Superseded) {
+            running.ownership_service.challenge_owner(&earlier_heartbeats).await?;
+        }
         let paths = check.find_missing_objects(groups).await.map_err(ClaimError::Unchecked)?;
         if let Some(path) = paths.values().next() {
             return Err(ClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });

@@ -1,7 +1,9 @@
 //! Delivers `cluster claim-bucket` to the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{Heartbeat, OwnerRecords, OwnerSessionId};
+use tailwater_tiering::{
+    DISCARDING_CHALLENGE_DURATION, Heartbeat, OwnerListing, OwnerRecords, OwnerSessionId,
+};
 use tokio::time::Instant;
 
 use super::OwnershipService;
@@ -62,6 +64,15 @@ impl OwnershipService {
     pub(crate) async fn list_heartbeats(&self) -> Result<Vec<Heartbeat>, ClaimError> {
         let listing = OwnerRecords::new(&self.tiering).list_records().await;
         Ok(listing.map_err(|error| ClaimError::Unchecked(error.to_string()))?.heartbeats)
+    }
+
+    /// Makes a running copy write a heartbeat that `earlier_heartbeats` lacks. Returns when it has, or has stayed silent.
+    pub(crate) async fn challenge_owner(&self, earlier_heartbeats: &[Heartbeat]) -> Result<(), ClaimError> {
+        let earlier = OwnerListing { heartbeats: earlier_heartbeats.to_vec(), ..OwnerListing::default() };
+        let (records, session_id) =
+            (OwnerRecords::new(&self.tiering), OwnerSessionId(self.node.generate_random_number()));
+        let result = records.run_challenge(session_id, &earlier, DISCARDING_CHALLENGE_DURATION).await;
+        result.map(drop).map_err(|error| ClaimError::Unchecked(error.to_string()))
     }
 
     async fn send_claim(&self, checks: ClaimChecks) -> Option<ClaimResponse> {

@@ -334,3 +334,29 @@ fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
     });
 }
+
+/// An original can merge and delete objects without writing a heartbeat.
+#[test]
+fn refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&originals).await;
+        launcher.switch_to_new_network();
+        let store = connect_faulty_store(&mut launcher);
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        // The original finishes answering the copy's challenge.
+        sleep(Duration::from_secs(5)).await;
+        store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
+        let claim_bucket = async || copies[0].node.claim_intact_bucket().await.unwrap();
+        tokio::join!(claim_bucket(), async {
+            sleep(Duration::from_secs(5)).await;
+            drop(originals);
+        });
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+        claim_bucket().await;
+        wait_for_ownership(&copies, Ownership::Owner).await;
+    });
+}
