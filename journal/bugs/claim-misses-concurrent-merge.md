@@ -7,6 +7,9 @@ The command exited with 0, `missing_objects` was up to 16, and bytes that both c
 
 **Cause.** Since 1668b295, another copy's heartbeat during the check fails the claim. But a merge or a deletion needs no heartbeat, an idle owner writes one in 60 s, and the claim's challenge follows the check.
 
-**Fix.** None yet. The claim could repeat the check after its challenge has gone unanswered.
+**Fix** (f696f909). A `superseded` cluster also writes a challenge before the check, and waits for an answer. An original that runs at that time writes a heartbeat, which fails the claim.
+Repeating the check on the coordinator was not tried, because a long check there leaves challenges unanswered.
 
-**Test.** `tests/known-bugs/claim_misses_concurrent_merge.py`, which is expected to fail.
+**Cost.** Such a claim takes 15 s longer, unless it has `--accept-loss`.
+
+**Test.** `refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check` in `crates/node/tests/lifecycle/ownership/copies.rs` fails without the fix.

@@ -12,3 +12,6 @@ disk. It counts as unhealthy while it lacks committed entries.
 **Cost.** A field in the heartbeat. The full follower uses its reserve meanwhile, as it does beside a node that is down.
 
 **Tests.** `verify_rebooted_follower_beside_one_with_a_full_disk` in `crates/replication/tests/scenarios/memory.rs` fails without it.
+
+**Seen once since.** At 1668b29, on a busy machine, the tester's script failed in one of eleven runs: the rebooted node was ready, but the first appends to 10 of 48 streams were refused.
+The script sends each append once, so the duration is unknown, as is the cause. No test shows this.

@@ -12,6 +12,7 @@ The gateway waits for the release until the request's deadline, and answers 504 
 The tester's script still fails, for 1 of 18,249 trees and under 0.1 s, which fits [another race](ancestor-outlives-concurrent-release.md).
 
 **Cost.** A new saved outcome and a new query between nodes. While the source's group is unavailable, a fork's `DELETE` gets 504 after up to 27 s instead of 204 after 1 s.
+An earlier tester's script for blocked writer timeouts requires that 204 in its setup, and so no longer runs. A copy that expects 504 found the timeout 0.9 s late, within its limit of 6 s.
 
 **Tests.** `free_source_before_acknowledging_deletion_whose_first_reply_was_lost` and `acknowledge_no_deletion_of_a_fork_whose_source_does_not_answer`
 in `crates/gateway` fail without the fix.
