@@ -1320,6 +1320,42 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  /** Returns a chat of another copy of `ai` that has read `chunks`. `getMessages` returns `view.messages`. */
+  async function startChatWithView(chunks, options) {
+    const view = { messages: [] };
+    const stream = backendClient.getStream(crypto.randomUUID());
+    await stream.create({ contentType: "application/json" });
+    const producer = stream.createMessageProducer();
+    for (const chunk of [...chunks, ...buildText("One.")]) await producer.append(chunk);
+    const transport = new TailwaterChatTransport({
+      client: backendClient,
+      fetch: async () => Response.json({ stream: stream.name }),
+      getMessages: () => view.messages,
+    });
+    const chat = createMemoryChat(sdk7, { transport, ...options });
+    const completion = chat.sendMessage({ text: "Hi" });
+    await waitForText(chat, "One.");
+    return { chat, completion, producer, view };
+  }
+
+  const renderOptions = { skip, todo: !skip && "journal/bugs/rendered-messages-are-outdated.md" };
+  await context.test("a resumption keeps an output that is not rendered yet", renderOptions, async () => {
+    const { chat, completion, producer, view } = await startChatWithView([buildCall("a")]);
+    view.messages = structuredClone(chat.messages);
+    await addOutput(chat, "a");
+    const { resumption } = await startResumption(chat);
+    await Promise.all([producer.close(), completion, resumption]);
+    assert.deepEqual(getOutputs(chat), ["a"]);
+  });
+
+  await context.test("a resumption replaces a send that is not rendered yet", renderOptions, async () => {
+    const sendAutomaticallyWhen = context.mock.fn(() => false);
+    const { chat, completion, producer } = await startChatWithView([], { sendAutomaticallyWhen });
+    const { resumption } = await startResumption(chat);
+    await Promise.all([producer.close(), completion, resumption]);
+    assert.equal(sendAutomaticallyWhen.mock.callCount(), 1);
+  });
+
   const newTransportOptions = { todo: "journal/bugs/transport-per-render-repeats-tool.md" };
   await context.test("a chat's next transport repeats no tool call", newTransportOptions, async () => {
     const onToolCall = context.mock.fn();

@@ -433,6 +433,80 @@ fn report_a_stale_read_after_another_tasks_read() {
     });
 }
 
+/// A new producer appends the value of a refused copy that the last read has missed.
+fn append_after_a_missed_copy(is_retried: bool) {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let name = format!("refused-retry-{is_retried}");
+        let stream = open_stream(&proxy.url, &name);
+        create_stream(&stream, "one ").await;
+        let mut producer = create_producer(&stream);
+        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+        assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4);
+        if is_retried {
+            let _retry = proxy.intercept_append(NO_LEADER);
+            producer.retry_append().await.unwrap_err();
+        }
+        late_append.send_to_node();
+        _ = stream.open_producer().await.unwrap().append_bytes("two ").await;
+        assert_eq!(proxy.read_stream(&name).1, "one two ", "the successor repeated the value");
+    });
+}
+
+#[test]
+fn report_a_stale_read_without_a_retry() {
+    append_after_a_missed_copy(false);
+}
+
+/// See journal/bugs/refused-retry-forgets-stale-read.md.
+#[test]
+#[should_panic(expected = "the successor repeated the value")]
+fn report_a_stale_read_after_a_refused_retry() {
+    append_after_a_missed_copy(true);
+}
+
+/// Two tasks read before a refused copy is stored. The first gets `stale_read`, reads again and appends.
+fn append_after_a_repeated_read(has_other_producer: bool) {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, &format!("repeated-read-{has_other_producer}"));
+        create_stream(&stream, "one ").await;
+        let mut producer = create_producer(&stream);
+        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+        stream.get_metadata().await.unwrap();
+        let (read_sender, read_receiver) = tokio::sync::oneshot::channel();
+        let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
+        let other_stream = stream.clone();
+        let other_task = tokio::spawn(async move {
+            other_stream.get_metadata().await.unwrap();
+            read_sender.send(()).unwrap();
+            if start_receiver.await.unwrap() {
+                _ = other_stream.open_producer().await.unwrap().append_bytes("other ").await;
+            }
+        });
+        read_receiver.await.unwrap();
+        late_append.send_to_node();
+        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
+        assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 8);
+        start_sender.send(has_other_producer).unwrap();
+        other_task.await.unwrap();
+        let result = stream.open_producer().await.unwrap().append_bytes("three").await;
+        result.expect("the task's last read included the copy");
+    });
+}
+
+#[test]
+fn append_after_a_read_that_includes_the_copy() {
+    append_after_a_repeated_read(false);
+}
+
+/// See journal/bugs/stale-read-returns-after-later-read.md.
+#[test]
+#[should_panic(expected = "stale_read")]
+fn append_after_a_read_and_another_tasks_stale_read() {
+    append_after_a_repeated_read(true);
+}
+
 fn retry_after_another_producer(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
