@@ -185,6 +185,8 @@ impl AppendSender {
 struct SettlementGuard<'a> {
     producer: &'a mut Producer,
     has_succeeded: bool,
+    /// The refused append that this call retries.
+    withdrawn_append: Option<Arc<RefusedAppend>>,
 }
 
 impl Drop for SettlementGuard<'_> {
@@ -195,6 +197,9 @@ impl Drop for SettlementGuard<'_> {
         let settlement = if self.has_succeeded { None } else { self.producer.build_settlement() };
         if !self.has_succeeded && settlement.is_none() {
             self.producer.register_refused_append();
+            if let (Some(append), Some(withdrawn)) = (&self.producer.refused_append, &self.withdrawn_append) {
+                append.inherit_reads(withdrawn);
+            }
         }
         self.producer.replace_settlement(settlement);
     }
@@ -317,8 +322,8 @@ impl Producer {
         &mut self,
         needs_acknowledgement: fn(&VecDeque<PendingAppend>) -> bool,
     ) -> Result<(), ClientError> {
-        self.refused_append.take().inspect(|append| append.withdraw_for_retry());
-        let mut guard = SettlementGuard { producer: self, has_succeeded: false };
+        let withdrawn_append = self.refused_append.take().inspect(|append| append.withdraw_for_retry());
+        let mut guard = SettlementGuard { producer: self, has_succeeded: false, withdrawn_append };
         let producer = &mut *guard.producer;
         while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
             if let Err(error) = producer.acknowledge_oldest().await {

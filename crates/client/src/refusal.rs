@@ -96,6 +96,18 @@ impl RefusedAppend {
         self.remove_unless(&self.is_fence_started);
     }
 
+    /// After a refused retry, the reads that followed the first refusal can still miss its copy.
+    pub fn inherit_reads(&self, withdrawn: &Self) {
+        // After the start of a fence, `withdrawn` has stayed registered.
+        if withdrawn.precedes_read.load(Ordering::SeqCst)
+            && !withdrawn.is_fence_started.load(Ordering::SeqCst)
+        {
+            let caller_ids = withdrawn.stale_readers.lock().caller_ids.clone();
+            self.stale_readers.lock().caller_ids.extend(caller_ids);
+            self.precedes_read.store(true, Ordering::SeqCst);
+        }
+    }
+
     fn may_have_stale_read(&self, caller_id: CallerId) -> bool {
         let readers = self.stale_readers.lock();
         self.precedes_read.load(Ordering::SeqCst)

@@ -458,9 +458,7 @@ fn report_a_stale_read_without_a_retry() {
     append_after_a_missed_copy(false);
 }
 
-/// See journal/bugs/refused-retry-forgets-stale-read.md.
 #[test]
-#[should_panic(expected = "the successor repeated the value")]
 fn report_a_stale_read_after_a_refused_retry() {
     append_after_a_missed_copy(true);
 }
