@@ -13,3 +13,4 @@ Repeating the check on the coordinator was not tried, because a long check there
 **Cost.** Such a claim takes 15 s longer, unless it has `--accept-loss`.
 
 **Test.** `refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check` in `crates/node/tests/lifecycle/ownership/copies.rs` fails without the fix.
+The tester's script showed the bug in two of two runs without the fix, and in none of three with it.
