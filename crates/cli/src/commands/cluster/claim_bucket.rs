@@ -28,10 +28,18 @@ fn has_claim_succeeded(earlier: &ClusterStatus, status: &ClusterStatus) -> bool 
 
 impl ClusterClient {
     pub(super) fn claim_bucket(&self, accepts_loss: bool) -> anyhow::Result<ClusterStatus> {
+        self.claim_bucket_with_timeout(accepts_loss, CLAIM_TIMEOUT)
+    }
+
+    fn claim_bucket_with_timeout(
+        &self,
+        accepts_loss: bool,
+        timeout: Duration,
+    ) -> anyhow::Result<ClusterStatus> {
         let url = format!("{}/claim-bucket", self.base_url);
         let (mut start_time, mut progress, mut coordinator) = (Instant::now(), Progress::start(), None);
         let (mut last_result, mut status_at_claim) = (Ok(()), None);
-        while start_time.elapsed() < CLAIM_TIMEOUT {
+        while start_time.elapsed() < timeout {
             let status = self.get_status()?;
             if status_at_claim.as_ref().is_some_and(|earlier| has_claim_succeeded(earlier, &status)) {
                 return Ok(status);
@@ -40,8 +48,7 @@ impl ClusterClient {
             if status.coordinator.is_some() && get_leadership(&status) != coordinator {
                 let request =
                     self.agent.post(&url).config().timeout_global(Some(BULK_REQUEST_TIMEOUT)).build();
-                let (body, request_time) =
-                    (json!({ "accept_loss": accepts_loss }).to_string(), Instant::now());
+                let body = json!({ "accept_loss": accepts_loss }).to_string();
                 let result = request.content_type("application/json").send(body);
                 let is_retryable = result
                     .as_ref()
@@ -51,8 +58,8 @@ impl ClusterClient {
                     Ok(()) => {
                         coordinator = get_leadership(&status);
                         status_at_claim.get_or_insert(status);
-                        // The claim starts after the listing of the objects.
-                        start_time += request_time.elapsed();
+                        // The challenge starts only now, after any refused attempts and the listing of the objects.
+                        start_time = Instant::now();
                     }
                     Err(error) if !is_retryable => return Err(error),
                     Err(_) => {}
@@ -71,7 +78,43 @@ impl ClusterClient {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
     use super::*;
+
+    #[test]
+    fn wait_for_whole_timeout_after_refused_attempt() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let base_url = format!("http://{}", listener.local_addr().unwrap());
+        let (time_sender, acceptance_times) = mpsc::channel();
+        std::thread::spawn(move || {
+            let status = ClusterStatus { coordinator: Some(1), ..ClusterStatus::default() };
+            let (body, mut has_refused) = (serde_json::to_string(&status).unwrap(), false);
+            for connection in listener.incoming() {
+                let (mut reader, mut head) = (BufReader::new(connection.unwrap()), String::new());
+                while reader.read_line(&mut head).unwrap() > 2 {}
+                let mut status_code = 200;
+                if head.starts_with("POST") {
+                    reader.skip_until(b'}').unwrap();
+                    if std::mem::replace(&mut has_refused, true) {
+                        time_sender.send(Instant::now()).unwrap();
+                    } else {
+                        std::thread::sleep(Duration::from_secs(1));
+                        status_code = 503;
+                    }
+                }
+                write!(reader.get_mut(), "HTTP/1.1 {status_code} \r\nconnection: close\r\n\r\n{body}")
+                    .unwrap();
+            }
+        });
+        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
+        let timeout = Duration::from_secs(8);
+        ClusterClient { agent, base_url }.claim_bucket_with_timeout(false, timeout).unwrap_err();
+        let wait_time = acceptance_times.try_recv().unwrap().elapsed();
+        assert!(wait_time >= timeout, "the command failed {wait_time:?} after its claim was accepted");
+    }
 
     #[test]
     fn require_new_last_claim_after_reelection_of_coordinator() {
