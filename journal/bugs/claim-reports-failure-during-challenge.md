@@ -1,0 +1,13 @@
+# After an outage of the store, `claim-bucket` fails, and its claim then succeeds
+
+**Found by** an independent tester (a model), on real processes. [f696f90](claim-misses-concurrent-merge.md) made it more likely.
+
+**How it showed.** The store answered 503 from 13 to 50 s after the command's start. The command exited with 1 after 75 s, and the cluster was the owner 3 to 5 s later.
+
+**Cause.** Refused attempts counted toward the command's 60 s, which left less time than the coordinator's challenge needs.
+
+**Fix** (53c65b9f). The 60 s start when the coordinator accepts the claim.
+
+**Cost.** The command waits that long again after each change of coordinator.
+
+**Test.** `wait_for_whole_timeout_after_refused_attempt` in `crates/cli/src/commands/cluster/claim_bucket.rs` fails without the fix.
