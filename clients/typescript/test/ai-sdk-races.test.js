@@ -1320,6 +1320,24 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     });
   }
 
+  const ownOutputOptions = { todo: "journal/bugs/ignored-response-leaves-output-unsent.md" };
+  await context.test("an own output for a loaded message is sent", ownOutputOptions, async () => {
+    const { chat, completion, routes, readGate, startCheck } = await startChatWithIgnoredResponse(
+      { sendAutomaticallyWhen },
+      [429],
+    );
+    await Promise.all([routes.streams[1].close(), completion]);
+    const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
+    const { resumption } = await startCheck();
+    const parts = [{ type: "tool-lookUp", toolCallId: "a", state: "input-available", input: {} }];
+    const question = { id: "question", role: "user", parts: [{ type: "text", text: "b" }] };
+    chat.messages = [...chat.messages, question, { id: "answer", role: "assistant", parts }];
+    await addOutput(chat, "a");
+    readGate.resolve();
+    await resumption;
+    assert.equal(sendMock.callCount(), 1);
+  });
+
   /** Returns a chat of another copy of `ai` that has read `chunks`. `getMessages` returns `view.messages`. */
   async function startChatWithView(chunks, options) {
     const view = { messages: [] };
