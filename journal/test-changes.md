@@ -771,3 +771,8 @@ No checker, seed or CI step changed. The verdicts come from reading.
 | 977a315: a Python task gets `previous_value_refused` instead of the other task's `TypeError` | As strict: the content comparisons are the same |
 | 4fec61e, 5869b5e, 61cfe45, dafd222, caa70bb, 7faef51, fa0392a, e700950, 6c754ca: expected failures must now pass | Stricter, with the same workloads |
 | 30a9ec1: wire version 7 in the test of handshakes. 3597807: the launcher's hot budget. The faulty store's two faults of listings | As strict: the assertions and defaults are the same |
+
+## From e1d6e9d to 63e1c85
+
+An independent tester (a model) read these changes to existing tests, and found none weaker. Python's `test_renew_repeatedly_with_explicit_identity` now leaves its `with` block
+by `FencedError`. It no longer covers a clean exit, but keeps its checks of the renewals and the content.

@@ -14,3 +14,6 @@ Repeating the check on the coordinator was not tried, because a long check there
 
 **Test.** `refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check` in `crates/node/tests/lifecycle/ownership/copies.rs` fails without the fix.
 The tester's script showed the bug in two of two runs without the fix, and in none of three with it.
+
+**Still open.** Another independent tester (a model) ran the command as soon as the copy answered. In two of two runs, it exited with 0, and 11 or 12 objects were missing.
+By the code, the ownership is not yet known then, so the first challenge is skipped. Challenging in that state too has not been tried, and no test shows this case.

@@ -11,3 +11,9 @@
 **Cost.** The command waits that long again after each change of coordinator.
 
 **Test.** `wait_for_whole_timeout_after_refused_attempt` in `crates/cli/src/commands/cluster/claim_bucket.rs` fails without the fix.
+The tester's script passed in both reruns.
+
+**Still open**, found by the same tester. Neither has a test, and no fix has been tried.
+
+- An outage of 60 s that starts after the acceptance still gives exit status 1, and the cluster is the owner 13 s later. A started claim has no deadline within its term.
+- With an election every 35 s beside a running original, the command still ran after 140 s. This is a regression of the fix, which stays because it removes a wrong answer.
