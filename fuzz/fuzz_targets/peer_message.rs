@@ -9,7 +9,7 @@ mod cluster;
 use std::time::Duration;
 
 use tailwater_fuzz::Input;
-use tailwater_node::Dispatcher;
+use tailwater_node::MessageDispatcher;
 use tailwater_types::*;
 use tokio::time::{sleep, timeout};
 
@@ -42,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 let request: Bytes = input.take_value().unwrap_or_default();
                 timeout(Duration::from_millis(1), node.handle_control_request(&request)).await.ok();
             } else if let Some(message) = input.take_value::<Message>() {
-                let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
+                let mut dispatcher = MessageDispatcher::new(node.get_mailboxes().clone(), 0);
                 dispatcher.dispatch_message(NodeId(2 + u32::from(step % 2)), message, 0);
                 dispatcher.flush_batches();
                 sleep(Duration::from_millis(u64::from(step / 64))).await;

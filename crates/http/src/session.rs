@@ -124,9 +124,9 @@ impl ServerSession {
 
     /// Loads the state of the request `key`, if there is one, into the CPU cache.
     #[inline]
-    pub fn warm_up_request(&self, key: RequestKey) {
+    pub fn prefetch_request(&self, key: RequestKey) {
         if let Version::Http2(session) = &self.0 {
-            session.warm_up_request(key);
+            session.prefetch_request(key);
         }
     }
 

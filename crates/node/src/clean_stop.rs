@@ -96,7 +96,7 @@ impl StopClaim {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum ClaimError {
+enum CleanStopClaimError {
     #[error("{0}")]
     Unavailable(String),
     #[error("the object store does not enforce create-only PUTs")]
@@ -323,7 +323,9 @@ impl StopClaims {
         if let Err(cause) = result {
             tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
             return Ok(match cause {
-                ClaimError::Taken(_, content) if own_tokens.iter().all(|token| content != *token) => {
+                CleanStopClaimError::Taken(_, content)
+                    if own_tokens.iter().all(|token| content != *token) =>
+                {
                     let (disk, path) =
                         (self.node.environment.disk.clone(), format_attempt_path(&name, &content));
                     let read_attempt = move || disk.read_file(&path);
@@ -339,13 +341,13 @@ impl StopClaims {
         Ok(StopClaim::Won(position))
     }
 
-    fn build_timeout_error(&self, duration: Duration) -> ClaimError {
+    fn build_timeout_error(&self, duration: Duration) -> CleanStopClaimError {
         let describe_timeout = || format!("the object store did not answer in {duration:?}");
-        ClaimError::Unavailable(self.last_error.lock().take().unwrap_or_else(describe_timeout))
+        CleanStopClaimError::Unavailable(self.last_error.lock().take().unwrap_or_else(describe_timeout))
     }
 
     /// Returns after the first multiple of [`CLAIM_TIMEOUT`] at which the node can rejoin instead.
-    async fn wait_for_claim_timeout(&self) -> ClaimError {
+    async fn wait_for_claim_timeout(&self) -> CleanStopClaimError {
         loop {
             sleep(CLAIM_TIMEOUT).await;
             let cause = self.build_timeout_error(CLAIM_TIMEOUT);
@@ -363,7 +365,7 @@ impl StopClaims {
         history: &RunHistory,
         stopped_run_id: RunId,
         Predecessors { generations, positions }: &Predecessors,
-    ) -> Result<(), ClaimError> {
+    ) -> Result<(), CleanStopClaimError> {
         let (node_id, request_timeout) = (self.node.config.node_id, get_transfer_timeout(0));
         let find_successor = || async move {
             for record in self.position_records.list_published_positions(node_id, request_timeout).await? {
@@ -384,7 +386,7 @@ impl StopClaims {
         let save_error =
             |error: &String| *self.last_error.lock() = Some(format!("cannot check `positions/`: {error}"));
         match retry_request(|| find_successor().inspect_err(save_error)).await {
-            true => Err(ClaimError::Outdated),
+            true => Err(CleanStopClaimError::Outdated),
             false => Ok(()),
         }
     }
@@ -402,7 +404,7 @@ impl StopClaims {
     /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.
     ///
     /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs. Waits until it answers.
-    async fn create_claim(&self, name: &str, token: &str) -> Result<(), ClaimError> {
+    async fn create_claim(&self, name: &str, token: &str) -> Result<(), CleanStopClaimError> {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let (store, path) =
             (&self.node.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
@@ -414,7 +416,9 @@ impl StopClaims {
         loop {
             let put = store.put_opts(&path, token.to_owned().into(), PutMode::Create.into());
             let result = match timeout(request_timeout, put).await {
-                Ok(Ok(_)) if std::mem::replace(&mut is_created, true) => return Err(ClaimError::NotEnforced),
+                Ok(Ok(_)) if std::mem::replace(&mut is_created, true) => {
+                    return Err(CleanStopClaimError::NotEnforced);
+                }
                 Ok(Ok(_)) | Err(_) => continue,
                 Ok(Err(object_store::Error::AlreadyExists { .. })) if name == PROBE_NAME => return Ok(()),
                 Ok(Err(object_store::Error::AlreadyExists { .. })) => {
@@ -427,7 +431,7 @@ impl StopClaims {
             let cause = match result {
                 Ok(content) if content == token => return Ok(()),
                 Ok(content) if is_other_token(&content, token) => {
-                    return Err(ClaimError::Taken(path, content));
+                    return Err(CleanStopClaimError::Taken(path, content));
                 }
                 Ok(_) => format!("{path} is damaged"),
                 Err(error) => error.to_string(),

@@ -8,7 +8,7 @@ use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_
 use tailwater_types::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{ClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
+use crate::{BucketClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,8 +74,8 @@ impl Node {
 
     /// Asks the coordinator to discard all other copies of the cluster. Succeeds once it has acknowledged that.
     /// The result appears in [`Self::get_bucket_ownership`].
-    pub async fn claim_bucket(&self) -> Result<(), ClaimError> {
-        self.get_running().ok_or(ClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
+    pub async fn claim_bucket(&self) -> Result<(), BucketClaimError> {
+        self.get_running().ok_or(BucketClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
     }
 
     /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket

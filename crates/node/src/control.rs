@@ -138,10 +138,10 @@ pub(crate) enum ControlRequest {
     FindCatalog(ClusterId),
     /// Answered in the same way, for an object.
     FindObject { cluster_id: ClusterId, group: GroupId, object: ObjectDescriptor },
-    /// Answered with an `Option<Incumbent>`.
-    GetIncumbent { cluster_id: ClusterId, node: NodeId, state: crate::duplicates::RunState },
+    /// Answered with an `Option<ActiveRun>`.
+    GetActiveRun { cluster_id: ClusterId, node: NodeId, state: crate::duplicates::RunState },
     /// Answered with an `Option<WalPosition>`: the last one that `node` has sent to the receiver since that admission.
-    GetWitnessedPosition { cluster_id: ClusterId, node: NodeId, admission_version: MapVersion },
+    GetObservedPosition { cluster_id: ClusterId, node: NodeId, admission_version: MapVersion },
     /// Answered with a `Vec<(GroupId, MemberGeneration)>`.
     ListGenerations { cluster_id: ClusterId, node: NodeId },
     /// Answered with the number of trusted replicas or a refusal, if the receiver is serving as that node.

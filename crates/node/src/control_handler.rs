@@ -32,7 +32,7 @@ impl Node {
                 }
                 let sender = &introduction.node;
                 let is_duplicate = running.is_some_and(|running| {
-                    running.shared.incumbents.has_other_incumbent(sender.id, sender.run_id)
+                    running.shared.active_runs.has_other_active_run(sender.id, sender.run_id)
                 });
                 cluster.filter(|_| !is_duplicate).inspect(|cluster| cluster.record_address(&introduction));
                 codec::encode(&local.build_introduction(own_cluster_id))
@@ -104,13 +104,13 @@ impl Node {
             ControlRequest::GetRetention(cluster_id) => {
                 codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))
             }
-            ControlRequest::GetIncumbent { cluster_id, node, state } => {
-                let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
-                codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, state)))
+            ControlRequest::GetActiveRun { cluster_id, node, state } => {
+                let active_runs = find_running(cluster_id).map(|running| &running.shared.active_runs);
+                codec::encode(&active_runs.and_then(|active_runs| active_runs.answer_request(node, state)))
             }
-            ControlRequest::GetWitnessedPosition { cluster_id, node, admission_version } => codec::encode(
+            ControlRequest::GetObservedPosition { cluster_id, node, admission_version } => codec::encode(
                 &find_cluster(cluster_id)
-                    .and_then(|cluster| cluster.find_witnessed_position(node, admission_version)),
+                    .and_then(|cluster| cluster.find_observed_position(node, admission_version)),
             ),
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {

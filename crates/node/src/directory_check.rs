@@ -57,8 +57,8 @@ pub(crate) struct DirectoryCheck {
     is_check_waived: AtomicBool,
     /// Whether only verified replicas with other voters depend on the directory.
     are_dependents_verified: AtomicBool,
-    /// Whether a witness has known a position that the directory lacks. Its run has voted in this cluster.
-    is_refuted_by_witness: AtomicBool,
+    /// Whether an observer has known a position that the directory lacks. Its run has voted in this cluster.
+    is_stale_by_observer: AtomicBool,
     /// Whether this run has found evidence of another directory, which also concerns replicas that it creates.
     was_outdated: AtomicBool,
     /// Whether no replica depends on the directory any more, and the next run will know that.
@@ -98,7 +98,7 @@ impl DirectoryCheck {
             was_superseded: AtomicBool::new(false),
             is_check_waived: AtomicBool::new(false),
             are_dependents_verified: AtomicBool::new(false),
-            is_refuted_by_witness: AtomicBool::new(false),
+            is_stale_by_observer: AtomicBool::new(false),
             was_outdated: AtomicBool::new(false),
             is_finished: AtomicBool::new(false),
         }
@@ -142,7 +142,7 @@ impl DirectoryCheck {
         self.is_finished.store(true, Ordering::Relaxed);
     }
 
-    /// Witnesses keep the positions of a replaced directory for about a second after a rejoin. If each replica is lost
+    /// Observers keep the positions of a replaced directory for about a second after a rejoin. If each replica is lost
     /// or has rejoined since `initial`, they must not count against the next run.
     async fn record_obsolete_positions(&self, initial: &ReplicaGenerations) {
         let statuses = self.node.workers.list_group_statuses().await;
@@ -168,7 +168,7 @@ impl DirectoryCheck {
     }
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
-    /// For sole voters and unverified replicas, the first check also asks the node's witnesses.
+    /// For sole voters and unverified replicas, the first check also asks the node's observers.
     async fn run_check(
         &self,
         delay: Duration,
@@ -179,18 +179,18 @@ impl DirectoryCheck {
         }
         if !delay.is_zero() {
             sleep(delay).await;
-        } else if self.check_witnesses_at_start().await {
+        } else if self.check_observers_at_start().await {
             self.run_history.save_outdated(&self.node, Some(initial)).await;
         }
         let Comparison { state, lacked_records: records, has_own_record } = tokio::select! {
             biased;
             comparison = self.find_state() => comparison,
-            never = self.poll_witnesses() => match never {},
+            never = self.poll_observers() => match never {},
         };
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let restriction = match generations.ok().flatten() {
-            // The winner of a lost claim, or the run that a witness has heard, has continued every generation of this directory.
+            // The winner of a lost claim, or the run that an observer has heard, has continued every generation of this directory.
             _ if state == DirectoryState::Outdated && records.is_empty() => {
                 VoteRestriction::UpTo(initial.clone().into())
             }
@@ -207,10 +207,10 @@ impl DirectoryCheck {
     }
 
     /// Collects the evidence against `cluster resume` while the bucket's first answer is outstanding.
-    async fn poll_witnesses(&self) -> Infallible {
+    async fn poll_observers(&self) -> Infallible {
         while self.suspected_replicas.lock().is_none() {
             sleep(POLL_INTERVAL).await;
-            self.check_witnesses().await;
+            self.check_observers().await;
         }
         std::future::pending().await
     }
@@ -237,9 +237,9 @@ impl DirectoryCheck {
         self.suspected_replicas.lock().clone()
     }
 
-    /// Returns once this run may replace the position that its witnesses know: the directory is current, no replica
-    /// depends on that, or the bucket is silent and the witnesses have no evidence to lose.
-    pub(crate) async fn wait_until_unrefuted(&self) {
+    /// Returns once this run may replace the position that its observers know: the directory is current, no replica
+    /// depends on that, or the bucket is silent and the observers have no evidence to lose.
+    pub(crate) async fn wait_until_not_stale(&self) {
         loop {
             let state = self.progress.lock().0;
             match state {
@@ -271,18 +271,18 @@ impl DirectoryCheck {
         self.run_history.is_outdated()
     }
 
-    /// Returns whether a witness has shown that a later directory has voted in this cluster.
-    pub(crate) fn is_refuted_by_witness(&self) -> bool {
-        self.is_refuted_by_witness.load(Ordering::Relaxed)
+    /// Returns whether an observer has shown that a later directory has voted in this cluster.
+    pub(crate) fn is_stale_by_observer(&self) -> bool {
+        self.is_stale_by_observer.load(Ordering::Relaxed)
     }
 
-    /// Returns whether a witness refutes the directory, and a replica still waits for the bucket's first answer.
-    pub(crate) fn is_refuted_without_bucket(&self) -> bool {
-        self.is_refuted_by_witness() && self.suspected_replicas.lock().is_none()
+    /// Returns whether an observer reports the directory as stale, and a replica still waits for the bucket's first answer.
+    pub(crate) fn is_stale_without_bucket(&self) -> bool {
+        self.is_stale_by_observer() && self.suspected_replicas.lock().is_none()
     }
 
     fn is_waived(&self) -> bool {
-        self.is_check_waived.load(Ordering::Relaxed) && !self.is_refuted_by_witness()
+        self.is_check_waived.load(Ordering::Relaxed) && !self.is_stale_by_observer()
     }
 
     /// Returns whether a heartbeat has superseded the cluster in this run, and it serves now because of a claim.
@@ -303,7 +303,7 @@ impl DirectoryCheck {
             retry_request(|| self.position_records.list_published_positions(node, get_transfer_timeout(0)))
                 .await;
         // These runs preceded all replicas of the directory, which has published nothing yet. The end of a run is
-        // later than its witnessed position. With several replicas, the published generations show that order.
+        // later than its observed position. With several replicas, the published generations show that order.
         if !self.cluster.has_other_replicas() {
             let obsolete = &self.run_history.obsolete_positions;
             records
@@ -316,11 +316,11 @@ impl DirectoryCheck {
         // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
         let has_unpublished_successor = self.is_outdated()
             && records.is_empty()
-            && (!self.ownership.has_discarded_copies() || self.check_witnesses().await);
+            && (!self.ownership.has_discarded_copies() || self.check_observers().await);
         if let Some(heartbeat) = self.ownership.get_uncontested_heartbeat().filter(|_| !records.is_empty())
-            && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
+            && let Ok((heartbeat_chain, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
-            records.retain(|record| lineage.history.contains_branch(record.branch_id));
+            records.retain(|record| heartbeat_chain.history.contains_branch(record.branch_id));
         }
         let is_current = records.is_empty() && !has_unpublished_successor;
         self.was_outdated.fetch_or(!is_current, Ordering::Relaxed);
@@ -328,36 +328,36 @@ impl DirectoryCheck {
         Comparison { state, lacked_records: records, has_own_record }
     }
 
-    /// Like [`Self::check_witnesses`] for sole voters. Other unverified replicas ignore the positions since which
+    /// Like [`Self::check_observers`] for sole voters. Other unverified replicas ignore the positions since which
     /// they have rejoined.
-    async fn check_witnesses_at_start(&self) -> bool {
+    async fn check_observers_at_start(&self) -> bool {
         let has_suspended_voter = self.progress.lock().1;
         if has_suspended_voter {
-            return self.check_witnesses().await;
+            return self.check_observers().await;
         }
         if self.is_outdated() || self.are_dependents_verified.load(Ordering::Relaxed) {
             return false;
         }
         let positions = self.cluster.collect_lacked_positions(&self.run_history).await;
-        let is_refuted =
+        let is_stale =
             positions.iter().any(|position| !self.run_history.obsolete_positions.contains(position));
-        self.is_refuted_by_witness.fetch_or(is_refuted, Ordering::Relaxed);
-        is_refuted
+        self.is_stale_by_observer.fetch_or(is_stale, Ordering::Relaxed);
+        is_stale
     }
 
-    /// Returns a position of another directory of this node, if a witness knows one.
-    pub(crate) async fn find_witnessed_position(&self) -> Option<WalPosition> {
+    /// Returns a position of another directory of this node, if an observer knows one.
+    pub(crate) async fn find_observed_position(&self) -> Option<WalPosition> {
         self.cluster.find_lacked_position(&self.run_history).await
     }
 
-    /// Updates and returns [`Self::is_refuted_by_witness`].
-    async fn check_witnesses(&self) -> bool {
-        if !self.is_refuted_by_witness()
+    /// Updates and returns [`Self::is_stale_by_observer`].
+    async fn check_observers(&self) -> bool {
+        if !self.is_stale_by_observer()
             && self.cluster.find_lacked_position(&self.run_history).await.is_some()
         {
-            self.is_refuted_by_witness.store(true, Ordering::Relaxed);
+            self.is_stale_by_observer.store(true, Ordering::Relaxed);
         }
-        self.is_refuted_by_witness()
+        self.is_stale_by_observer()
     }
 
     /// Returns whether there is evidence that the directory is outdated. Waits until the bucket answers.
@@ -397,7 +397,7 @@ impl DirectoryCheck {
         let id = self.node.config.node_id;
         let has_no_position = self.get_suspected_replicas().is_some_and(|known| known.branch_ids.is_empty());
         match *self.progress.lock() {
-            (DirectoryState::Outdated, _) if has_no_position && !self.is_refuted_by_witness() => {
+            (DirectoryState::Outdated, _) if has_no_position && !self.is_stale_by_observer() => {
                 Some(format!(
                     "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
                  its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \
@@ -408,7 +408,7 @@ impl DirectoryCheck {
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."
             )),
-            (DirectoryState::Unknown, _) if self.is_refuted_by_witness() => Some(format!(
+            (DirectoryState::Unknown, _) if self.is_stale_by_observer() => Some(format!(
                 "A peer has heard node {id} on a later data directory, so `tailwater cluster resume` is refused. Start \
                  it on its latest data, or wait for the object store."
             )),

@@ -20,7 +20,7 @@ struct Batch {
 }
 
 /// Sorts one sender's messages by destination worker. Each batch costs one lock and one wake-up.
-pub struct Dispatcher {
+pub struct MessageDispatcher {
     mailboxes: Mailboxes,
     /// The worker on whose thread this dispatcher runs.
     own_worker: WorkerIndex,
@@ -28,7 +28,7 @@ pub struct Dispatcher {
     pending_workers: WorkerSet,
 }
 
-impl Dispatcher {
+impl MessageDispatcher {
     /// Creates a dispatcher for messages that arrive at `own_worker`.
     pub fn new(mailboxes: Mailboxes, own_worker: WorkerIndex) -> Self {
         let batches = (0..mailboxes.get_worker_count()).map(|_| Batch::default()).collect();
@@ -155,7 +155,7 @@ mod tests {
     fn count_decoded_size_of_small_messages_and_release_memory_of_their_burst() {
         const MESSAGE_COUNT: usize = 100_000;
         let (mailboxes, mut events) = (Mailboxes::new(1), Vec::new());
-        let mut dispatcher = Dispatcher::new(mailboxes.clone(), 0);
+        let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), 0);
         // The first batch is swapped with the queue, and the second is appended to it.
         for _ in 0..2 {
             (0..MESSAGE_COUNT)

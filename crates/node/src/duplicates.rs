@@ -1,10 +1,10 @@
 //! Keeps a second process with a node's ID from serving beside the first.
 //!
 //! Generations already keep such processes from losing data, but they would supersede each other endlessly.
-//! So each node tracks the *incumbent* run of each peer: the one whose heartbeats it has received without a
-//! gap. A starting process is refused if a peer keeps hearing another incumbent. If a partition has hidden the
-//! two processes from each other, both later ask the same peer, and the one that is not its incumbent is refused.
-//! An incumbent that receives no heartbeats yields to any other run, because the peers send to that one.
+//! So each node tracks the *active run* of each peer: the one whose heartbeats it has received without a
+//! gap. A starting process is refused if a peer keeps hearing another active run. If a partition has hidden the
+//! two processes from each other, both later ask the same peer, and the one that is not its active run is refused.
+//! An active run that receives no heartbeats yields to any other run, because the peers send to that one.
 //! A refused data directory stays refused, or a supervisor would start it when the other process restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,28 +24,28 @@ use crate::local_node::LocalNode;
 
 /// The file that keeps a refused data directory from starting, until an operator removes it.
 pub const DUPLICATE_PATH: &str = "DUPLICATE";
-/// A run stops being the incumbent after this long without a heartbeat.
-const INCUMBENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A starting process replaces an incumbent that has been silent for this long, as after a power loss.
+/// A run stops being the active run after this long without a heartbeat.
+const ACTIVE_RUN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A starting process replaces an active run that has been silent for this long, as after a power loss.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const ASKED_PEER_COUNT: usize = 3;
 /// The longest delay that an unreachable peer adds to a start.
 const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A starting process is refused once another has been the incumbent for this long.
+/// A starting process is refused once another has been the active run for this long.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// The same for the last run on this machine, whose heartbeats the kernel can still deliver after its exit.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(120);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A serving process exits after this many consecutive checks have found the same other incumbent.
+/// A serving process exits after this many consecutive checks have found the same other active run.
 const MAX_CONFLICT_COUNT: u32 = 3;
 
 // The run before a restart is never found in two checks.
-const _: () = assert!(INCUMBENT_TIMEOUT.as_millis() < CHECK_INTERVAL.as_millis());
+const _: () = assert!(ACTIVE_RUN_TIMEOUT.as_millis() < CHECK_INTERVAL.as_millis());
 
-/// A node's answer to [`ControlRequest::GetIncumbent`].
+/// A node's answer to [`ControlRequest::GetActiveRun`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Incumbent {
+pub(crate) struct ActiveRun {
     run_id: RunId,
     /// False from a link reset until the next heartbeat, so that a
     /// restart does not wait for its dead predecessor.
@@ -54,7 +54,7 @@ pub(crate) struct Incumbent {
     is_yielding: bool,
 }
 
-/// The sender of [`ControlRequest::GetIncumbent`].
+/// The sender of [`ControlRequest::GetActiveRun`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RunState {
     run_id: RunId,
@@ -62,54 +62,54 @@ pub(crate) struct RunState {
     receives_heartbeats: bool,
 }
 
-/// The incumbent of each peer, and when its last heartbeat arrived.
+/// The active run of each peer, and when its last heartbeat arrived.
 #[derive(Default)]
-pub(crate) struct Incumbents(Mutex<BTreeMap<NodeId, (Incumbent, Instant)>>);
+pub(crate) struct ActiveRuns(Mutex<BTreeMap<NodeId, (ActiveRun, Instant)>>);
 
-impl Incumbents {
+impl ActiveRuns {
     pub fn record_heartbeat(&self, node: NodeId, run_id: RunId) {
-        let incumbent = self.find_incumbent(node);
-        if incumbent.is_none_or(|incumbent| incumbent.run_id == run_id || incumbent.is_yielding) {
+        let active_run = self.find_active_run(node);
+        if active_run.is_none_or(|active_run| active_run.run_id == run_id || active_run.is_yielding) {
             let is_yielding =
-                incumbent.is_some_and(|incumbent| incumbent.run_id == run_id && incumbent.is_yielding);
+                active_run.is_some_and(|active_run| active_run.run_id == run_id && active_run.is_yielding);
             self.0
                 .lock()
-                .insert(node, (Incumbent { run_id, is_connected: true, is_yielding }, Instant::now()));
+                .insert(node, (ActiveRun { run_id, is_connected: true, is_yielding }, Instant::now()));
         }
     }
 
     pub fn record_link_reset(&self, node: NodeId) {
-        self.0.lock().entry(node).and_modify(|(incumbent, _)| incumbent.is_connected = false);
+        self.0.lock().entry(node).and_modify(|(active_run, _)| active_run.is_connected = false);
     }
 
-    /// Answers a process of `node`. One that `is_starting` does not wait for a silent incumbent, so that ends here.
-    pub fn answer_request(&self, node: NodeId, state: RunState) -> Option<Incumbent> {
-        if let Some((incumbent, _)) =
-            self.0.lock().get_mut(&node).filter(|(incumbent, _)| incumbent.run_id == state.run_id)
+    /// Answers a process of `node`. One that `is_starting` does not wait for a silent active run, so that ends here.
+    pub fn answer_request(&self, node: NodeId, state: RunState) -> Option<ActiveRun> {
+        if let Some((active_run, _)) =
+            self.0.lock().get_mut(&node).filter(|(active_run, _)| active_run.run_id == state.run_id)
         {
-            incumbent.is_yielding = !state.receives_heartbeats;
+            active_run.is_yielding = !state.receives_heartbeats;
         }
         if state.is_starting {
             self.0
                 .lock()
                 .retain(|id, (_, received_at)| *id != node || received_at.elapsed() < TAKEOVER_TIMEOUT);
         }
-        self.find_incumbent(node)
+        self.find_active_run(node)
     }
 
     /// Returns whether the heartbeats of `node` come from another run than `run_id`. A link reset does not end that,
     /// because the connections of two processes replace each other.
-    pub fn has_other_incumbent(&self, node: NodeId, run_id: RunId) -> bool {
-        self.find_incumbent(node).is_some_and(|incumbent| incumbent.run_id != run_id)
+    pub fn has_other_active_run(&self, node: NodeId, run_id: RunId) -> bool {
+        self.find_active_run(node).is_some_and(|active_run| active_run.run_id != run_id)
     }
 
     fn has_recent_heartbeat(&self) -> bool {
-        self.0.lock().values().any(|(_, received_at)| received_at.elapsed() < INCUMBENT_TIMEOUT)
+        self.0.lock().values().any(|(_, received_at)| received_at.elapsed() < ACTIVE_RUN_TIMEOUT)
     }
 
-    fn find_incumbent(&self, node: NodeId) -> Option<Incumbent> {
-        let (incumbent, received_at) = *self.0.lock().get(&node)?;
-        (received_at.elapsed() < INCUMBENT_TIMEOUT).then_some(incumbent)
+    fn find_active_run(&self, node: NodeId) -> Option<ActiveRun> {
+        let (active_run, received_at) = *self.0.lock().get(&node)?;
+        (received_at.elapsed() < ACTIVE_RUN_TIMEOUT).then_some(active_run)
     }
 }
 
@@ -142,12 +142,13 @@ impl DuplicateDetector {
             let addresses = self.list_asked_peers();
             let calls = addresses
                 .iter()
-                .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_incumbent(address, None)));
-            let incumbents = join_all(calls).await.into_iter().flatten().flatten();
-            // An incumbent that has outlasted the timeout is running, so its link reset does not end the wait.
+                .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_active_run(address, None)));
+            let active_runs = join_all(calls).await.into_iter().flatten().flatten();
+            // An active run that has outlasted the timeout is running, so its link reset does not end the wait.
             let is_running =
-                |incumbent: &Incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT;
-            let run_ids: Vec<_> = incumbents.filter(is_running).map(|incumbent| incumbent.run_id).collect();
+                |active_run: &ActiveRun| active_run.is_connected || start_time.elapsed() > ACTIVE_RUN_TIMEOUT;
+            let run_ids: Vec<_> =
+                active_runs.filter(is_running).map(|active_run| active_run.run_id).collect();
             if run_ids.is_empty() {
                 return Ok(());
             }
@@ -185,13 +186,13 @@ impl DuplicateDetector {
         Err(NodeError::DuplicateId(self.node.config.node_id))
     }
 
-    /// Fails once the first peer that knows an incumbent keeps naming another process.
-    pub(crate) async fn watch_for_duplicate(&self, incumbents: &Incumbents) -> Result<(), NodeError> {
+    /// Fails once the first peer that knows an active run keeps naming another process.
+    pub(crate) async fn watch_for_duplicate(&self, active_runs: &ActiveRuns) -> Result<(), NodeError> {
         let (mut other_run_id, mut conflict_count) = (None, 0);
         while conflict_count < MAX_CONFLICT_COUNT {
             sleep(CHECK_INTERVAL).await;
             let run_id = self
-                .find_incumbent_run(incumbents)
+                .find_active_run_id(active_runs)
                 .await
                 .filter(|run_id| *run_id != self.node.environment.run_id);
             if std::mem::replace(&mut other_run_id, run_id) != run_id {
@@ -202,29 +203,29 @@ impl DuplicateDetector {
         self.refuse_data_directory().await
     }
 
-    async fn find_incumbent_run(&self, incumbents: &Incumbents) -> Option<RunId> {
+    async fn find_active_run_id(&self, active_runs: &ActiveRuns) -> Option<RunId> {
         for address in self.list_asked_peers() {
-            if let Some(incumbent) = self.request_incumbent(&address, Some(incumbents)).await {
-                return Some(incumbent.run_id);
+            if let Some(active_run) = self.request_active_run(&address, Some(active_runs)).await {
+                return Some(active_run.run_id);
             }
         }
         None
     }
 
-    /// A starting process has no `incumbents`.
-    async fn request_incumbent(&self, address: &str, incumbents: Option<&Incumbents>) -> Option<Incumbent> {
+    /// A starting process has no `active_runs`.
+    async fn request_active_run(&self, address: &str, active_runs: Option<&ActiveRuns>) -> Option<ActiveRun> {
         let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.node.config.node_id);
         let state = RunState {
             run_id: self.node.environment.run_id,
-            is_starting: incumbents.is_none(),
+            is_starting: active_runs.is_none(),
             // Without replication peers, both processes would yield.
-            receives_heartbeats: incumbents.is_some_and(Incumbents::has_recent_heartbeat)
+            receives_heartbeats: active_runs.is_some_and(ActiveRuns::has_recent_heartbeat)
                 || self.cluster.collect_replication_peers().is_empty(),
         };
-        self.node.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, state }).await.ok()?
+        self.node.call_node(address, &ControlRequest::GetActiveRun { cluster_id, node, state }).await.ok()?
     }
 
     fn list_asked_peers(&self) -> Vec<String> {
-        self.cluster.list_witness_addresses().into_iter().take(ASKED_PEER_COUNT).collect()
+        self.cluster.list_observer_addresses().into_iter().take(ASKED_PEER_COUNT).collect()
     }
 }

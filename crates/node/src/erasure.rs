@@ -1,6 +1,6 @@
 //! Removes old copies of stream bytes from the WAL and the row store.
 //!
-//! Both keep superseded bytes until their space is reused, which on a quiet node is never. Hot files
+//! Both keep superseded bytes until their space is reused, which on an idle node is never. Hot files
 //! need no such step: they are rewritten or deleted soon after their fragments are trimmed.
 
 use std::time::Duration;

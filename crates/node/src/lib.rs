@@ -5,7 +5,7 @@
 //! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
 //! 2. awaits [`Node::wait_for_cluster`] and [`JoinedNode::run_startup_checks`], then calls [`Node::recover`];
 //! 3. awaits [`RunningNode::fence_outdated_replicas`], runs each [`Worker`] and [`Service`], drives the
-//!    [`WalCommitter`], and passes messages from other nodes to a [`Dispatcher`];
+//!    [`WalCommitter`], and passes messages from other nodes to a [`MessageDispatcher`];
 //! 4. stops all of them as soon as one returns an error, or after [`Node::record_clean_stop`].
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -58,16 +58,16 @@ pub use clean_stop::StopClaim;
 pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
-pub use dispatch::Dispatcher;
+pub use dispatch::MessageDispatcher;
 pub use duplicates::DUPLICATE_PATH;
 pub use error::NodeError;
-pub use forced_recovery::{GroupRecovery, RECOVERY_CHALLENGE_DURATION, RecoveryError, RecoveryPlan};
+pub use forced_recovery::{GroupRecovery, RECOVERY_OWNERSHIP_PROBE_DURATION, RecoveryError, RecoveryPlan};
 pub use health::Impairment;
 pub use identity::read_replica_count;
 pub use joined::JoinedNode;
 pub use latency_stats::LatencyStats;
 pub use mailbox::{Event, Mailboxes};
-pub use manifest_check::ClaimError;
+pub use manifest_check::BucketClaimError;
 pub use node::Node;
 pub use recovery::NodeParts;
 pub use relay::decode_relayed_message;

@@ -38,7 +38,7 @@ pub(crate) async fn run_maintenance(
         running.forced_recovery.watch_recovery_record().map(Ok),
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
         running.retention.adopt_configured_retention().map(Ok),
-        joined.duplicate_detector.watch_for_duplicate(&running.shared.incumbents),
+        joined.duplicate_detector.watch_for_duplicate(&running.shared.active_runs),
         // A publication deletes the positions that the check looks for.
         (running.directory_check.check_directory())
             .then(|()| running.position_publisher.publish_wal_positions())

@@ -19,7 +19,7 @@ const MAX_CONCURRENT_GROUPS: usize = 32;
 
 /// Why the bucket was not claimed. Nothing was changed.
 #[derive(Debug, thiserror::Error)]
-pub enum ClaimError {
+pub enum BucketClaimError {
     /// The claim would leave bytes unreadable.
     #[error(
         "nothing was changed: {group_count} groups refer to objects that the bucket lacks, such as {path}. If \
@@ -135,20 +135,20 @@ impl ManifestCheck<'_> {
 
 impl Node {
     /// Like [`Self::claim_bucket`], but only if the bucket has every object to which the groups refer.
-    pub async fn claim_intact_bucket(&self) -> Result<(), ClaimError> {
-        let running = self.get_running().ok_or(ClaimError::NoCoordinator)?;
+    pub async fn claim_intact_bucket(&self) -> Result<(), BucketClaimError> {
+        let running = self.get_running().ok_or(BucketClaimError::NoCoordinator)?;
         let (cluster_id, map) = (running.cluster.descriptor.cluster_id, running.cluster.get_map());
         let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
         let check = ManifestCheck { node: &running.node, cluster_id, tiering: &running.shared.tiering };
         // Another copy that runs during the check can merge the objects of a group that has passed it.
         let earlier_heartbeats = running.ownership_service.list_heartbeats().await?;
-        // A merge writes no heartbeat, and the owner may stop before the coordinator challenges it.
+        // A merge writes no heartbeat, and the owner may stop before the coordinator probes it.
         if self.get_bucket_ownership() == Some(Ownership::Superseded) {
-            running.ownership_service.challenge_owner(&earlier_heartbeats).await?;
+            running.ownership_service.probe_owner(&earlier_heartbeats).await?;
         }
-        let paths = check.find_missing_objects(groups).await.map_err(ClaimError::Unchecked)?;
+        let paths = check.find_missing_objects(groups).await.map_err(BucketClaimError::Unchecked)?;
         if let Some(path) = paths.values().next() {
-            return Err(ClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });
+            return Err(BucketClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });
         }
         running.ownership_service.claim_bucket(Some(earlier_heartbeats)).await
     }

@@ -33,7 +33,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_
 /// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
 /// After such a discovery, it has the generations with which that run started.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
-/// The positions that witnesses knew, and the directory lacked, when none of its replicas was as old as them any more.
+/// The positions that observers knew, and the directory lacked, when none of its replicas was as old as them any more.
 const OBSOLETE_POSITIONS_PATH: &str = "obsolete-positions";
 const OBSOLETE_POSITIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWOP", ..FORMAT };
 const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
@@ -322,7 +322,7 @@ impl PositionRecords {
     /// Also replaces the positions of each removed node with one of [`REMOVAL_RUN_ID`].
     /// Returns [`Self::has_pending_rejoin`].
     ///
-    /// Unless `is_owner`, the cluster may be a drill. So the positions of other branches stay, which refute the
+    /// Unless `is_owner`, the cluster may be a drill. So the positions of other branches stay, which invalidate the
     /// original's outdated directories, and `history` adopts them.
     async fn publish_position(
         &self,

@@ -34,7 +34,7 @@ pub(crate) struct Shared {
     /// Bounded by one snapshot fetch for each group.
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
     pub cluster_messages: Sender<(NodeId, Bytes)>,
-    pub incumbents: crate::duplicates::Incumbents,
+    pub active_runs: crate::duplicates::ActiveRuns,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
     pub is_cut_off_from_store: AtomicBool,
@@ -80,7 +80,7 @@ impl Shared {
             tiering: create_tiering_context(node, descriptor, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
-            incumbents: Default::default(),
+            active_runs: Default::default(),
             disk_health: Default::default(),
             is_cut_off_from_store: AtomicBool::new(false),
             cluster_messages,

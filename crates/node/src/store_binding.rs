@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_storage::FileFormat;
-use tailwater_tiering::{Heartbeat, find_catalog, find_last_heartbeat};
+use tailwater_tiering::{OwnerHeartbeat, find_catalog, find_last_heartbeat};
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ pub(crate) struct StoreBinding {
     cluster: Arc<ClusterView>,
     is_catalog_verified: AtomicBool,
     /// The content of [`HEARTBEAT_PATH`].
-    saved_heartbeat: Mutex<Option<Heartbeat>>,
+    saved_heartbeat: Mutex<Option<OwnerHeartbeat>>,
 }
 
 impl StoreBinding {
@@ -102,12 +102,12 @@ impl StoreBinding {
 
     /// Returns the last heartbeat that a coordinator has announced to this data directory. The bucket has it or a
     /// later one, unless it is rolled back.
-    pub(crate) fn get_saved_heartbeat(&self) -> Option<Heartbeat> {
+    pub(crate) fn get_saved_heartbeat(&self) -> Option<OwnerHeartbeat> {
         *self.saved_heartbeat.lock()
     }
 
     /// Records that the cluster's bucket has `heartbeat`.
-    pub(crate) async fn save_heartbeat(&self, heartbeat: Heartbeat) {
+    pub(crate) async fn save_heartbeat(&self, heartbeat: OwnerHeartbeat) {
         *self.saved_heartbeat.lock() = Some(heartbeat);
         let (disk, content) = (self.node.environment.disk.clone(), HEARTBEAT_FORMAT.encode(&heartbeat));
         let save_file = move || disk.replace_file(HEARTBEAT_PATH, &content);
@@ -117,7 +117,7 @@ impl StoreBinding {
     }
 
     /// Waits until the store has `heartbeat` or a later one.
-    async fn wait_for_heartbeat(&self, url: &str, heartbeat: Heartbeat) {
+    async fn wait_for_heartbeat(&self, url: &str, heartbeat: OwnerHeartbeat) {
         let (store, cluster_id) = (&self.node.environment.object_store, self.cluster.descriptor.cluster_id);
         loop {
             match find_last_heartbeat(store.clone(), cluster_id).await {

@@ -15,7 +15,7 @@ use tailwater_placement::GroupPlacement;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
-use tailwater_streams::WARM_UP_BATCH_LENGTH;
+use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
@@ -29,7 +29,7 @@ use crate::relay::RelayingSender;
 use crate::service::Shared;
 use crate::tiering_host::Proposals;
 use crate::wal::WorkerWal;
-use crate::{Dispatcher, Event, JoinedNode, RunningNode};
+use crate::{Event, JoinedNode, MessageDispatcher, RunningNode};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
 
@@ -127,7 +127,7 @@ impl WorkerParts {
 /// Sends messages for this node to its workers, and all others to the transport.
 struct WorkerOutbox<S> {
     node_id: NodeId,
-    local: Dispatcher,
+    local: MessageDispatcher,
     remote: RelayingSender<S>,
 }
 
@@ -233,7 +233,7 @@ impl Worker {
 
     /// Runs one turn in each poll, and never completes. Other tasks of the thread run between turns.
     pub async fn run(mut self, sender: impl PeerSender) {
-        let local = Dispatcher::new(self.node.workers.mailboxes.clone(), self.index);
+        let local = MessageDispatcher::new(self.node.workers.mailboxes.clone(), self.index);
         let mut outbox = WorkerOutbox {
             node_id: self.node.config.node_id,
             local,
@@ -338,24 +338,24 @@ impl Worker {
     ) {
         let mut events = events.drain(..);
         while !events.as_slice().is_empty() {
-            self.warm_up_events(events.as_slice());
+            self.prefetch_events(events.as_slice());
             events
                 .by_ref()
-                .take(WARM_UP_BATCH_LENGTH)
+                .take(PREFETCH_BATCH_LENGTH)
                 .for_each(|event| self.handle_event(event, now, outbox));
         }
     }
 
     /// Prepares the CPU cache for the first batch of `events`, and starts loading the second batch itself.
-    fn warm_up_events(&self, events: &[Event]) {
-        let (batch, later_events) = events.split_at(events.len().min(WARM_UP_BATCH_LENGTH));
+    fn prefetch_events(&self, events: &[Event]) {
+        let (batch, later_events) = events.split_at(events.len().min(PREFETCH_BATCH_LENGTH));
         let messages = batch.iter().filter_map(|event| match event {
             Event::Message(_, message) => Some(message),
             _ => None,
         });
-        self.context.shard.warm_up_messages(messages.clone());
-        later_events.iter().take(WARM_UP_BATCH_LENGTH).for_each(prefetch_value);
-        self.context.router.warm_up_messages(messages);
+        self.context.shard.prefetch_messages(messages.clone());
+        later_events.iter().take(PREFETCH_BATCH_LENGTH).for_each(prefetch_value);
+        self.context.router.prefetch_messages(messages);
     }
 
     fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut WorkerOutbox<impl PeerSender>) {
@@ -367,7 +367,7 @@ impl Worker {
                 self.context.router.handle_link_reset(node, now);
                 if self.index == SERVICE_WORKER {
                     self.shared.snapshots.handle_link_reset(node);
-                    self.shared.incumbents.record_link_reset(node);
+                    self.shared.active_runs.record_link_reset(node);
                 }
             }
             Event::LinkBacklog { node, is_large_message } => {
@@ -395,7 +395,7 @@ impl Worker {
         let ShardContext { shard, router, .. } = &mut self.context;
         match message {
             Message::Heartbeat(ref heartbeat) if self.index == SERVICE_WORKER => {
-                self.shared.incumbents.record_heartbeat(source, heartbeat.run_id);
+                self.shared.active_runs.record_heartbeat(source, heartbeat.run_id);
                 shard.receive_message(source, message, now);
             }
             Message::Raft { .. }

@@ -14,7 +14,7 @@ use crate::assignment::order_groups;
 use crate::observations::Observations;
 use crate::{ClusterMap, MapChanges, MemberState};
 
-/// The least cost of leading a group, in requests a second. A quiet cluster thus balances counts, and
+/// The least cost of leading a group, in requests a second. An idle cluster thus balances counts, and
 /// ignores differences in load below this.
 const IDLE_GROUP_LOAD: f64 = 4.0;
 /// The margin, as a share of the mean load of a node.

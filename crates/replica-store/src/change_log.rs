@@ -54,7 +54,7 @@ impl Writer {
             *end += 1;
         }
         machine.last_change = ChangeLink { applied_index: machine.applied_index, position };
-        self.transaction.change_replicated_rows(machine.row_generation, rows);
+        self.transaction.change_replicated_rows(machine.row_keyspace, rows);
     }
 
     /// Returns when the first record expires.

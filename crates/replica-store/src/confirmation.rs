@@ -12,18 +12,18 @@ use std::sync::atomic::Ordering;
 use parking_lot::Mutex;
 use tailwater_types::{GroupId, SegmentId};
 
-use crate::layout::{Generation, MachineRecord};
+use crate::layout::{KeyspaceId, MachineRecord};
 use crate::{GroupView, ReplicaStore};
 
-/// The end of each group's confirmed segments. A forced recovery reuses segment IDs, in another generation.
+/// The end of each group's confirmed segments. A forced recovery reuses segment IDs, in another keyspace.
 #[derive(Clone, Default)]
-pub(crate) struct Confirmations(Arc<Mutex<BTreeMap<GroupId, (Generation, SegmentId)>>>);
+pub(crate) struct Confirmations(Arc<Mutex<BTreeMap<GroupId, (KeyspaceId, SegmentId)>>>);
 
 impl Confirmations {
     /// Returns the first local segment of `machine` that is not confirmed.
     pub fn get_end_segment(&self, group: GroupId, machine: &MachineRecord) -> SegmentId {
         let entry = self.0.lock().get(&group).copied();
-        let entry = entry.filter(|&(generation, _)| generation == machine.generation);
+        let entry = entry.filter(|&(keyspace, _)| keyspace == machine.keyspace);
         machine.first_local_segment.max(entry.unwrap_or_default().1)
     }
 }
@@ -83,7 +83,7 @@ impl ReplicaStore {
         if let Some(machine) = view.get_machine()
             && segments.contains(&self.confirmations.get_end_segment(view.group, machine))
         {
-            self.confirmations.0.lock().insert(view.group, (machine.generation, segments.end));
+            self.confirmations.0.lock().insert(view.group, (machine.keyspace, segments.end));
         }
     }
 }

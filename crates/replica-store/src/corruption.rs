@@ -1,6 +1,6 @@
 //! Finds and records corrupt fragments.
 //!
-//! Corruption never changes saved state: the fragment stays until a snapshot replaces its generation or
+//! Corruption never changes saved state: the fragment stays until a snapshot replaces its keyspace or
 //! its segment is trimmed. Corruption in an uploaded segment needs no repair, since reads use the object.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use tailwater_types::{Bytes, GroupId, SegmentId, codec};
 
 use crate::hot_files::{HotFiles, get_file_path};
 use crate::layout::{
-    FragmentId, FragmentRecord, Generation, MachineRecord, get_fragment_range, get_successor,
+    FragmentId, FragmentRecord, KeyspaceId, MachineRecord, get_fragment_range, get_successor,
 };
 use crate::transaction::visit_rows_until;
 use crate::{ReplicaStore, StoreError};
@@ -19,8 +19,8 @@ use crate::{ReplicaStore, StoreError};
 /// Each fragment counts as at least this many bytes in [`ReplicaStore::scrub_fragments`].
 const MIN_SCRUB_ITEM_BYTES: usize = 4096;
 
-/// Has each generation with an unreadable fragment.
-pub(crate) type CorruptSegments = Mutex<BTreeMap<Generation, ReadFailures>>;
+/// Has each keyspace with an unreadable fragment.
+pub(crate) type CorruptSegments = Mutex<BTreeMap<KeyspaceId, ReadFailures>>;
 
 #[derive(Default)]
 pub(crate) struct ReadFailures {
@@ -42,13 +42,13 @@ impl HotFiles {
     /// Reads and verifies a fragment of `segment_id`. A lasting failure is recorded as corruption.
     pub(crate) fn read_fragment(
         &self,
-        generation: Generation,
+        keyspace: KeyspaceId,
         segment_id: SegmentId,
         fragment: &FragmentRecord,
     ) -> Result<Vec<u8>, StoreError> {
         let FragmentRecord { file_id, offset, summary } = *fragment;
-        // A retry blocks the thread, and cannot save the repair of a generation that is known to be corrupt.
-        let may_retry = !self.corrupt_segments.lock().contains_key(&generation);
+        // A retry blocks the thread, and cannot save the repair of a keyspace that is known to be corrupt.
+        let may_retry = !self.corrupt_segments.lock().contains_key(&keyspace);
         let result =
             self.read_range(file_id, offset, summary.byte_count as usize, may_retry).and_then(|data| {
                 if compute_checksum(&data) == summary.checksum {
@@ -61,7 +61,7 @@ impl HotFiles {
             });
         if let Err(error) = &result {
             let mut corrupt_segments = self.corrupt_segments.lock();
-            let failures = corrupt_segments.entry(generation).or_default();
+            let failures = corrupt_segments.entry(keyspace).or_default();
             if failures.last_segment < Some(segment_id) {
                 tracing::error!(%error, "found a damaged fragment");
                 failures.last_segment = Some(segment_id);
@@ -76,12 +76,12 @@ impl HotFiles {
 
 fn find_last_failure(
     machine: &MachineRecord,
-    corrupt_segments: &BTreeMap<Generation, ReadFailures>,
+    corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>,
 ) -> Option<SegmentId> {
-    corrupt_segments.get(&machine.generation)?.last_segment
+    corrupt_segments.get(&machine.keyspace)?.last_segment
 }
 
-fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<Generation, ReadFailures>) -> bool {
+fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>) -> bool {
     find_last_failure(machine, corrupt_segments) >= Some(machine.header.first_uncommitted_segment)
 }
 
@@ -117,7 +117,7 @@ impl ReplicaStore {
         let view = self.open_view(group);
         let Some(machine) = view.get_machine() else { return false };
         let corrupt_segments = self.hot_files.corrupt_segments.lock();
-        corrupt_segments.get(&machine.generation).and_then(|failures| failures.last_proven_segment)
+        corrupt_segments.get(&machine.keyspace).and_then(|failures| failures.last_proven_segment)
             >= Some(machine.header.first_uncommitted_segment)
     }
 
@@ -135,7 +135,7 @@ impl ReplicaStore {
                 continue;
             };
             let segments = machine.header.first_uncommitted_segment..SegmentId(u64::MAX);
-            let mut range = get_fragment_range(machine.generation, segments);
+            let mut range = get_fragment_range(machine.keyspace, segments);
             if *group == cursor.group {
                 range.start = range.start.max(cursor.start_key.clone());
             }
@@ -143,7 +143,7 @@ impl ReplicaStore {
             visit_rows_until(&*state.rows, range, |key, value| {
                 let fragment: FragmentRecord = codec::decode(&value)?;
                 self.hot_files
-                    .read_fragment(machine.generation, FragmentId::parse_segment_id(&key)?, &fragment)
+                    .read_fragment(machine.keyspace, FragmentId::parse_segment_id(&key)?, &fragment)
                     .ok();
                 let cost_bytes = MIN_SCRUB_ITEM_BYTES.max(fragment.summary.byte_count as usize);
                 remaining_bytes = remaining_bytes.saturating_sub(cost_bytes);

@@ -13,7 +13,7 @@ use crate::fragment::FragmentSummary;
 pub(crate) const FORMAT_VERSION: u32 = 5;
 
 /// One copy of a group's rows or of its fragments on this node. Unique across groups; never reused.
-pub(crate) type Generation = u32;
+pub(crate) type KeyspaceId = u32;
 /// A hot file. Never reused once a commit has referred to it.
 pub(crate) type FileId = u64;
 
@@ -23,7 +23,7 @@ pub(crate) type FileId = u64;
 pub(crate) enum Table {
     /// Position in the queue -> the keys that one checkpoint changed in one group.
     ChangeLog = b'c',
-    /// Generation -> nothing: the generation belongs to no group, and is purged unless being staged.
+    /// Keyspace -> nothing: the keyspace belongs to no group, and is purged unless being staged.
     Detached = b'd',
     /// File ID -> [`FileRecord`].
     Files = b'f',
@@ -37,7 +37,7 @@ pub(crate) enum Table {
     Metadata = b'm',
     /// Position in the queue -> [`TrimEntry`].
     TrimQueue = b'q',
-    /// Generation, the state machine's key -> its value. Sorts after all other tables.
+    /// Keyspace, the state machine's key -> its value. Sorts after all other tables.
     Replicated = b'r',
 }
 
@@ -55,14 +55,14 @@ impl Table {
         self.build_key(&[])..Bytes::from(vec![self as u8 + 1])
     }
 
-    /// Returns the range of this table's keys that start with `generation`.
-    pub(crate) fn get_generation_range(self, generation: Generation) -> Range<Bytes> {
-        self.build_key(&[&generation.to_be_bytes()])..self.build_key(&[&(generation + 1).to_be_bytes()])
+    /// Returns the range of this table's keys that start with `keyspace`.
+    pub(crate) fn get_keyspace_range(self, keyspace: KeyspaceId) -> Range<Bytes> {
+        self.build_key(&[&keyspace.to_be_bytes()])..self.build_key(&[&(keyspace + 1).to_be_bytes()])
     }
 }
 
-/// Length of the table prefix and the generation in a key.
-pub(crate) const GENERATION_PREFIX_BYTES: usize = 1 + size_of::<Generation>();
+/// Length of the table prefix and the keyspace in a key.
+pub(crate) const KEYSPACE_PREFIX_BYTES: usize = 1 + size_of::<KeyspaceId>();
 
 /// Returns the `N` bytes of `key` that start at `offset`.
 pub(crate) fn parse_key_field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N], StoreError> {
@@ -75,12 +75,12 @@ pub(crate) fn get_successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
-pub(crate) fn build_replicated_key(generation: Generation, key: &[u8]) -> Bytes {
-    Table::Replicated.build_key(&[&generation.to_be_bytes(), key])
+pub(crate) fn build_replicated_key(keyspace: KeyspaceId, key: &[u8]) -> Bytes {
+    Table::Replicated.build_key(&[&keyspace.to_be_bytes(), key])
 }
 
-pub(crate) fn build_detached_key(generation: Generation) -> Bytes {
-    Table::Detached.build_key(&[&generation.to_be_bytes()])
+pub(crate) fn build_detached_key(keyspace: KeyspaceId) -> Bytes {
+    Table::Detached.build_key(&[&keyspace.to_be_bytes()])
 }
 
 pub(crate) fn build_group_key(group: GroupId) -> Bytes {
@@ -104,8 +104,8 @@ pub(crate) fn build_trim_key(position: u64) -> Bytes {
 }
 
 /// Returns the key range of the fragments of `segments`.
-pub(crate) fn get_fragment_range(generation: Generation, segments: Range<SegmentId>) -> Range<Bytes> {
-    let build_bound = |segment_id| FragmentId { generation, segment_id, sequence: 0 }.build_key();
+pub(crate) fn get_fragment_range(keyspace: KeyspaceId, segments: Range<SegmentId>) -> Range<Bytes> {
+    let build_bound = |segment_id| FragmentId { keyspace, segment_id, sequence: 0 }.build_key();
     build_bound(segments.start)..build_bound(segments.end)
 }
 
@@ -114,7 +114,7 @@ pub(crate) fn get_fragment_range(generation: Generation, segments: Range<Segment
 pub(crate) struct Metadata {
     pub wal_replay_from: u64,
     pub minimum_next_sequence: u64,
-    pub next_generation: Generation,
+    pub next_keyspace: KeyspaceId,
     pub next_file_id: FileId,
     pub next_fragment_sequence: u64,
     /// The occupied positions of [`Table::TrimQueue`].
@@ -157,9 +157,9 @@ pub(crate) fn decode_raft_state(group: GroupId, row: Option<Bytes>) -> Result<By
 /// A group's state machine.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct MachineRecord {
-    /// The generation of the fragments.
-    pub generation: Generation,
-    pub row_generation: Generation,
+    /// The keyspace of the fragments.
+    pub keyspace: KeyspaceId,
+    pub row_keyspace: KeyspaceId,
     /// The log index that the rows reflect.
     pub applied_index: LogIndex,
     pub last_change: ChangeLink,
@@ -196,7 +196,7 @@ pub(crate) struct FileRecord {
 /// Names a fragment. It does not change when the fragment is copied to another file.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FragmentId {
-    pub generation: Generation,
+    pub keyspace: KeyspaceId,
     pub segment_id: SegmentId,
     /// Orders the fragments of a segment.
     pub sequence: u64,
@@ -204,9 +204,9 @@ pub(crate) struct FragmentId {
 
 impl FragmentId {
     pub(crate) fn build_key(self) -> Bytes {
-        let Self { generation, segment_id, sequence } = self;
+        let Self { keyspace, segment_id, sequence } = self;
         Table::Fragments.build_key(&[
-            &generation.to_be_bytes(),
+            &keyspace.to_be_bytes(),
             &segment_id.0.to_be_bytes(),
             &sequence.to_be_bytes(),
         ])
@@ -214,14 +214,14 @@ impl FragmentId {
 
     pub(crate) fn parse_key(key: &[u8]) -> Result<Self, StoreError> {
         Ok(Self {
-            generation: Generation::from_be_bytes(parse_key_field(key, 1)?),
+            keyspace: KeyspaceId::from_be_bytes(parse_key_field(key, 1)?),
             segment_id: Self::parse_segment_id(key)?,
-            sequence: u64::from_be_bytes(parse_key_field(key, GENERATION_PREFIX_BYTES + size_of::<u64>())?),
+            sequence: u64::from_be_bytes(parse_key_field(key, KEYSPACE_PREFIX_BYTES + size_of::<u64>())?),
         })
     }
 
     pub(crate) fn parse_segment_id(key: &[u8]) -> Result<SegmentId, StoreError> {
-        Ok(SegmentId(u64::from_be_bytes(parse_key_field(key, GENERATION_PREFIX_BYTES)?)))
+        Ok(SegmentId(u64::from_be_bytes(parse_key_field(key, KEYSPACE_PREFIX_BYTES)?)))
     }
 }
 
@@ -241,10 +241,10 @@ pub(crate) struct TrimEntry {
     pub targets: Vec<TrimTarget>,
 }
 
-/// The segments of `generation` before `end_segment` are in objects.
+/// The segments of `keyspace` before `end_segment` are in objects.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TrimTarget {
     pub group: GroupId,
-    pub generation: Generation,
+    pub keyspace: KeyspaceId,
     pub end_segment: SegmentId,
 }

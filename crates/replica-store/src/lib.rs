@@ -5,8 +5,8 @@
 //! including the location of each fragment, is in the row store. A checkpoint syncs its fragments
 //! and then commits one row batch; that commit is the only point at which the saved state changes.
 //!
-//! A group's rows are keyed by one node-local *generation*, and its fragments by another. A full
-//! snapshot is staged in two new generations and installed by pointing the group's record at them.
+//! A group's rows are keyed by one node-local *keyspace*, and its fragments by another. A full
+//! snapshot is staged in two new keyspaces and installed by pointing the group's record at them.
 //! A *delta* snapshot replaces only the fragments, and changes the existing rows.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]

@@ -1,4 +1,4 @@
-//! Frees space: trims uploaded segments, purges old generations and empties mostly trimmed hot files.
+//! Frees space: trims uploaded segments, purges old keyspaces and empties mostly trimmed hot files.
 //!
 //! All of it joins a checkpoint's transaction. A trim is therefore never durable before the object
 //! commit that permits it, and maintenance costs no commit of its own.
@@ -11,7 +11,7 @@ use tailwater_types::{Bytes, GroupId, UnixMillis, codec};
 use crate::StoreError;
 use crate::confirmation::Confirmations;
 use crate::layout::{
-    FileId, FileRecord, FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, GroupRecord, Table, TrimEntry,
+    FileId, FileRecord, FragmentId, FragmentRecord, GroupRecord, KEYSPACE_PREFIX_BYTES, Table, TrimEntry,
     TrimTarget, build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range,
     get_successor,
 };
@@ -85,17 +85,17 @@ impl Writer {
     pub(crate) fn recover_deferred_trims(&mut self) -> Result<(), StoreError> {
         for (&group, record) in &self.groups {
             let Some(machine) = &record.machine else { continue };
-            let (generation, end_segment) = (machine.generation, machine.header.first_uncommitted_segment);
+            let (keyspace, end_segment) = (machine.keyspace, machine.header.first_uncommitted_segment);
             if machine.first_local_segment < end_segment {
-                self.deferred_trims.insert(group, TrimTarget { group, generation, end_segment });
+                self.deferred_trims.insert(group, TrimTarget { group, keyspace, end_segment });
             }
         }
         for index in self.metadata.trim_queue.clone().rev() {
             if self.deferred_trims.is_empty() {
                 break;
             }
-            for TrimTarget { group, generation, .. } in self.get_trim_entry(index)?.targets {
-                if self.deferred_trims.get(&group).is_some_and(|target| target.generation == generation) {
+            for TrimTarget { group, keyspace, .. } in self.get_trim_entry(index)?.targets {
+                if self.deferred_trims.get(&group).is_some_and(|target| target.keyspace == keyspace) {
                     self.deferred_trims.remove(&group);
                 }
             }
@@ -176,7 +176,7 @@ impl Writer {
     fn trim_group(&mut self, target: TrimTarget, now: UnixMillis) -> Result<usize, StoreError> {
         let mut record =
             self.groups.get(&target.group).map(|record| GroupRecord::clone(record)).unwrap_or_default();
-        let Some(machine) = record.machine.as_mut().filter(|machine| machine.generation == target.generation)
+        let Some(machine) = record.machine.as_mut().filter(|machine| machine.keyspace == target.keyspace)
         else {
             return Ok(0);
         };
@@ -198,7 +198,7 @@ impl Writer {
         }
         machine.first_local_segment = segments.end;
         self.put_group(target.group, &self.read_raft_state(target.group)?, record);
-        let fragments = self.transaction.scan_rows(get_fragment_range(target.generation, segments))?;
+        let fragments = self.transaction.scan_rows(get_fragment_range(target.keyspace, segments))?;
         let fragment_count = fragments.len();
         for (key, value) in fragments {
             self.delete_fragment(key, &value, now)?;
@@ -224,7 +224,7 @@ impl Writer {
         Ok(file)
     }
 
-    /// Deletes up to `row_count` rows of detached generations, plus as many as have filled new ones. So no rate of
+    /// Deletes up to `row_count` rows of detached keyspaces, plus as many as have filled new ones. So no rate of
     /// snapshots lets the garbage grow, and the work of a commit stays proportional to its size.
     pub(crate) fn purge_garbage(&mut self, row_count: usize, now: UnixMillis) -> Result<(), StoreError> {
         let mut remaining_count = row_count.saturating_add(std::mem::take(&mut self.new_row_count));
@@ -233,13 +233,13 @@ impl Writer {
                 self.delete_fragment(key, &value, now)?;
             }
             let rows = self.scan_garbage(&mut garbage, Table::Replicated, &mut remaining_count)?;
-            let deletions = rows.into_iter().map(|(key, _)| (key.slice(GENERATION_PREFIX_BYTES..), None));
-            self.transaction.change_replicated_rows(garbage.generation, deletions.collect());
+            let deletions = rows.into_iter().map(|(key, _)| (key.slice(KEYSPACE_PREFIX_BYTES..), None));
+            self.transaction.change_replicated_rows(garbage.keyspace, deletions.collect());
             if remaining_count == 0 {
                 self.garbage.push_front(garbage);
                 break;
             }
-            self.transaction.delete_row(build_detached_key(garbage.generation));
+            self.transaction.delete_row(build_detached_key(garbage.keyspace));
         }
         Ok(())
     }
@@ -251,7 +251,7 @@ impl Writer {
         table: Table,
         remaining_count: &mut usize,
     ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
-        let range = table.get_generation_range(garbage.generation);
+        let range = table.get_keyspace_range(garbage.keyspace);
         let start = range.start.max(garbage.resume_key.clone());
         if start >= range.end || *remaining_count == 0 {
             return Ok(Vec::new());
@@ -316,8 +316,7 @@ impl Writer {
             return Ok(0);
         }
         // A corrupt fragment stays in its file until it is trimmed or its replica is repaired.
-        let Ok(data) =
-            self.hot_files.read_fragment(fragment_id.generation, fragment_id.segment_id, &fragment)
+        let Ok(data) = self.hot_files.read_fragment(fragment_id.keyspace, fragment_id.segment_id, &fragment)
         else {
             return Ok(0);
         };

@@ -9,7 +9,7 @@ use tailwater_storage::{Disk, RowStore};
 use tailwater_types::{Bytes, GroupId, LogIndex, codec};
 
 use crate::hot_files::{HOT_DIRECTORY, HotFiles, parse_file_name};
-use crate::layout::{ChangeLink, FileId, Generation, Metadata, Table, parse_key_field};
+use crate::layout::{ChangeLink, FileId, KeyspaceId, Metadata, Table, parse_key_field};
 use crate::transaction::{Transaction, visit_rows};
 use crate::writer::{FileState, Garbage, Writer};
 use crate::{StoreConfig, StoreError};
@@ -39,7 +39,7 @@ pub(crate) fn recover_writer(
         active_file: None,
         load: Default::default(),
         retired_files: Vec::new(),
-        detached_generations: Vec::new(),
+        detached_keyspaces: Vec::new(),
         garbage: VecDeque::new(),
         new_row_count: 0,
         last_checkpoint_time: None,
@@ -75,7 +75,7 @@ pub(crate) fn recover_writer(
 
 /// Prepends `encoded_fields` to each group's header, in one commit with the new version.
 fn prepend_header_fields(writer: &mut Writer, encoded_fields: &[u8]) -> Result<(), StoreError> {
-    type FieldsBeforeHeader = (Bytes, Option<(Generation, Generation, LogIndex, ChangeLink)>);
+    type FieldsBeforeHeader = (Bytes, Option<(KeyspaceId, KeyspaceId, LogIndex, ChangeLink)>);
     visit_rows(&*writer.row_store.snapshot(), Table::Groups.get_range(), |key, value| {
         let mut suffix = &value[..];
         if let (_, Some(_)) = codec::decode_next::<FieldsBeforeHeader>(&mut suffix)? {
@@ -101,8 +101,8 @@ fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
         Ok(())
     })?;
     visit_rows(rows, Table::Detached.get_range(), |key, _| {
-        let generation = Generation::from_be_bytes(parse_key_field(&key, 1)?);
-        writer.garbage.push_back(Garbage { generation, resume_key: Bytes::new() });
+        let keyspace = KeyspaceId::from_be_bytes(parse_key_field(&key, 1)?);
+        writer.garbage.push_back(Garbage { keyspace, resume_key: Bytes::new() });
         Ok(())
     })
 }

@@ -1,10 +1,10 @@
-//! Writes a received snapshot into a detached generation.
+//! Writes a received snapshot into a detached keyspace.
 //!
 //! Staged rows and fragments join the writer's open transaction, so that the next checkpoint's sync
-//! covers them. The generation's [`Table::Detached`](crate::layout::Table) row is committed no later
+//! covers them. The keyspace's [`Table::Detached`](crate::layout::Table) row is committed no later
 //! than any of its data, and is deleted by the checkpoint that installs it. The rows of a delta
 //! instead stay in memory until that checkpoint, which applies them atomically. If nothing was
-//! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's generation.
+//! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's keyspace.
 
 use std::sync::Arc;
 
@@ -15,12 +15,12 @@ use tailwater_streams::GroupHeader;
 use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::layout::{Generation, MachineRecord, build_detached_key};
+use crate::layout::{KeyspaceId, MachineRecord, build_detached_key};
 use crate::snapshot::Page;
 use crate::{ReplicaStore, StoreError};
 
-/// The generations of dropped snapshots, which the next checkpoint schedules for purging.
-pub(crate) type AbandonedGenerations = Arc<Mutex<Vec<Generation>>>;
+/// The keyspaces of dropped snapshots, which the next checkpoint schedules for purging.
+pub(crate) type AbandonedKeyspaces = Arc<Mutex<Vec<KeyspaceId>>>;
 
 /// The sealed segments of a checkpoint that are in no object. They have the same content in every replica.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -40,8 +40,8 @@ impl SealedSegments {
 /// The rows in which a snapshot differs from the local checkpoint.
 #[derive(Debug)]
 pub(crate) struct StagedDelta {
-    generation: Generation,
-    row_generation: Generation,
+    keyspace: KeyspaceId,
+    row_keyspace: KeyspaceId,
     pub untiered_segments: SealedSegments,
     /// The delta has every row that changed after this index.
     pub base_index: LogIndex,
@@ -53,8 +53,8 @@ pub(crate) struct StagedDelta {
 impl StagedDelta {
     pub(crate) fn new(base: &MachineRecord, reservation: OwnedSemaphorePermit) -> Self {
         Self {
-            generation: base.generation,
-            row_generation: base.row_generation,
+            keyspace: base.keyspace,
+            row_keyspace: base.row_keyspace,
             untiered_segments: SealedSegments {
                 start: base.header.first_uncommitted_segment,
                 end: base.header.open_segment,
@@ -66,7 +66,7 @@ impl StagedDelta {
     }
 
     pub(crate) fn applies_to(&self, machine: &MachineRecord) -> bool {
-        machine.row_generation == self.row_generation && machine.applied_index >= self.base_index
+        machine.row_keyspace == self.row_keyspace && machine.applied_index >= self.base_index
     }
 }
 
@@ -87,7 +87,7 @@ pub struct StagedSnapshot {
     pub(crate) delta: Option<StagedDelta>,
     /// Whether the group has no quorum without this replica.
     pub(crate) may_use_reserve: bool,
-    abandoned_generations: AbandonedGenerations,
+    abandoned_keyspaces: AbandonedKeyspaces,
 }
 
 impl StagedSnapshot {
@@ -105,8 +105,8 @@ impl StagedSnapshot {
 impl Drop for StagedSnapshot {
     fn drop(&mut self) {
         if let Some(machine) = &self.machine {
-            let row_generation = self.delta.is_none().then_some(machine.row_generation);
-            self.abandoned_generations.lock().extend([machine.generation].into_iter().chain(row_generation));
+            let row_keyspace = self.delta.is_none().then_some(machine.row_keyspace);
+            self.abandoned_keyspaces.lock().extend([machine.keyspace].into_iter().chain(row_keyspace));
         }
     }
 }
@@ -121,7 +121,7 @@ impl ReplicaStore {
         first_segment: SegmentId,
         delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
-        let abandoned_generations = self.abandoned_generations.clone();
+        let abandoned_keyspaces = self.abandoned_keyspaces.clone();
         StagedSnapshot {
             group,
             raft_state,
@@ -130,7 +130,7 @@ impl ReplicaStore {
             machine: None,
             delta,
             may_use_reserve: false,
-            abandoned_generations,
+            abandoned_keyspaces,
         }
     }
 
@@ -140,7 +140,7 @@ impl ReplicaStore {
         let view = self.open_view(snapshot.group);
         let has_base = |delta: &StagedDelta| view.get_machine().is_some_and(|base| delta.applies_to(base));
         let has_kept_segments = |delta: &StagedDelta| {
-            view.get_machine().is_some_and(|base| base.generation == delta.generation)
+            view.get_machine().is_some_and(|base| base.keyspace == delta.keyspace)
                 && !self.list_corrupt_groups().contains(&snapshot.group)
         };
         (snapshot.delta.as_ref()).is_none_or(|delta| {
@@ -170,19 +170,14 @@ impl ReplicaStore {
                     first_local_segment: snapshot.first_segment,
                     ..writer.create_machine(header.clone())
                 };
-                writer.transaction.put_row(build_detached_key(machine.generation), &());
+                writer.transaction.put_row(build_detached_key(machine.keyspace), &());
                 if snapshot.delta.is_none() {
-                    writer.transaction.put_row(build_detached_key(machine.row_generation), &());
+                    writer.transaction.put_row(build_detached_key(machine.row_keyspace), &());
                 }
                 machine
             });
             for (segment_id, fragment) in &page.fragments {
-                writer.add_fragment(
-                    machine.generation,
-                    *segment_id,
-                    fragment.get_summary(),
-                    &fragment.data,
-                )?;
+                writer.add_fragment(machine.keyspace, *segment_id, fragment.get_summary(), &fragment.data)?;
                 if *segment_id >= header.first_uncommitted_segment {
                     machine.untiered_bytes += fragment.data.len() as u64;
                 }
@@ -192,7 +187,7 @@ impl ReplicaStore {
                 Some(delta) => delta.rows.extend(page.rows),
                 None => {
                     writer.new_row_count += page.rows.len();
-                    writer.transaction.change_replicated_rows(machine.row_generation, page.rows);
+                    writer.transaction.change_replicated_rows(machine.row_keyspace, page.rows);
                 }
             }
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {

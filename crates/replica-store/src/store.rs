@@ -13,7 +13,7 @@ use crate::hot_files::HotFiles;
 use crate::layout::{GroupRecord, build_replicated_key};
 use crate::maintenance::MaintenanceSchedule;
 use crate::recovery::recover_writer;
-use crate::staging::AbandonedGenerations;
+use crate::staging::AbandonedKeyspaces;
 use crate::writer::{FilePin, Writer};
 use crate::{Checkpoint, GroupView, Recovered, SavedGroup, StoreConfig, StoreError};
 
@@ -55,7 +55,7 @@ pub(crate) fn get_replicated_row(
     key: &[u8],
 ) -> std::io::Result<Option<Bytes>> {
     match record.and_then(|record| record.machine.as_ref()) {
-        Some(machine) => rows.get(&build_replicated_key(machine.row_generation, key)),
+        Some(machine) => rows.get(&build_replicated_key(machine.row_keyspace, key)),
         None => Ok(None),
     }
 }
@@ -72,7 +72,7 @@ pub struct ReplicaStore {
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
     pub(crate) are_repairs_pending: AtomicBool,
-    pub(crate) abandoned_generations: AbandonedGenerations,
+    pub(crate) abandoned_keyspaces: AbandonedKeyspaces,
 }
 
 impl ReplicaStore {
@@ -102,7 +102,7 @@ impl ReplicaStore {
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
             are_repairs_pending: AtomicBool::new(false),
-            abandoned_generations: AbandonedGenerations::default(),
+            abandoned_keyspaces: AbandonedKeyspaces::default(),
             writer: Mutex::new(Ok(writer)),
         };
         Ok((Arc::new(store), recovered))
@@ -113,7 +113,7 @@ impl ReplicaStore {
     /// After an error the checkpoint may or may not be saved, and all further writes fail.
     pub fn write_checkpoint(&self, checkpoint: Checkpoint, wall_time: UnixMillis) -> Result<(), StoreError> {
         self.with_writer(|writer| {
-            writer.detached_generations.append(&mut self.abandoned_generations.lock());
+            writer.detached_keyspaces.append(&mut self.abandoned_keyspaces.lock());
             writer.apply_checkpoint(checkpoint, wall_time)?;
             writer.run_maintenance(wall_time)?;
             self.commit_and_publish(writer)
@@ -123,7 +123,7 @@ impl ReplicaStore {
     /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.
     pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
         self.maintenance_schedule.lock().is_due(wall_time, &self.confirmations)
-            || !self.abandoned_generations.lock().is_empty()
+            || !self.abandoned_keyspaces.lock().is_empty()
     }
 
     /// Returns the checkpointed value of each row in `loads`.

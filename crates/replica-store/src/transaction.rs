@@ -9,7 +9,7 @@ use tailwater_storage::{RowChange, RowSnapshot, RowStore};
 use tailwater_types::{Bytes, codec};
 
 use crate::StoreError;
-use crate::layout::{GENERATION_PREFIX_BYTES, Generation, Table, get_successor};
+use crate::layout::{KEYSPACE_PREFIX_BYTES, KeyspaceId, Table, get_successor};
 
 const SCAN_PAGE_ROW_COUNT: usize = 256;
 
@@ -47,7 +47,7 @@ pub(crate) struct Transaction {
     /// Changes to all tables but [`Table::Replicated`].
     local_rows: BTreeMap<Bytes, Option<Bytes>>,
     /// Changes to [`Table::Replicated`], each list in key order. The writer never reads them back.
-    replicated_rows: BTreeMap<Generation, Vec<RowChange>>,
+    replicated_rows: BTreeMap<KeyspaceId, Vec<RowChange>>,
     /// Approximate memory of the changes.
     pub byte_count: usize,
 }
@@ -70,23 +70,23 @@ impl Transaction {
         self.local_rows.insert(key, None);
     }
 
-    /// Adds state machine rows. Their keys must ascend, also across calls for one `generation`.
-    pub(crate) fn change_replicated_rows(&mut self, generation: Generation, rows: Vec<RowChange>) {
+    /// Adds state machine rows. Their keys must ascend, also across calls for one `keyspace`.
+    pub(crate) fn change_replicated_rows(&mut self, keyspace: KeyspaceId, rows: Vec<RowChange>) {
         // One allocation holds all prefixed keys.
-        let mut keys = Vec::with_capacity(rows.iter().map(|row| GENERATION_PREFIX_BYTES + row.0.len()).sum());
+        let mut keys = Vec::with_capacity(rows.iter().map(|row| KEYSPACE_PREFIX_BYTES + row.0.len()).sum());
         for (key, _) in &rows {
             keys.push(Table::Replicated as u8);
-            keys.extend_from_slice(&generation.to_be_bytes());
+            keys.extend_from_slice(&keyspace.to_be_bytes());
             keys.extend_from_slice(key);
         }
         let mut keys = Bytes::from(keys);
-        let changes = self.replicated_rows.entry(generation).or_default();
+        let changes = self.replicated_rows.entry(keyspace).or_default();
         changes.reserve(rows.len());
         for (key, value) in rows {
-            let key = keys.split_to(GENERATION_PREFIX_BYTES + key.len());
+            let key = keys.split_to(KEYSPACE_PREFIX_BYTES + key.len());
             assert!(
                 changes.last().is_none_or(|(previous_key, _)| *previous_key < key),
-                "generation {generation}: row key {key:?} is out of order"
+                "keyspace {keyspace}: row key {key:?} is out of order"
             );
             self.byte_count += size_of::<RowChange>() + key.len() + value.as_ref().map_or(0, Bytes::len);
             changes.push((key, value));

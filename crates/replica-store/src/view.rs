@@ -14,7 +14,7 @@ use tailwater_types::{
 use crate::StoreError;
 use crate::hot_files::HotFiles;
 use crate::layout::{
-    FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_group_key,
+    FragmentRecord, GroupRecord, KEYSPACE_PREFIX_BYTES, KeyspaceId, MachineRecord, build_group_key,
     build_replicated_key, decode_raft_state, get_fragment_range,
 };
 use crate::store::{CommittedState, get_replicated_row};
@@ -71,7 +71,7 @@ impl GroupView {
 
     /// Returns whether this view holds everything that was checkpointed of `segment_id`.
     pub fn is_segment_local(&self, segment_id: SegmentId) -> bool {
-        self.get_local_generation(segment_id).is_some()
+        self.get_local_keyspace(segment_id).is_some()
     }
 
     /// Reads `range`, which this view's rows locate in `segment_id`.
@@ -83,10 +83,10 @@ impl GroupView {
         stream_id: StreamId,
         range: Range<StreamOffset>,
     ) -> Result<Option<Bytes>, StoreError> {
-        let Some(generation) = self.get_local_generation(segment_id) else { return Ok(None) };
+        let Some(keyspace) = self.get_local_keyspace(segment_id) else { return Ok(None) };
         let mut output = Vec::new();
         let mut next_offset = range.start;
-        self.visit_fragments_until(generation, segment_id, |fragment| {
+        self.visit_fragments_until(keyspace, segment_id, |fragment| {
             if fragment.summary.find_range(stream_id)?.is_some_and(|stored| stored.contains(&next_offset)) {
                 let (footer, data) = self.load_fragment(segment_id, fragment)?;
                 if let Some(span) = footer.find_blocks(stream_id, next_offset..range.end) {
@@ -113,9 +113,9 @@ impl GroupView {
         stream_id: StreamId,
         producer: &ProducerTuple,
     ) -> Result<HotReceipt, StoreError> {
-        let Some(generation) = self.get_local_generation(segment_id) else { return Ok(HotReceipt::NotLocal) };
+        let Some(keyspace) = self.get_local_keyspace(segment_id) else { return Ok(HotReceipt::NotLocal) };
         let mut receipts = None;
-        self.visit_fragments_until(generation, segment_id, |fragment| {
+        self.visit_fragments_until(keyspace, segment_id, |fragment| {
             if fragment.summary.find_range(stream_id)?.is_some() {
                 let (footer, data) = self.load_fragment(segment_id, fragment)?;
                 for span in footer.find_receipt_blocks(stream_id) {
@@ -134,11 +134,11 @@ impl GroupView {
     /// Returns the merged runs of a segment, or `None` unless it is both sealed and local in this view.
     pub fn read_segment(&self, segment_id: SegmentId) -> Result<Option<Vec<StreamRun>>, StoreError> {
         let is_sealed = self.get_header().is_some_and(|header| segment_id < header.open_segment);
-        let Some(generation) = self.get_local_generation(segment_id).filter(|_| is_sealed) else {
+        let Some(keyspace) = self.get_local_keyspace(segment_id).filter(|_| is_sealed) else {
             return Ok(None);
         };
         let (mut runs, mut merged_count) = (Vec::new(), 0);
-        self.visit_fragments_until(generation, segment_id, |fragment| {
+        self.visit_fragments_until(keyspace, segment_id, |fragment| {
             let (footer, data) = self.load_fragment(segment_id, fragment)?;
             runs.extend(footer.decode_runs(&data, u64::MAX)?);
             if runs.len() >= 2 * merged_count + MAX_UNMERGED_RUN_COUNT {
@@ -158,21 +158,21 @@ impl GroupView {
         self.get_record()?.machine.as_ref()
     }
 
-    fn get_local_generation(&self, segment_id: SegmentId) -> Option<Generation> {
+    fn get_local_keyspace(&self, segment_id: SegmentId) -> Option<KeyspaceId> {
         let machine = self.get_machine()?;
         let local_segments = machine.first_local_segment.max(machine.header.restore.next_segment)
             ..=machine.header.open_segment;
-        local_segments.contains(&segment_id).then_some(machine.generation)
+        local_segments.contains(&segment_id).then_some(machine.keyspace)
     }
 
     /// Calls `visit` with the segment's fragments, oldest first, until it returns true.
     fn visit_fragments_until(
         &self,
-        generation: Generation,
+        keyspace: KeyspaceId,
         segment_id: SegmentId,
         mut visit: impl FnMut(&FragmentRecord) -> Result<bool, StoreError>,
     ) -> Result<(), StoreError> {
-        let range = get_fragment_range(generation, segment_id..SegmentId(segment_id.0 + 1));
+        let range = get_fragment_range(keyspace, segment_id..SegmentId(segment_id.0 + 1));
         visit_rows_until(&*self.rows, range, |_, value| visit(&codec::decode(&value)?))
     }
 
@@ -182,7 +182,7 @@ impl GroupView {
         fragment: &FragmentRecord,
     ) -> Result<(Footer, Vec<u8>), StoreError> {
         let machine = self.get_machine().expect("a fragment belongs to a state machine");
-        let data = self.hot_files.read_fragment(machine.generation, segment_id, fragment)?;
+        let data = self.hot_files.read_fragment(machine.keyspace, segment_id, fragment)?;
         Ok((Footer::decode_expected(&data, SegmentIdentity::for_fragment(self.group, segment_id))?, data))
     }
 }
@@ -199,10 +199,10 @@ impl RowSource for GroupView {
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         let Some(machine) = self.get_machine() else { return Ok(Vec::new()) };
-        let start = build_replicated_key(machine.row_generation, range.start);
-        let end = build_replicated_key(machine.row_generation, range.end);
+        let start = build_replicated_key(machine.row_keyspace, range.start);
+        let end = build_replicated_key(machine.row_keyspace, range.end);
         let rows = self.rows.scan(&start[..]..&end[..], limit)?;
-        Ok(rows.into_iter().map(|(key, value)| (key.slice(GENERATION_PREFIX_BYTES..), value)).collect())
+        Ok(rows.into_iter().map(|(key, value)| (key.slice(KEYSPACE_PREFIX_BYTES..), value)).collect())
     }
 }
 
@@ -233,6 +233,6 @@ mod tests {
         let hot_files = Arc::new(HotFiles::new(Arc::new(MemoryDisk::new())));
         let rows = Arc::new(CheckedRows(hot_files.clone()));
         let view = GroupView { group: GroupId(0), record: None, rows, _file_pins: Arc::new([]), hot_files };
-        view.visit_fragments_until(Generation::default(), SegmentId(0), |_| Ok(false)).unwrap();
+        view.visit_fragments_until(KeyspaceId::default(), SegmentId(0), |_| Ok(false)).unwrap();
     }
 }

@@ -11,7 +11,7 @@ use crate::confirmation::Confirmations;
 use crate::fragment::{FragmentSummary, encode_fragment};
 use crate::hot_files::{ActiveFile, HotFiles};
 use crate::layout::{
-    ChangeLink, FileId, FileRecord, FragmentId, FragmentRecord, Generation, GroupRecord, MachineRecord,
+    ChangeLink, FileId, FileRecord, FragmentId, FragmentRecord, GroupRecord, KeyspaceId, MachineRecord,
     Metadata, Table, TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key,
     build_group_key, build_trim_key, decode_raft_state, get_file_contents_range, get_fragment_range,
 };
@@ -28,10 +28,10 @@ pub(crate) struct FileState {
     pub pin: FilePin,
 }
 
-/// A generation whose rows are all committed and belong to no group.
+/// A keyspace whose rows are all committed and belong to no group.
 pub(crate) struct Garbage {
-    pub generation: Generation,
-    /// The generation's keys below this one are deleted, so that scans can skip their tombstones.
+    pub keyspace: KeyspaceId,
+    /// The keyspace's keys below this one are deleted, so that scans can skip their tombstones.
     pub resume_key: Bytes,
 }
 
@@ -48,10 +48,10 @@ pub(crate) struct Writer {
     pub active_file: Option<ActiveFile>,
     /// Files without a row, which views may still pin.
     pub retired_files: Vec<FilePin>,
-    /// Generations that become [`Self::garbage`] with the next commit.
-    pub detached_generations: Vec<Generation>,
+    /// Keyspaces that become [`Self::garbage`] with the next commit.
+    pub detached_keyspaces: Vec<KeyspaceId>,
     pub garbage: VecDeque<Garbage>,
-    /// The rows that have filled new generations since the last purge.
+    /// The rows that have filled new keyspaces since the last purge.
     pub new_row_count: usize,
     /// The wall time of this run's last checkpoint.
     pub last_checkpoint_time: Option<UnixMillis>,
@@ -121,7 +121,7 @@ impl Writer {
         now: UnixMillis,
         targets: &mut Vec<TrimTarget>,
     ) -> Result<MachineRecord, StoreError> {
-        let generation = machine.generation;
+        let keyspace = machine.keyspace;
         for fragment in changes.fragments {
             let segment_id = fragment.segment_id;
             assert!(
@@ -130,14 +130,14 @@ impl Writer {
             );
             for encoded in encode_fragment(group, fragment, self.load.get_compression_level(&self.config)) {
                 machine.untiered_bytes += encoded.data.len() as u64;
-                self.add_fragment(generation, segment_id, encoded.get_summary(), &encoded.data)?;
+                self.add_fragment(keyspace, segment_id, encoded.get_summary(), &encoded.data)?;
             }
         }
         let uploaded = machine.header.first_uncommitted_segment..changes.header.first_uncommitted_segment;
         assert!(uploaded.start <= uploaded.end, "group {group}: first_uncommitted_segment decreased");
         if !uploaded.is_empty() {
-            targets.push(TrimTarget { group, generation, end_segment: uploaded.end });
-            for value in self.transaction.scan_rows(get_fragment_range(generation, uploaded))?.values() {
+            targets.push(TrimTarget { group, keyspace, end_segment: uploaded.end });
+            for value in self.transaction.scan_rows(get_fragment_range(keyspace, uploaded))?.values() {
                 let byte_count = codec::decode::<FragmentRecord>(value)?.summary.byte_count;
                 machine.untiered_bytes = subtract_bytes(machine.untiered_bytes, byte_count)?;
             }
@@ -160,15 +160,14 @@ impl Writer {
             return Ok(None);
         };
         machine.applied_index = applied_index;
-        self.transaction.delete_row(build_detached_key(machine.generation));
+        self.transaction.delete_row(build_detached_key(machine.keyspace));
         let (group, end_segment) = (snapshot.group, machine.header.first_uncommitted_segment);
         if kept_end.is_none() && machine.first_local_segment < end_segment {
-            self.deferred_trims
-                .insert(group, TrimTarget { group, generation: machine.generation, end_segment });
+            self.deferred_trims.insert(group, TrimTarget { group, keyspace: machine.keyspace, end_segment });
         }
         let Some(delta) = &mut snapshot.delta else {
             self.detach_machine(previous);
-            self.transaction.delete_row(build_detached_key(machine.row_generation));
+            self.transaction.delete_row(build_detached_key(machine.row_keyspace));
             machine.last_change = ChangeLink { applied_index, position: None };
             return Ok(Some(machine));
         };
@@ -177,14 +176,14 @@ impl Writer {
             base.unwrap_or_else(|| panic!("group {}: the base of a delta has changed", snapshot.group));
         match kept_end {
             Some(kept_end) => self.join_kept_segments(&mut machine, &base, kept_end, now)?,
-            None => self.detach_generation(base.generation),
+            None => self.detach_keyspace(base.keyspace),
         }
-        (machine.row_generation, machine.last_change) = (base.row_generation, base.last_change);
+        (machine.row_keyspace, machine.last_change) = (base.row_keyspace, base.last_change);
         self.change_machine_rows(&mut machine, std::mem::take(&mut delta.rows), now);
         Ok(Some(machine))
     }
 
-    /// Moves the fragments of the staged `machine` into the generation of `base`, in place of those from `kept_end` on.
+    /// Moves the fragments of the staged `machine` into the keyspace of `base`, in place of those from `kept_end` on.
     fn join_kept_segments(
         &mut self,
         machine: &mut MachineRecord,
@@ -192,16 +191,16 @@ impl Writer {
         kept_end: SegmentId,
         now: UnixMillis,
     ) -> Result<(), StoreError> {
-        let get_range = |generation| get_fragment_range(generation, kept_end..SegmentId(u64::MAX));
+        let get_range = |keyspace| get_fragment_range(keyspace, kept_end..SegmentId(u64::MAX));
         let mut kept_bytes = base.untiered_bytes;
-        for (key, value) in self.transaction.scan_rows(get_range(base.generation))? {
+        for (key, value) in self.transaction.scan_rows(get_range(base.keyspace))? {
             kept_bytes =
                 subtract_bytes(kept_bytes, codec::decode::<FragmentRecord>(&value)?.summary.byte_count)?;
             self.delete_fragment(key, &value, now)?;
         }
         let mut file_contents = BTreeMap::<FileId, (Bytes, Vec<FragmentId>)>::new();
-        for (key, value) in self.transaction.scan_rows(get_range(machine.generation))? {
-            let fragment_id = FragmentId { generation: base.generation, ..FragmentId::parse_key(&key)? };
+        for (key, value) in self.transaction.scan_rows(get_range(machine.keyspace))? {
+            let fragment_id = FragmentId { keyspace: base.keyspace, ..FragmentId::parse_key(&key)? };
             let FragmentRecord { file_id, offset, .. } = codec::decode(&value)?;
             // No commit ends inside a fragment, so this key is unused.
             let build_contents = || (build_file_contents_key(file_id, offset + 1), Vec::new());
@@ -212,18 +211,18 @@ impl Writer {
         file_contents
             .into_values()
             .for_each(|(key, fragment_ids)| self.transaction.put_row(key, &fragment_ids));
-        (machine.generation, machine.first_local_segment) = (base.generation, base.first_local_segment);
+        (machine.keyspace, machine.first_local_segment) = (base.keyspace, base.first_local_segment);
         machine.untiered_bytes += kept_bytes;
         Ok(())
     }
 
-    /// Returns a machine in new generations that has no uploaded segment locally.
+    /// Returns a machine in new keyspaces that has no uploaded segment locally.
     pub(crate) fn create_machine(&mut self, header: GroupHeader) -> MachineRecord {
-        let generation = self.metadata.next_generation;
-        self.metadata.next_generation = generation.checked_add(2).expect("generations are exhausted");
+        let keyspace = self.metadata.next_keyspace;
+        self.metadata.next_keyspace = keyspace.checked_add(2).expect("keyspaces are exhausted");
         MachineRecord {
-            generation,
-            row_generation: generation + 1,
+            keyspace,
+            row_keyspace: keyspace + 1,
             applied_index: LogIndex::ZERO,
             last_change: ChangeLink { applied_index: LogIndex::ZERO, position: None },
             first_local_segment: header.first_uncommitted_segment,
@@ -234,14 +233,14 @@ impl Writer {
 
     fn detach_machine(&mut self, machine: Option<MachineRecord>) {
         if let Some(machine) = machine {
-            self.detach_generation(machine.generation);
-            self.detach_generation(machine.row_generation);
+            self.detach_keyspace(machine.keyspace);
+            self.detach_keyspace(machine.row_keyspace);
         }
     }
 
-    fn detach_generation(&mut self, generation: Generation) {
-        self.transaction.put_row(build_detached_key(generation), &());
-        self.detached_generations.push(generation);
+    fn detach_keyspace(&mut self, keyspace: KeyspaceId) {
+        self.transaction.put_row(build_detached_key(keyspace), &());
+        self.detached_keyspaces.push(keyspace);
     }
 
     pub(crate) fn put_group(&mut self, group: GroupId, raft_state: &Bytes, record: GroupRecord) {
@@ -262,14 +261,14 @@ impl Writer {
     /// Adds a fragment after all earlier ones of its segment.
     pub(crate) fn add_fragment(
         &mut self,
-        generation: Generation,
+        keyspace: KeyspaceId,
         segment_id: SegmentId,
         summary: FragmentSummary,
         data: &[u8],
     ) -> Result<(), StoreError> {
         let sequence = self.metadata.next_fragment_sequence;
         self.metadata.next_fragment_sequence += 1;
-        self.write_fragment(FragmentId { generation, segment_id, sequence }, summary, data)
+        self.write_fragment(FragmentId { keyspace, segment_id, sequence }, summary, data)
     }
 
     /// Appends `data` to the active file and points the row of `fragment_id` at it.
@@ -346,8 +345,8 @@ impl Writer {
         }
         self.transaction.put_encoded(Table::Metadata.build_key(&[]), self.metadata.encode());
         self.transaction.commit(&*self.row_store)?;
-        let garbage = self.detached_generations.drain(..);
-        self.garbage.extend(garbage.map(|generation| Garbage { generation, resume_key: Bytes::new() }));
+        let garbage = self.detached_keyspaces.drain(..);
+        self.garbage.extend(garbage.map(|keyspace| Garbage { keyspace, resume_key: Bytes::new() }));
         Ok(())
     }
 

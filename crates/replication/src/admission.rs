@@ -14,13 +14,13 @@ use crate::output::Requester;
 
 /// The credit shrinks while input waits longer than this for the worker.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
-/// While a few quiet clients write beside busy ones, the credit also shrinks above this mean delay. A write waits
+/// While a few low-rate clients write beside busy ones, the credit also shrinks above this mean delay. A write waits
 /// for about fifteen turns in all, so this trades some of the busy clients' throughput for their latency.
-const QUIET_TARGET_QUEUE_DELAY: Duration = Duration::from_millis(1);
-/// That target applies for this many ticks after a quiet client's write.
-const QUIET_TICK_COUNT: u32 = 10;
-/// It does not apply if quiet clients send over one in this many writes, because they are then the load.
-const QUIET_SHARE_DIVISOR: usize = 4;
+const LOW_RATE_TARGET_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// That target applies for this many ticks after a low-rate client's write.
+const LOW_RATE_TICK_COUNT: u32 = 10;
+/// It does not apply if low-rate clients send over one in this many writes, because they are then the load.
+const LOW_RATE_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
 /// A write waits this long for an exhausted budget before it is refused.
@@ -40,7 +40,7 @@ struct WaitingWrite {
 #[derive(Default)]
 struct TickLoad {
     write_count: usize,
-    quiet_write_count: usize,
+    low_rate_write_count: usize,
     turn_count: u32,
     total_queue_delay: Duration,
     max_queue_delay: Duration,
@@ -58,8 +58,8 @@ pub(crate) struct Admission {
     /// Every router gets the same credit, so they share the shard equally.
     credit: u16,
     load: TickLoad,
-    /// The remaining ticks in which [`QUIET_TARGET_QUEUE_DELAY`] applies.
-    quiet_tick_count: u32,
+    /// The remaining ticks in which [`LOW_RATE_TARGET_QUEUE_DELAY`] applies.
+    low_rate_tick_count: u32,
     /// In their order of arrival, which no later write overtakes.
     waiting_writes: VecDeque<WaitingWrite>,
     waiting_bytes: usize,
@@ -67,8 +67,8 @@ pub(crate) struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        let (load, quiet_tick_count, waiting_writes, waiting_bytes) = Default::default();
-        Self { credit: LeaderFeedback::MAX_CREDIT, load, quiet_tick_count, waiting_writes, waiting_bytes }
+        let (load, low_rate_tick_count, waiting_writes, waiting_bytes) = Default::default();
+        Self { credit: LeaderFeedback::MAX_CREDIT, load, low_rate_tick_count, waiting_writes, waiting_bytes }
     }
 }
 
@@ -77,23 +77,26 @@ impl Admission {
         LeaderFeedback { credit: self.credit, commit_microseconds: commit_time.as_micros() as u32 }
     }
 
-    pub(crate) fn count_quiet_write(&mut self, is_quiet: bool) {
-        self.load.quiet_write_count += usize::from(is_quiet);
+    pub(crate) fn count_low_rate_write(&mut self, is_low_rate: bool) {
+        self.load.low_rate_write_count += usize::from(is_low_rate);
     }
 
     pub(crate) fn handle_tick(&mut self) {
         let load = std::mem::take(&mut self.load);
-        let has_quiet_minority =
-            (1..=load.write_count / QUIET_SHARE_DIVISOR).contains(&load.quiet_write_count);
-        self.quiet_tick_count =
-            if has_quiet_minority { QUIET_TICK_COUNT } else { self.quiet_tick_count.saturating_sub(1) };
+        let has_low_rate_minority =
+            (1..=load.write_count / LOW_RATE_SHARE_DIVISOR).contains(&load.low_rate_write_count);
+        self.low_rate_tick_count = if has_low_rate_minority {
+            LOW_RATE_TICK_COUNT
+        } else {
+            self.low_rate_tick_count.saturating_sub(1)
+        };
         let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT;
         let credit =
             if !self.waiting_writes.is_empty() || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY) {
                 self.credit - self.credit / 4
-            } else if !is_loaded || self.quiet_tick_count == 0 {
+            } else if !is_loaded || self.low_rate_tick_count == 0 {
                 self.credit + self.credit / 8
-            } else if load.total_queue_delay > QUIET_TARGET_QUEUE_DELAY * load.turn_count {
+            } else if load.total_queue_delay > LOW_RATE_TARGET_QUEUE_DELAY * load.turn_count {
                 self.credit - self.credit / 16
             } else {
                 self.credit + self.credit / 16
@@ -180,11 +183,11 @@ mod tests {
     fn run_mixed_ticks(
         admission: &mut Admission,
         write_count: usize,
-        quiet_write_count: usize,
+        low_rate_write_count: usize,
         delay_ms: u64,
     ) -> u16 {
         for _ in 0..50 {
-            admission.load = TickLoad { write_count, quiet_write_count, ..TickLoad::default() };
+            admission.load = TickLoad { write_count, low_rate_write_count, ..TickLoad::default() };
             admission.load.record_turn(Duration::from_millis(delay_ms));
             admission.handle_tick();
         }
@@ -192,7 +195,7 @@ mod tests {
     }
 
     #[test]
-    fn shorten_the_queue_only_for_a_minority_of_quiet_clients() {
+    fn shorten_the_queue_only_for_a_minority_of_low_rate_clients() {
         let mut admission = Admission::default();
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 5000, 5), LeaderFeedback::MAX_CREDIT);
         assert!(run_mixed_ticks(&mut admission, 5000, 1, 5) < 256);

@@ -35,6 +35,7 @@ mod memory;
 mod output;
 mod page_window;
 mod parking;
+mod prefetch;
 mod proposals;
 mod queries;
 mod quorum_clock;
@@ -54,7 +55,6 @@ mod version_1;
 mod version_2;
 mod wal;
 mod wall_clocks;
-mod warm_up;
 mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};

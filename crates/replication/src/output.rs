@@ -16,7 +16,7 @@ pub(crate) struct Requester {
     pub(crate) worker: WorkerIndex,
     pub(crate) request_id: u64,
     /// Whether the request is a write of a client with few others in progress.
-    pub(crate) is_quiet: bool,
+    pub(crate) is_low_rate: bool,
 }
 
 #[derive(Default)]

@@ -187,7 +187,7 @@ impl Group {
         if let Some(stream_id) = context.machines.find_incarnation(self.id, &command) {
             command.condition = Some(IncarnationCondition::Equals(stream_id));
         }
-        let is_busy = !requester.is_quiet && command.operation.get_byte_count() <= SMALL_BODY_BYTES;
+        let is_busy = !requester.is_low_rate && command.operation.get_byte_count() <= SMALL_BODY_BYTES;
         let deadline = context.now + if is_busy { BUSY_PARK_TIMEOUT } else { PARK_TIMEOUT };
         parked.insert_write(
             ParkedWrite { command, requester, deadline, rejection },

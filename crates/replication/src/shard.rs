@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tailwater_raft::{Replica, requires_saved_state};
-use tailwater_streams::WARM_UP_BATCH_LENGTH;
+use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::{
     GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Term,
     Unavailability,
@@ -110,9 +110,13 @@ impl Shard {
         }
         match message {
             Message::Raft { group, message } => self.receive_raft_message(from, group, message),
-            Message::Request { group, worker, request_id, is_quiet, request } => {
-                self.context.admission.count_quiet_write(is_quiet);
-                self.receive_request(group, Requester { node: from, worker, request_id, is_quiet }, *request);
+            Message::Request { group, worker, request_id, is_low_rate, request } => {
+                self.context.admission.count_low_rate_write(is_low_rate);
+                self.receive_request(
+                    group,
+                    Requester { node: from, worker, request_id, is_low_rate },
+                    *request,
+                );
             }
             Message::Unsubscribe { group, worker, stream_id } => {
                 if let Some(group) = self.groups.get_mut(group) {
@@ -193,22 +197,23 @@ impl Shard {
         self.release_waiting_writes();
         let mut ids = self.groups.take_ready_groups(std::mem::take(&mut self.flushed_groups));
         for (index, &id) in ids.iter().enumerate() {
-            self.warm_up_later_group(&ids, index);
-            self.warm_up_later_entries(&ids, index);
+            self.prefetch_later_group(&ids, index);
+            self.prefetch_later_entries(&ids, index);
             self.record_group(id, wal);
         }
         // These go before the appends, which a replica produces last.
         self.release_raft_messages(outbox);
         self.wal.submit(wal, now);
         let max_entry_count = MIN_APPLY_ENTRIES_PER_GROUP.max(APPLY_ENTRIES_PER_FLUSH / ids.len().max(1));
-        for (batch, first_index) in ids.chunks(WARM_UP_BATCH_LENGTH).zip((0..).step_by(WARM_UP_BATCH_LENGTH))
+        for (batch, first_index) in
+            ids.chunks(PREFETCH_BATCH_LENGTH).zip((0..).step_by(PREFETCH_BATCH_LENGTH))
         {
             for (&id, index) in batch.iter().zip(first_index..) {
-                self.warm_up_later_group(&ids, index);
+                self.prefetch_later_group(&ids, index);
                 self.replicate_group(id, outbox);
             }
             self.release_raft_messages(outbox);
-            self.warm_up_proposals(batch);
+            self.prefetch_proposals(batch);
             batch.iter().for_each(|&id| self.advance_group(id, max_entry_count));
         }
         ids.clear();

@@ -66,7 +66,7 @@ impl Subscriptions {
     }
 
     /// Loads the subscribers of `stream_id` into the CPU cache.
-    pub(crate) fn warm_up_stream(&self, stream_id: StreamId) {
+    pub(crate) fn prefetch_stream(&self, stream_id: StreamId) {
         std::hint::black_box(self.0.get(&stream_id));
     }
 

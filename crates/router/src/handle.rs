@@ -66,14 +66,14 @@ impl RouterHandle {
     }
 
     /// Prepares the CPU cache for [`Self::receive_message`] of `messages`.
-    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message> + Clone) {
+    pub fn prefetch_messages<'a>(&self, messages: impl Iterator<Item = &'a Message> + Clone) {
         let router = self.0.borrow();
-        router.requests.warm_up_requests(messages.clone().filter_map(|message| {
+        router.requests.prefetch_requests(messages.clone().filter_map(|message| {
             let Message::Reply { request_id, reply, .. } = message else { return None };
             prefetch_value(&**reply);
             Some(*request_id)
         }));
-        router.tails.warm_up_pushes(messages.filter_map(|message| match message {
+        router.tails.prefetch_pushes(messages.filter_map(|message| match message {
             Message::Push { group, stream_id, event: TailEvent::Appended { data, .. }, .. } => {
                 prefetch_value(&data[..]);
                 Some(StreamKey { group: *group, stream_id: *stream_id })
@@ -83,8 +83,8 @@ impl RouterHandle {
     }
 
     /// Prepares the CPU cache for a request to `name`.
-    pub fn warm_up_route(&self, name: &StreamName) {
-        self.inspect_router(|router| router.requests.warm_up_route(name));
+    pub fn prefetch_route(&self, name: &StreamName) {
+        self.inspect_router(|router| router.requests.prefetch_route(name));
     }
 
     /// Reports that messages from or to `node` may have been lost.

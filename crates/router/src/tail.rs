@@ -40,10 +40,10 @@ impl Tail {
     }
 
     /// Prepares the CPU cache for polling `tails`, which must share a router.
-    pub fn warm_up_polls<'a>(tails: impl Iterator<Item = &'a Self>) {
+    pub fn prefetch_polls<'a>(tails: impl Iterator<Item = &'a Self>) {
         let mut tails = tails.peekable();
         if let Some(&first) = tails.peek() {
-            first.handle.inspect_router(|router| router.tails.warm_up_readers(tails.map(|tail| tail.slot)));
+            first.handle.inspect_router(|router| router.tails.prefetch_readers(tails.map(|tail| tail.slot)));
         }
     }
 

@@ -8,7 +8,7 @@ use http::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
-use tailwater_node::{ClaimError, InitError, MemberChange, MemberChangeError};
+use tailwater_node::{BucketClaimError, InitError, MemberChange, MemberChangeError};
 use tailwater_placement::ClusterDescriptor;
 use tailwater_tiering::{CatalogError, RestoreOptions};
 use tailwater_types::NodeId;
@@ -184,9 +184,9 @@ async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
     };
     match result {
         Ok(()) => AdminResponse { status: 202, ..build_json(&json!({})) },
-        Err(error @ ClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
-        Err(error @ ClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
-        Err(error @ ClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
+        Err(error @ BucketClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
+        Err(error @ BucketClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
+        Err(error @ BucketClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
     }
 }
 

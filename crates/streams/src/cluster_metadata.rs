@@ -15,7 +15,7 @@ pub struct ClusterMetadata {
     /// The cluster map.
     pub cluster_map: Bytes,
     /// The heartbeats by which the cluster owns its prefix in the bucket.
-    pub lineage: Bytes,
+    pub heartbeat_chain: Bytes,
 }
 
 impl GroupHeader {
@@ -24,7 +24,7 @@ impl GroupHeader {
         let metadata = self.cluster_metadata.strip_prefix(PREFIX).and_then(|body| codec::decode(body).ok());
         metadata.unwrap_or_else(|| ClusterMetadata {
             cluster_map: self.cluster_metadata.clone(),
-            lineage: Bytes::new(),
+            heartbeat_chain: Bytes::new(),
         })
     }
 

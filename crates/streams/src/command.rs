@@ -79,8 +79,8 @@ pub enum Command {
         /// Above every earlier epoch of the cluster.
         epoch: u32,
     },
-    /// Replaces [`crate::ClusterMetadata::lineage`].
-    SetLineage(Bytes),
+    /// Replaces [`crate::ClusterMetadata::heartbeat_chain`].
+    SetHeartbeatChain(Bytes),
     /// Only saves the entry's service time, from which the next leader continues.
     SaveServiceTime,
     /// Keeps a stream from timing out within `delay_ms`, because one of its requests is delayed.

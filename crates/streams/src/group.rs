@@ -251,8 +251,9 @@ impl Group {
                 self.header.change_cluster_metadata(|metadata| metadata.cluster_map = cluster_map.clone());
                 true
             }
-            Command::SetLineage(lineage) => {
-                self.header.change_cluster_metadata(|metadata| metadata.lineage = lineage.clone());
+            Command::SetHeartbeatChain(heartbeat_chain) => {
+                self.header
+                    .change_cluster_metadata(|metadata| metadata.heartbeat_chain = heartbeat_chain.clone());
                 true
             }
         };

@@ -10,11 +10,11 @@ use crate::changes::CapturedChanges;
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
+use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
 use crate::query::QueryPlan;
 use crate::read::ReadPlan;
 use crate::time::GroupTime;
 use crate::time::ServiceMillis;
-use crate::warm_up::{Batch, WARM_UP_BATCH_LENGTH};
 use tailwater_types::cpu_cache::prefetch_value;
 
 /// Local settings. None of them affects replicated state.
@@ -127,7 +127,7 @@ impl StateMachines {
     /// Applies the leading appends among `encoded_records`, the committed entries from `first_index`, and returns
     /// their number. It produces no results or events, and so needs no copy of the entries.
     ///
-    /// It stops after [`WARM_UP_BATCH_LENGTH`] entries, or at one that needs [`Self::apply_record`]: any other
+    /// It stops after [`PREFETCH_BATCH_LENGTH`] entries, or at one that needs [`Self::apply_record`]: any other
     /// command, or one whose rows are not loaded.
     pub fn replay_appends<'a>(
         &mut self,
@@ -135,12 +135,12 @@ impl StateMachines {
         first_index: LogIndex,
         encoded_records: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> usize {
-        let encoded_records = encoded_records.take(WARM_UP_BATCH_LENGTH);
+        let encoded_records = encoded_records.take(PREFETCH_BATCH_LENGTH);
         self.find_open_group(group).inspect(|state| prefetch_value(*state));
         encoded_records.clone().for_each(prefetch_value);
         let mut records = Batch::new();
         records.extend(encoded_records.map_while(AppendRecord::decode));
-        self.warm_up_appends(group, &records);
+        self.prefetch_appends(group, &records);
         self.change_group(group, |state, cache| {
             let entries = records.iter().zip(first_index.iter_through(LogIndex::MAX));
             entries.take_while(|(record, index)| state.replay_append(cache, *index, record).is_ok()).count()

@@ -57,7 +57,7 @@ impl Serialize for OutcomeQueue {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Session {
+struct ProducerSession {
     session_id: u64,
     /// The bucket's `evicted_index` when this session was added. Later evictions do not affect it.
     minimum_known_index: LogIndex,
@@ -69,7 +69,7 @@ struct Session {
     outcomes: OutcomeQueue,
 }
 
-impl Session {
+impl ProducerSession {
     fn raise_low_water(&mut self, low_water: u64) {
         self.low_water = self.low_water.max(low_water);
         while let Some((_, outcome)) = self.outcomes.entries.pop_front_if(|entry| entry.0 < self.low_water) {
@@ -86,7 +86,7 @@ impl Session {
 pub(crate) struct SessionBucket {
     /// The last log index used by any session evicted from this bucket.
     evicted_index: LogIndex,
-    sessions: Vec<Session>,
+    sessions: Vec<ProducerSession>,
 }
 
 impl SessionBucket {
@@ -127,10 +127,11 @@ impl SessionBucket {
     }
 
     pub fn get_heap_bytes(&self) -> usize {
-        let count_bytes = |Session { outcomes, .. }: &Session| {
+        let count_bytes = |ProducerSession { outcomes, .. }: &ProducerSession| {
             outcomes.entries.capacity() * size_of::<(u64, Outcome)>() + outcomes.byte_count
         };
-        self.sessions.capacity() * size_of::<Session>() + self.sessions.iter().map(count_bytes).sum::<usize>()
+        self.sessions.capacity() * size_of::<ProducerSession>()
+            + self.sessions.iter().map(count_bytes).sum::<usize>()
     }
 
     fn find_session_index(&self, tag: &SessionTag) -> Option<usize> {
@@ -151,7 +152,7 @@ impl SessionBucket {
             !is_evicted
         });
         self.sessions.reserve_exact(1);
-        self.sessions.push(Session {
+        self.sessions.push(ProducerSession {
             session_id,
             minimum_known_index,
             last_index: LogIndex::ZERO,

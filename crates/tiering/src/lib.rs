@@ -49,9 +49,9 @@ pub use missing_objects::ManifestPage;
 pub use object_store::ObjectStore;
 pub use object_store::client::{DnsFuture, DnsResolver};
 pub use ownership::{
-    Arbiter, CHALLENGE_DURATION, Continuity, DISCARDING_CHALLENGE_DURATION, Heartbeat, Lineage, OwnerListing,
-    OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, create_initial_heartbeat, find_last_heartbeat,
-    get_answer_delay,
+    Arbiter, Continuity, DISCARDING_OWNERSHIP_PROBE_DURATION, HeartbeatChain, OWNERSHIP_PROBE_DURATION,
+    OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction,
+    create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
 };
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

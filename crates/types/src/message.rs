@@ -218,7 +218,7 @@ pub enum Message {
         /// Identifies the attempt. Never reused by the worker, also across restarts.
         request_id: u64,
         /// Whether this is a write of a client with few requests in progress.
-        is_quiet: bool,
+        is_low_rate: bool,
         /// The content.
         request: Box<Request>,
     },

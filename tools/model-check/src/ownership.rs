@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use stateright::{Model, Property};
 use tailwater_tiering::{
-    Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerSessionId, Ownership, OwnershipAction,
+    Arbiter, Continuity, HeartbeatChain, OwnerHeartbeat, OwnerListing, OwnerSessionId, Ownership,
+    OwnershipAction,
 };
 
 const TIME_PER_LISTING: Duration = Duration::from_secs(5);
@@ -38,7 +39,7 @@ pub struct OwnershipModel {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct ClusterState {
-    lineage: Lineage,
+    heartbeat_chain: HeartbeatChain,
     continuity: Continuity,
     arbiter: Arbiter,
     /// With the other cluster's `has_written` at the time of the listing.
@@ -52,9 +53,9 @@ struct ClusterState {
 pub struct OwnershipState {
     bucket: OwnerListing,
     clusters: Vec<ClusterState>,
-    late_put: Option<(usize, Heartbeat)>,
+    late_put: Option<(usize, OwnerHeartbeat)>,
     /// The last heartbeat that both clusters have.
-    copied_heartbeat: Option<Heartbeat>,
+    copied_heartbeat: Option<OwnerHeartbeat>,
     session_count: u64,
     listing_count: u8,
     restart_count: u8,
@@ -80,13 +81,13 @@ pub enum OwnershipStep {
 }
 
 impl OwnershipState {
-    fn start_cluster(&mut self, lineage: Lineage, continuity: Continuity) -> ClusterState {
+    fn start_cluster(&mut self, heartbeat_chain: HeartbeatChain, continuity: Continuity) -> ClusterState {
         self.session_count += 1;
         let arbiter = Arbiter::new(0, TAKEOVER_DELAY, OwnerSessionId(self.session_count));
-        ClusterState { lineage, continuity, arbiter, listing: None, has_written: false }
+        ClusterState { heartbeat_chain, continuity, arbiter, listing: None, has_written: false }
     }
 
-    fn store_heartbeat(&mut self, index: usize, heartbeat: Heartbeat) {
+    fn store_heartbeat(&mut self, index: usize, heartbeat: OwnerHeartbeat) {
         self.bucket.heartbeats.push(heartbeat);
         self.bucket.heartbeats.sort_unstable();
         self.clusters[index].has_written |= self.copied_heartbeat.is_some_and(|copied| heartbeat > copied);
@@ -100,32 +101,39 @@ impl OwnershipState {
     ) -> Option<()> {
         let cluster = &mut self.clusters[index];
         let (listing, has_other_written) = cluster.listing.take()?;
-        let ownership =
-            match cluster.arbiter.plan_action(cluster.lineage.clone(), cluster.continuity, &listing, true, 0)
-            {
-                OwnershipAction::Wait => return Some(()),
-                OwnershipAction::Challenge(session_id) => {
-                    self.bucket.challenges.push(session_id);
-                    cluster.arbiter.record_challenge();
-                    return Some(());
+        let ownership = match cluster.arbiter.plan_action(
+            cluster.heartbeat_chain.clone(),
+            cluster.continuity,
+            &listing,
+            true,
+            0,
+        ) {
+            OwnershipAction::Wait => return Some(()),
+            OwnershipAction::OwnershipProbe(session_id) => {
+                self.bucket.ownership_probes.push(session_id);
+                cluster.arbiter.record_ownership_probe();
+                return Some(());
+            }
+            OwnershipAction::Announce(ownership) => ownership,
+            OwnershipAction::Heartbeat(heartbeat_chain, ownership) => {
+                if !does_put_fail || weakness != Some(Weakness::PutBeforeCommit) {
+                    (cluster.heartbeat_chain, cluster.continuity) =
+                        (heartbeat_chain.clone(), Continuity::Running);
                 }
-                OwnershipAction::Announce(ownership) => ownership,
-                OwnershipAction::Heartbeat(lineage, ownership) => {
-                    if !does_put_fail || weakness != Some(Weakness::PutBeforeCommit) {
-                        (cluster.lineage, cluster.continuity) = (lineage.clone(), Continuity::Running);
-                    }
-                    match does_put_fail {
-                        true => self.late_put = Some((index, lineage.get_last_heartbeat())),
-                        false => self.store_heartbeat(index, lineage.get_last_heartbeat()),
-                    }
-                    if !does_put_fail || weakness == Some(Weakness::DeleteAfterFailedPut) {
-                        let replaced: Vec<_> = lineage.iter_replaced_heartbeats(&listing).collect();
-                        self.bucket.heartbeats.retain(|heartbeat| !replaced.contains(heartbeat));
-                        self.bucket.challenges.retain(|session_id| !listing.challenges.contains(session_id));
-                    }
-                    ownership
+                match does_put_fail {
+                    true => self.late_put = Some((index, heartbeat_chain.get_last_heartbeat())),
+                    false => self.store_heartbeat(index, heartbeat_chain.get_last_heartbeat()),
                 }
-            };
+                if !does_put_fail || weakness == Some(Weakness::DeleteAfterFailedPut) {
+                    let replaced: Vec<_> = heartbeat_chain.iter_replaced_heartbeats(&listing).collect();
+                    self.bucket.heartbeats.retain(|heartbeat| !replaced.contains(heartbeat));
+                    self.bucket
+                        .ownership_probes
+                        .retain(|session_id| !listing.ownership_probes.contains(session_id));
+                }
+                ownership
+            }
+        };
         let has_conflict = matches!(ownership, Ownership::Contested | Ownership::Superseded);
         self.has_missed_conflict |= has_other_written && !has_conflict;
         self.has_false_conflict |= has_conflict && !has_other_written;
@@ -139,7 +147,7 @@ impl Model for OwnershipModel {
 
     fn init_states(&self) -> Vec<OwnershipState> {
         let mut state = OwnershipState::default();
-        state.clusters = vec![state.start_cluster(Lineage::default(), Continuity::SameLocation)];
+        state.clusters = vec![state.start_cluster(HeartbeatChain::default(), Continuity::SameLocation)];
         vec![state]
     }
 
@@ -176,15 +184,15 @@ impl Model for OwnershipModel {
             }
             OwnershipStep::Restart(index, continuity) => {
                 state.restart_count += 1;
-                let ClusterState { lineage, has_written, .. } = state.clusters[index].clone();
+                let ClusterState { heartbeat_chain, has_written, .. } = state.clusters[index].clone();
                 state.clusters[index] =
-                    ClusterState { has_written, ..state.start_cluster(lineage, continuity) };
+                    ClusterState { has_written, ..state.start_cluster(heartbeat_chain, continuity) };
             }
             OwnershipStep::Copy => {
                 state.session_count -= u64::from(self.weakness == Some(Weakness::ContinueSession));
-                let lineage = state.clusters[ORIGINAL].lineage.clone();
-                state.copied_heartbeat = Some(lineage.get_last_heartbeat());
-                let copy = state.start_cluster(lineage, Continuity::Unknown);
+                let heartbeat_chain = state.clusters[ORIGINAL].heartbeat_chain.clone();
+                state.copied_heartbeat = Some(heartbeat_chain.get_last_heartbeat());
+                let copy = state.start_cluster(heartbeat_chain, Continuity::Unknown);
                 state.clusters.push(copy);
             }
         }

@@ -20,7 +20,7 @@ use tokio::task::spawn_local;
 use super::bulk_write::convert_append;
 use super::deadline::{Deadline, refuse_queued_write};
 use super::delays::report_delays;
-use super::dispatch::Dispatcher;
+use super::dispatch::RequestDispatcher;
 use super::shedding::refuse_shed_write;
 use super::write::CompleteAppend;
 use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
@@ -53,7 +53,7 @@ impl BatchResults {
     }
 }
 
-impl Dispatcher {
+impl RequestDispatcher {
     /// Submits `items` in order. The head waits for the first results, so that they share a packet.
     pub(super) async fn execute_batch(
         self: &Rc<Self>,
@@ -61,9 +61,9 @@ impl Dispatcher {
         items: Vec<BatchItem>,
         deadline: Deadline,
     ) -> Result<Response, Problem> {
-        items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
+        items.iter().flatten().for_each(|(head, _)| self.service.router.prefetch_route(&head.name));
         let budgets = &self.service.metrics.budgets;
-        let budget = if class == ClientClass::Quiet { &budgets.uploads } else { &budgets.bulk_uploads };
+        let budget = if class == ClientClass::LowRate { &budgets.uploads } else { &budgets.bulk_uploads };
         let Some(reservation) = budget.try_reserve_bytes((items.len() + 1) * RESULT_BYTES) else {
             self.report_delayed_items(&items);
             return Err(Problem::new(ErrorCode::Overloaded, "too many batches are in progress"));

@@ -102,12 +102,12 @@ impl From<Problem> for ParsedRequest {
 }
 
 /// Answers the requests of all connections of one worker.
-pub struct Dispatcher {
+pub struct RequestDispatcher {
     pub service: StreamService,
     pub admin: AdminHandler,
 }
 
-impl Dispatcher {
+impl RequestDispatcher {
     /// Parses a head. The names in `headers` are in lower case.
     pub fn parse_request<'a>(
         &self,
@@ -183,7 +183,7 @@ impl Dispatcher {
                 if body.len() <= SMALL_BODY_BYTES && request.queue_time.is_zero() =>
             {
                 let group = self.service.router.find_group(&head.name);
-                self.service.router.warm_up_route(&head.name);
+                self.service.router.prefetch_route(&head.name);
                 match CompleteAppend::new(head, body) {
                     Ok(append) => {
                         return Box::pin(async move {

@@ -12,8 +12,8 @@ use crate::protocol::batch::BatchItem;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// A connection with at most this many writes or batch items in progress is quiet.
-const QUIET_CLIENT_WRITE_COUNT: usize = 64;
+/// A connection with at most this many writes or batch items in progress is low-rate.
+const LOW_RATE_CLIENT_WRITE_COUNT: usize = 64;
 /// The delay of every refusal for overload, which limits the rate of clients that ignore `Retry-After`.
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
@@ -24,8 +24,8 @@ const RESTRICTED_WRITE_BYTES: Range<u64> = 2 << 20..3 << 20;
 
 /// Classifies a request with `item_count` writes. Its connection's `write_count` others are taken to be as large.
 pub(super) fn classify_client(write_count: usize, item_count: usize) -> ClientClass {
-    let is_quiet = write_count.max(1) * item_count <= QUIET_CLIENT_WRITE_COUNT;
-    if is_quiet { ClientClass::Quiet } else { ClientClass::Busy }
+    let is_low_rate = write_count.max(1) * item_count <= LOW_RATE_CLIENT_WRITE_COUNT;
+    if is_low_rate { ClientClass::LowRate } else { ClientClass::Busy }
 }
 
 pub(super) fn refuse_shed_write() -> Problem {
@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn count_batch_items_like_single_writes() {
         for (write_count, item_count) in [(0, 1), (64, 1), (0, 64), (8, 8)] {
-            assert_eq!(classify_client(write_count, item_count), ClientClass::Quiet);
+            assert_eq!(classify_client(write_count, item_count), ClientClass::LowRate);
             assert_eq!(classify_client(write_count.max(64 / item_count) + 1, item_count), ClientClass::Busy);
         }
     }

@@ -20,7 +20,7 @@ use crate::backlog::{Backlog, Evicted, HeldBytes};
 use crate::client::{Client, WorkerResources};
 use crate::scheduler::{Ticket, WorkClass};
 use crate::service::MAX_LIVE_BATCH_BYTES;
-use crate::service::dispatch::Dispatcher;
+use crate::service::dispatch::RequestDispatcher;
 
 /// Most bytes that one turn reads: about 150 chat appends.
 const TURN_INPUT_BYTES: usize = 64 << 10;
@@ -115,7 +115,7 @@ pub struct Connection<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub fn new(socket: S, dispatcher: Rc<Dispatcher>, is_tls: bool) -> Self {
+    pub fn new(socket: S, dispatcher: Rc<RequestDispatcher>, is_tls: bool) -> Self {
         let client = Rc::new(Client::new(dispatcher.service.worker.clone()));
         Self {
             socket,
@@ -468,7 +468,8 @@ mod tests {
         };
         let service = StreamService::new(RouterHandle::new(config), GatewayConfig::default());
         let worker = service.worker.clone();
-        let dispatcher = Dispatcher { service, admin: Box::new(|_| std::future::pending().boxed_local()) };
+        let dispatcher =
+            RequestDispatcher { service, admin: Box::new(|_| std::future::pending().boxed_local()) };
         let mut connection = Connection::new(socket, Rc::new(dispatcher), false);
         let backlog = Backlog::new(&worker.metrics.budgets.backlog, || ());
         let (mut buffers, mut max_slot_count) = (SharedBuffers::new(backlog.clone(), backlog), 0);

@@ -15,7 +15,7 @@ use crate::GatewayConfig;
 use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
+use crate::service::dispatch::{ParsedRequest, RawHead, RequestDispatcher};
 use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
@@ -60,7 +60,7 @@ pub enum Progress {
 /// What the requests of one connection share.
 #[derive(Clone)]
 pub struct RequestContext {
-    pub dispatcher: Rc<Dispatcher>,
+    pub dispatcher: Rc<RequestDispatcher>,
     pub client: Rc<Client>,
     /// Whether the connection exceeds `max_connection_count`, so that no request is executed.
     pub is_refused: bool,

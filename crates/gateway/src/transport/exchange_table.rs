@@ -14,7 +14,7 @@ use super::wake_queue::{RequestWaker, WakeQueue};
 
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
-const WARM_UP_BATCH_LENGTH: usize = 16;
+const PREFETCH_BATCH_LENGTH: usize = 16;
 
 /// A connection is taken to carry only reads after this many in a row.
 const MIN_READ_RUN_LENGTH: u8 = 64;
@@ -125,8 +125,8 @@ impl ExchangeTable {
         self.unpolled_count = self.unpolled_count.saturating_sub(MAX_TURN_POLL_COUNT as u16);
         self.wake_queue.take_keys(&mut self.ready_keys, self.slots.len(), task);
         for poll_index in 0..MAX_TURN_POLL_COUNT {
-            if poll_index % WARM_UP_BATCH_LENGTH == 0 {
-                self.warm_up_ready_exchanges(responder.session);
+            if poll_index % PREFETCH_BATCH_LENGTH == 0 {
+                self.prefetch_ready_exchanges(responder.session);
             }
             if responder.has_capacity()
                 && let Some(key) = self.capacity_keys.pop_front()
@@ -143,17 +143,17 @@ impl ExchangeTable {
     }
 
     /// Follows each pointer for the next batch of requests before the next pointer, so that their cache misses overlap.
-    fn warm_up_ready_exchanges(&self, session: &ServerSession) {
-        let keys = self.ready_keys.iter().take(WARM_UP_BATCH_LENGTH).map(|&key| key as usize);
+    fn prefetch_ready_exchanges(&self, session: &ServerSession) {
+        let keys = self.ready_keys.iter().take(PREFETCH_BATCH_LENGTH).map(|&key| key as usize);
         let slots = keys.clone().map(|key| &self.slots[key]);
         slots.clone().for_each(prefetch_value);
-        keys.for_each(|key| session.warm_up_request(key));
+        keys.for_each(|key| session.prefetch_request(key));
         for slot in slots.clone() {
             prefetch_value(&*slot.waker);
             slot.exchange.prefetch_state();
         }
         let streams = slots.filter_map(|slot| slot.exchange.find_event_stream());
-        Tail::warm_up_polls(
+        Tail::prefetch_polls(
             streams.inspect(|stream| stream.prefetch_timer()).map(|stream| stream.reader.get_tail()),
         );
     }

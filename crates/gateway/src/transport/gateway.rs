@@ -19,7 +19,7 @@ use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::backlog::Backlog;
 use crate::scheduler::WorkClass;
 use crate::service::StreamService;
-use crate::service::dispatch::Dispatcher;
+use crate::service::dispatch::RequestDispatcher;
 use crate::service::fan_out::run_fan_out;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
@@ -35,7 +35,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Gateway(Rc<GatewayState>);
 
 struct GatewayState {
-    dispatcher: Rc<Dispatcher>,
+    dispatcher: Rc<RequestDispatcher>,
     buffers: RefCell<SharedBuffers>,
     /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
@@ -52,7 +52,7 @@ impl Gateway {
         let backlog = service.worker.backlog.clone();
         let downloads = Backlog::create_counted(&service.metrics.budgets.downloads, &service.metrics);
         let gateway = Self(Rc::new(GatewayState {
-            dispatcher: Rc::new(Dispatcher { service, admin }),
+            dispatcher: Rc::new(RequestDispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog, downloads)),
             connections: RefCell::default(),
             is_draining: Cell::new(false),

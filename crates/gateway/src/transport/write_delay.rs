@@ -3,7 +3,7 @@
 //! A packet costs about the same for one message as for a hundred. A socket is written once its waiting messages,
 //! multiplied by the time since its last write, reach that cost. The interval between writes is then inversely
 //! proportional to the square root of the socket's message rate, which gives the least total delay for any total
-//! number of packets. A quiet socket never waits. See `journal/write-delay.md`.
+//! number of packets. An idle socket never waits. See `journal/write-delay.md`.
 
 use std::task::Waker;
 use std::time::Duration;

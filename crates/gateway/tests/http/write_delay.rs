@@ -22,7 +22,7 @@ fn hold_small_http2_output_until_it_is_due_and_keep_its_order() {
 
         server.gateway.begin_cycle(LONG_DELAY);
         writer.append_bytes("s", &[TEXT], "b").await;
-        assert_eq!(tail.read_frame().await.0, "b", "a quiet connection does not wait");
+        assert_eq!(tail.read_frame().await.0, "b", "an idle connection does not wait");
         for large_text in [Some("x".repeat(40_000)), None] {
             for text in ["c", "d"] {
                 let event_count = metrics.sse_events.get_value();

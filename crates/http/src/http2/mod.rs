@@ -212,7 +212,7 @@ impl Http2Session {
     }
 
     #[inline]
-    pub fn warm_up_request(&self, key: RequestKey) {
+    pub fn prefetch_request(&self, key: RequestKey) {
         std::hint::black_box(self.streams.get(key).map(|stream| (stream.id, stream.send_window_bytes)));
     }
 

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::{CachedMap, ClusterMessage, ClusterView, MapUpdate, OwnershipService, Reporter, RoutePublisher};
 use crate::JoinedNode;
 use crate::control::ControlRequest;
-use crate::duplicates::Incumbents;
+use crate::duplicates::ActiveRuns;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 
@@ -64,7 +64,7 @@ impl ClusterAgent {
     pub(super) async fn receive_cluster_messages(
         &self,
         mut inbox: Receiver<(NodeId, Bytes)>,
-        incumbents: &Incumbents,
+        active_runs: &ActiveRuns,
     ) {
         while let Some((source, payload)) = inbox.recv().await {
             match codec::decode(&payload) {
@@ -73,7 +73,7 @@ impl ClusterAgent {
                     if self.cluster.get_map().is_readmitted(source, admission_version) => {}
                 // A second process must not take over the messages for a running one.
                 Ok(ClusterMessage::Report { report, .. })
-                    if incumbents.has_other_incumbent(source, report.run_id)
+                    if active_runs.has_other_active_run(source, report.run_id)
                         && self.node.addresses.find_address(source).as_ref() != Some(&report.address) => {}
                 Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version, .. }) => {
                     if self.cluster.coordination.lock().is_some() {
@@ -97,7 +97,7 @@ impl ClusterAgent {
                     self.ownership_service.receive_ownership_message(source, message)
                 }
                 Ok(ClusterMessage::Presence(presence)) => {
-                    self.cluster.record_presence(source, presence, incumbents)
+                    self.cluster.record_presence(source, presence, active_runs)
                 }
                 Err(error) => tracing::warn!(%source, %error, "ignoring a control message"),
             }

@@ -89,7 +89,7 @@ impl ClusterView {
             report_requested: Notify::new(),
             unanswered_report_count: Default::default(),
             coordination: Mutex::default(),
-            witnessed_positions: Mutex::default(),
+            observed_positions: Mutex::default(),
         }
     }
 

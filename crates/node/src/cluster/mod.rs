@@ -97,7 +97,7 @@ pub(crate) struct ClusterView {
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
     /// The last WAL position that each node has sent to this one, with the sender's admission version.
-    witnessed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<WalPosition>)>>,
+    observed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<WalPosition>)>>,
 }
 
 pub(crate) async fn run_cluster_service(
@@ -107,7 +107,7 @@ pub(crate) async fn run_cluster_service(
     let RunningNode { agent, cluster, .. } = running;
     let run_infallible_tasks = async {
         futures::join!(
-            agent.receive_cluster_messages(inbox, &running.shared.incumbents),
+            agent.receive_cluster_messages(inbox, &running.shared.active_runs),
             presence::send_presence(running),
             running.coordinator.run_coordinator(),
             running.ownership_service.run_ownership_tasks(),

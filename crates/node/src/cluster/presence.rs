@@ -1,6 +1,6 @@
-//! Each node tells its *witnesses* which run it is, and where its WAL ends.
+//! Each node tells its *observers* which run it is, and where its WAL ends.
 //!
-//! The witnesses are its replication peers or, without any, its two neighbors in the order of IDs. They keep the last
+//! The observers are its replication peers or, without any, its two neighbors in the order of IDs. They keep the last
 //! position in memory, which reveals a copy from after the last publication in the bucket. Without replication
 //! peers, the message also takes the place of the heartbeats by which [`crate::duplicates`] finds a second process.
 
@@ -18,15 +18,15 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{ClusterMessage, ClusterView};
 use crate::RunningNode;
 use crate::control::ControlRequest;
-use crate::duplicates::Incumbents;
+use crate::duplicates::ActiveRuns;
 use crate::run_history::RunHistory;
 
 const SEND_INTERVAL: Duration = Duration::from_millis(100);
-/// An unchanged position is repeated, so that a witness which has missed it does not keep a replaced directory's.
+/// An unchanged position is repeated, so that an observer which has missed it does not keep a replaced directory's.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the timeout of the control call of `cluster trust-disk`, which includes the query.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_WITNESSED_RUN_COUNT: usize = 16;
+const MAX_OBSERVED_RUN_COUNT: usize = 16;
 const TRUST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub(super) struct Presence {
     run_id: RunId,
     admission_version: MapVersion,
     /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
-    /// Also absent for a node that is no witness.
+    /// Also absent for a node that is no observer.
     position: Option<WalPosition>,
     /// False while a replica is unverified. Until then, an earlier run's position may show that it is a copy.
     replaces_earlier_runs: bool,
@@ -42,8 +42,8 @@ pub(super) struct Presence {
 }
 
 impl ClusterView {
-    /// Returns the witnesses in ascending order of ID. A removed node has none.
-    fn collect_witnesses(&self) -> BTreeSet<NodeId> {
+    /// Returns the observers in ascending order of ID. A removed node has none.
+    fn collect_observers(&self) -> BTreeSet<NodeId> {
         let (peers, map, own_id) =
             (self.collect_replication_peers(), self.get_map(), self.node.config.node_id);
         if !peers.is_empty() || map.get_member_state(own_id) == MemberState::Removed {
@@ -56,59 +56,59 @@ impl ClusterView {
         nodes.next().into_iter().chain(nodes.next_back()).collect()
     }
 
-    pub(crate) fn list_witness_addresses(&self) -> Vec<String> {
-        self.collect_witnesses()
+    pub(crate) fn list_observer_addresses(&self) -> Vec<String> {
+        self.collect_observers()
             .into_iter()
             .filter_map(|node| self.node.addresses.find_address(node))
             .collect()
     }
 
-    pub(super) fn record_presence(&self, source: NodeId, presence: Presence, incumbents: &Incumbents) {
+    pub(super) fn record_presence(&self, source: NodeId, presence: Presence, active_runs: &ActiveRuns) {
         if self.get_map().is_readmitted(source, presence.admission_version) {
             return;
         }
         if presence.replaces_heartbeat {
-            incumbents.record_heartbeat(source, presence.run_id);
+            active_runs.record_heartbeat(source, presence.run_id);
         }
         if let Some(position) = presence.position {
-            let mut witnessed_positions = self.witnessed_positions.lock();
-            let (version, positions) = witnessed_positions.entry(source).or_default();
+            let mut observed_positions = self.observed_positions.lock();
+            let (version, positions) = observed_positions.entry(source).or_default();
             if std::mem::replace(version, presence.admission_version) != presence.admission_version
                 || presence.replaces_earlier_runs
             {
                 positions.clear();
             }
             positions.retain(|earlier| earlier.run_id != position.run_id);
-            positions.truncate(MAX_WITNESSED_RUN_COUNT - 1);
+            positions.truncate(MAX_OBSERVED_RUN_COUNT - 1);
             positions.push(position);
         } else if presence.replaces_earlier_runs {
-            self.witnessed_positions.lock().remove(&source);
+            self.observed_positions.lock().remove(&source);
         }
     }
 
-    /// Answers [`ControlRequest::GetWitnessedPosition`].
-    pub(crate) fn find_witnessed_position(
+    /// Answers [`ControlRequest::GetObservedPosition`].
+    pub(crate) fn find_observed_position(
         &self,
         node: NodeId,
         admission_version: MapVersion,
     ) -> Option<Vec<WalPosition>> {
-        let (sender_version, positions) = self.witnessed_positions.lock().get(&node)?.clone();
+        let (sender_version, positions) = self.observed_positions.lock().get(&node)?.clone();
         (sender_version >= admission_version).then_some(positions)
     }
 
-    /// Returns a position of this node that a reachable witness knows, and that `history` lacks.
+    /// Returns a position of this node that a reachable observer knows, and that `history` lacks.
     pub(crate) async fn find_lacked_position(&self, history: &RunHistory) -> Option<WalPosition> {
         self.collect_lacked_positions(history).await.first().copied()
     }
 
     /// Like [`Self::find_lacked_position`], for all such positions.
     pub(crate) async fn collect_lacked_positions(&self, history: &RunHistory) -> Vec<WalPosition> {
-        let request = ControlRequest::GetWitnessedPosition {
+        let request = ControlRequest::GetObservedPosition {
             cluster_id: self.descriptor.cluster_id,
             node: self.node.config.node_id,
             admission_version: self.node.get_admission_version(),
         };
-        let addresses = self.list_witness_addresses();
+        let addresses = self.list_observer_addresses();
         let calls = addresses.iter().map(|address| {
             timeout(QUERY_TIMEOUT, self.node.call_node::<Option<Vec<WalPosition>>>(address, &request))
         });
@@ -122,7 +122,7 @@ pub(super) async fn send_presence(running: &RunningNode) {
     let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
     let (has_voted, is_verified) = (AtomicBool::new(false), AtomicBool::new(false));
     let wait_for_vote = async {
-        running.directory_check.wait_until_unrefuted().await;
+        running.directory_check.wait_until_not_stale().await;
         running.position_publisher.wait_until_voting().await;
         has_voted.store(true, Ordering::Relaxed);
         while node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Unverified)
@@ -131,10 +131,10 @@ pub(super) async fn send_presence(running: &RunningNode) {
         }
         is_verified.store(true, Ordering::Relaxed);
     };
-    // Any member may have been a witness of a replaced directory, and become one again.
-    let notify_former_witnesses = async {
+    // Any member may have been an observer of a replaced directory, and become one again.
+    let notify_former_observers = async {
         let (predecessor, ()) =
-            futures::join!(running.directory_check.find_witnessed_position(), wait_for_vote);
+            futures::join!(running.directory_check.find_observed_position(), wait_for_vote);
         let message = ClusterMessage::Presence(Presence {
             run_id,
             admission_version,
@@ -142,20 +142,20 @@ pub(super) async fn send_presence(running: &RunningNode) {
             replaces_earlier_runs: true,
             replaces_heartbeat: false,
         });
-        let witnesses = cluster.collect_witnesses();
+        let observers = cluster.collect_observers();
         for member in node.addresses.list_nodes().into_iter().filter(|_| predecessor.is_some()) {
-            if member != node.config.node_id && !witnesses.contains(&member) {
+            if member != node.config.node_id && !observers.contains(&member) {
                 cluster.send_cluster_message(member, &message);
             }
         }
     };
     let send_messages = async {
-        let (mut map_version, mut witnesses, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
+        let (mut map_version, mut observers, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
         let (mut sent_state, mut sent_time) = ((None, false), Instant::now());
         loop {
             let current_version = cluster.get_map().version;
             if std::mem::replace(&mut map_version, current_version) != current_version {
-                witnesses = cluster.collect_witnesses();
+                observers = cluster.collect_observers();
                 replaces_heartbeat = cluster.collect_replication_peers().is_empty();
             }
             let position = has_voted.load(Ordering::Relaxed).then(|| shared.wal.get_synced_position(run_id));
@@ -169,11 +169,11 @@ pub(super) async fn send_presence(running: &RunningNode) {
                     replaces_earlier_runs,
                     replaces_heartbeat,
                 });
-                witnesses.iter().for_each(|&witness| cluster.send_cluster_message(witness, &message));
+                observers.iter().for_each(|&observer| cluster.send_cluster_message(observer, &message));
                 (sent_state, sent_time) = (state, Instant::now());
             }
             sleep(SEND_INTERVAL).await;
         }
     };
-    futures::join!(notify_former_witnesses, send_messages);
+    futures::join!(notify_former_observers, send_messages);
 }

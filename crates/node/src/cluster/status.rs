@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
-use tailwater_tiering::{Heartbeat, Ownership};
+use tailwater_tiering::{OwnerHeartbeat, Ownership};
 use tailwater_types::{ClusterId, GroupId, NodeId};
 
 use super::ownership::PENDING_PERMIT_REMEDY;
@@ -351,7 +351,7 @@ impl StatusCollector {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
-            last_claim: self.ownership.get_last_claim().map(Heartbeat::format_name),
+            last_claim: self.ownership.get_last_claim().map(OwnerHeartbeat::format_name),
             remedies,
             nodes,
         }

@@ -4,8 +4,8 @@
 //! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
 //! plans from whatever an interrupted one has left. The placement coordinator then adds voters again.
 
-mod challenge;
 mod fences;
+mod ownership_probe;
 mod plan;
 mod record;
 mod unconfirmed;
@@ -24,8 +24,8 @@ use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retr
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 pub(crate) use self::fences::{GroupEpochMap, RecoveryFences};
+pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
@@ -228,7 +228,7 @@ impl ForcedRecovery {
         }
         let mut record = retry_with_limit(|| self.recovery_records.load_recovery_record()).await?;
         if !plan.groups.is_empty() {
-            self.challenge_running_cluster(&plan).await?;
+            self.probe_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {

@@ -17,7 +17,7 @@ use tailwater_types::{BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, R
 
 use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
-use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender, RelayedOrder};
+use crate::{AddressBook, Event, Mailboxes, MessageDispatcher, PeerSender, RelayedOrder};
 
 /// A search for a relay begins with this many nodes, which follow this one in the order of IDs, active ones first. Otherwise
 /// slow paths would open connections to the whole cluster. It continues with all active nodes, at its decreasing rate.
@@ -90,7 +90,7 @@ pub(crate) struct RelayingSender<S> {
     addresses: AddressBook,
     mailboxes: Mailboxes,
     /// Delivers the relayed messages that arrive here.
-    dispatcher: Dispatcher,
+    dispatcher: MessageDispatcher,
     paths: BTreeMap<NodeId, Path>,
     /// The next position from each worker that has relayed to this node.
     expected_positions: BTreeMap<(NodeId, WorkerIndex), Position>,
@@ -111,7 +111,7 @@ impl<S: PeerSender> RelayingSender<S> {
             worker,
             addresses: node.addresses.clone(),
             mailboxes: node.workers.mailboxes.clone(),
-            dispatcher: Dispatcher::new(node.workers.mailboxes.clone(), worker),
+            dispatcher: MessageDispatcher::new(node.workers.mailboxes.clone(), worker),
             paths: BTreeMap::new(),
             expected_positions: BTreeMap::new(),
             session_count: 0,
@@ -389,7 +389,7 @@ mod tests {
             run_id: RunId(1),
             worker: 0,
             addresses,
-            dispatcher: Dispatcher::new(mailboxes.clone(), 0),
+            dispatcher: MessageDispatcher::new(mailboxes.clone(), 0),
             mailboxes,
             paths: BTreeMap::new(),
             expected_positions: BTreeMap::new(),

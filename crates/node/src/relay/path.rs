@@ -26,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A period in which all messages to a node pass through one relay.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Session {
+pub(super) struct RelaySession {
     pub relay: NodeId,
     pub number: u64,
     pub next_sequence: u64,
@@ -44,7 +44,7 @@ pub(super) enum PathAction {
 
 #[derive(Debug, Default)]
 pub(super) struct Path {
-    pub session: Option<Session>,
+    pub session: Option<RelaySession>,
     used_at: Duration,
     next_probe_at: Duration,
     /// When the first direct probe after the last direct answer was sent.
@@ -91,7 +91,7 @@ impl Path {
     }
 
     pub fn start_session(&mut self, relay: NodeId, number: u64, now: Duration) {
-        self.session = Some(Session { relay, number, next_sequence: 0, answered_at: now });
+        self.session = Some(RelaySession { relay, number, next_sequence: 0, answered_at: now });
         self.next_probe_at = now;
     }
 

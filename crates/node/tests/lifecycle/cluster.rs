@@ -140,7 +140,7 @@ impl Outbox for MemorySender {
         let Some(address) = self.source.get_addresses().find_address(destination) else { return };
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
         if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {
-            let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
+            let mut dispatcher = MessageDispatcher::new(node.get_mailboxes().clone(), 0);
             dispatcher.dispatch_message(self.source.get_config().node_id, message, 0);
             dispatcher.flush_batches();
         }

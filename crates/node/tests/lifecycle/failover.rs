@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join_all, poll_fn};
-use tailwater_node::Dispatcher;
+use tailwater_node::MessageDispatcher;
 use tailwater_router::{RouteError, RouterHandle, TailItem};
 use tailwater_types::StreamOffset;
 use tailwater_types::*;
@@ -162,7 +162,7 @@ fn continue_tail_after_late_unsubscribe() {
         let group = name.get_group(router.get_group_count());
         let unsubscribe = Message::Unsubscribe { group, worker: 0, stream_id: tail.get_info().stream_id };
         for process in &processes {
-            let mut dispatcher = Dispatcher::new(process.node.get_mailboxes().clone(), 0);
+            let mut dispatcher = MessageDispatcher::new(process.node.get_mailboxes().clone(), 0);
             dispatcher.dispatch_message(NodeId(1), unsubscribe.clone(), 0);
             dispatcher.flush_batches();
         }

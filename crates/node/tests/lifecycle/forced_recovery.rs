@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use tailwater_node::{RECOVERY_CHALLENGE_DURATION, RecoveryError};
+use tailwater_node::{RECOVERY_OWNERSHIP_PROBE_DURATION, RecoveryError};
 use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::sleep;
@@ -193,9 +193,12 @@ fn finish_recovery_after_power_loss_at_any_step() {
             let (machines, survivor) = lose_majority(&mut launcher).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
             let recovery = survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted);
-            tokio::time::timeout(RECOVERY_CHALLENGE_DURATION + Duration::from_millis(delay_ms), recovery)
-                .await
-                .ok();
+            tokio::time::timeout(
+                RECOVERY_OWNERSHIP_PROBE_DURATION + Duration::from_millis(delay_ms),
+                recovery,
+            )
+            .await
+            .ok();
             drop(survivor);
             machines[2].disk.lose_power(delay_ms);
             machines[2].marker.clear_position();
@@ -216,7 +219,7 @@ fn fence_old_majority_after_interrupted_recovery_is_repeated_at_once() {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         // The groups are forced by then, but have not elected the survivor.
         tokio::time::timeout(
-            RECOVERY_CHALLENGE_DURATION + Duration::from_millis(100),
+            RECOVERY_OWNERSHIP_PROBE_DURATION + Duration::from_millis(100),
             recover_groups(&launcher, &survivor),
         )
         .await

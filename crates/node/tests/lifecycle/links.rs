@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::Dispatcher;
+use tailwater_node::MessageDispatcher;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
@@ -27,7 +27,7 @@ fn keep_leaders_and_paths_while_a_large_message_arrives() {
                 sleep(Duration::from_millis(125)).await;
                 for &id in receiver_ids {
                     let mut dispatcher =
-                        Dispatcher::new(processes[id as usize - 1].node.get_mailboxes().clone(), 0);
+                        MessageDispatcher::new(processes[id as usize - 1].node.get_mailboxes().clone(), 0);
                     dispatcher.report_backlog(NodeId(1), true);
                     dispatcher.flush_batches();
                 }

@@ -486,7 +486,7 @@ fn elect_no_leader_with_omitted_replica_beside_retained_position() {
     check_backup_of_replica_that_empty_disk_omits(true, false, true);
 }
 
-/// The claim's challenge is written, and its first heartbeat is not.
+/// The claim's ownership probe is written, and its first heartbeat is not.
 #[test]
 fn complete_claim_after_failed_heartbeat() {
     run_test(async |mut launcher| {
@@ -533,7 +533,7 @@ fn vote_on_rebuilt_directory_after_failed_read_of_generations() {
 
 /// No timeout tells a slow store from a failed one, but node 1 has heard the later positions of the nodes 2 and 3.
 #[test]
-fn refuse_resume_without_bucket_beside_backups_that_peer_refutes() {
+fn refuse_resume_without_bucket_beside_backups_that_peer_reports_stale() {
     for is_latest in [false, true] {
         run_test(async |mut launcher| {
             let store = crate::store_binding::connect_faulty_store(&mut launcher);
@@ -558,7 +558,7 @@ fn refuse_resume_without_bucket_beside_backups_that_peer_refutes() {
 
 /// All voters of a group start on copies that have their published positions. The other two nodes keep running.
 #[test]
-fn elect_no_leader_on_copies_of_all_voters_that_peers_refute() {
+fn elect_no_leader_on_copies_of_all_voters_that_peers_report_stale() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
         let map = processes[&1].node.get_cluster_map().unwrap();
@@ -614,9 +614,9 @@ fn elect_no_leader_on_backups_whose_later_runs_only_peers_have_heard() {
     });
 }
 
-/// Node 1 starts on a copy that only its peers refute, and reboots right after its rejoin, when node 2 loses its disk.
+/// Node 1 starts on a copy that only its peers report as stale, and reboots right after its rejoin, when node 2 loses its disk.
 #[test]
-fn elect_leaders_with_refuted_copy_that_has_rejoined() {
+fn elect_leaders_with_stale_copy_that_has_rejoined() {
     for delay in [50, 1200].map(Duration::from_millis) {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;

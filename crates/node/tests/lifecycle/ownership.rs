@@ -3,11 +3,11 @@
 mod copies;
 mod memory_snapshots;
 mod missing_objects;
+mod observers;
 mod positions;
 mod reachable;
 mod rollback;
 mod undetected;
-mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -350,7 +350,7 @@ fn resume_only_if_reachable_bucket_shows_no_other_copy() {
         moved[0].wait_for_router().await;
         assert!(moved[0].node.resume_serving().await);
 
-        // A single node has no coordinator, so only its challenge finds the running copy.
+        // A single node has no coordinator, so only its ownership probe finds the running copy.
         launcher.switch_to_new_network();
         let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
         old_process.wait_for_router().await;
@@ -524,7 +524,7 @@ fn refuse_recovery_of_copy_while_release_0_1_uploads() {
     }
 }
 
-/// The copy has a coordinator, whose own challenge has not ended when the command starts.
+/// The copy has a coordinator, whose own ownership probe has not ended when the command starts.
 #[test]
 fn refuse_recovery_of_partial_copy_right_after_its_start() {
     run_test(async |mut launcher| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use tailwater_node::ClaimError;
+use tailwater_node::BucketClaimError;
 use tailwater_tiering::{BranchId, Ownership, RestoreOptions};
 use tailwater_types::*;
 use tokio::time::sleep;
@@ -218,7 +218,7 @@ fn keep_merged_objects_of_original_after_claim_on_snapshots() {
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
         let result = copies[0].node.claim_intact_bucket().await;
-        assert!(matches!(result, Err(ClaimError::MissingObjects { .. })), "{result:?}");
+        assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
         sleep(UPLOAD_DELAY).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
 

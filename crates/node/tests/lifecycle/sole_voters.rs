@@ -213,7 +213,7 @@ fn lead_no_group_on_backup_after_unanswered_put_at_clean_stop() {
 }
 
 /// The store refuses every position for the first half second of the stop, and with `stalls_retry` never answers
-/// one retry. No witness outlives the stop.
+/// one retry. No observer outlives the stop.
 fn check_backup_after_store_fault_at_clean_stop(stalls_retry: bool) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
@@ -423,7 +423,7 @@ fn lead_on_new_disk_after_its_first_publication() {
 }
 
 /// Drains a node, gives it an empty disk and replicas during an outage of the store, and restarts it at the outage's end.
-fn restart_new_disk_before_first_publication(stops_cleanly: bool, restarts_witnesses: bool) {
+fn restart_new_disk_before_first_publication(stops_cleanly: bool, restarts_observers: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
         let (id, other_index, machine) = (NodeId(index as u32 + 1), (index + 1) % 3, Machine::default());
@@ -434,8 +434,8 @@ fn restart_new_disk_before_first_publication(stops_cleanly: bool, restarts_witne
             processes[index].node.record_clean_stop(launcher.store_url, None).await;
         }
         launcher.add_faults(|faults| faults.paused_nodes.extend([id.0]));
-        for witness_index in [other_index, (index + 2) % 3].into_iter().filter(|_| restarts_witnesses) {
-            restart_node(&mut launcher, &mut processes, witness_index, &machines[witness_index]);
+        for observer_index in [other_index, (index + 2) % 3].into_iter().filter(|_| restarts_observers) {
+            restart_node(&mut launcher, &mut processes, observer_index, &machines[observer_index]);
         }
         disconnect_store(&mut launcher);
         restart_node(&mut launcher, &mut processes, index, &machine);
@@ -477,7 +477,7 @@ fn lead_with_id_that_was_removed_and_reused_during_store_outage() {
         assert_eq!(node.get_cluster_status().await.groups_available, 8, "the new node leads no group");
         check_streams(&processes[index], STREAM_COUNT).await;
 
-        // A position of the same admission still counts, also without the witnesses.
+        // A position of the same admission still counts, also without the observers.
         sleep(PUBLICATION_DELAY).await;
         drop(processes);
         let process = launcher.start_node(index as u32 + 1, &backup).unwrap();
@@ -495,7 +495,7 @@ fn lead_on_disk_that_was_replaced_during_store_outage() {
 /// Expected to fail. See journal/bugs/replaced-sole-voter-counts-as-outdated.md.
 #[test]
 #[should_panic(expected = "the new disk leads no group")]
-fn lead_on_disk_that_was_replaced_without_store_and_witnesses() {
+fn lead_on_disk_that_was_replaced_without_store_and_observers() {
     restart_new_disk_before_first_publication(false, true);
 }
 
@@ -552,19 +552,19 @@ fn admit_id_of_removed_coordinator_through_seed_with_outdated_map() {
 }
 
 #[test]
-fn trust_new_disk_after_return_of_former_witness() {
-    check_new_disk_beside_former_witness(false);
+fn trust_new_disk_after_return_of_former_observer() {
+    check_new_disk_beside_former_observer(false);
 }
 
 /// Expected to fail. See journal/bugs/former-witness-refutes-new-disk.md.
 #[test]
 #[should_panic(expected = "which a peer has heard of")]
-fn trust_new_disk_beside_former_witness_after_restart_of_current_ones() {
-    check_new_disk_beside_former_witness(true);
+fn trust_new_disk_beside_former_observer_after_restart_of_current_ones() {
+    check_new_disk_beside_former_observer(true);
 }
 
-/// Node 4 is a witness of node 3 instead of node 1 while the disk of node 3 is replaced.
-fn check_new_disk_beside_former_witness(restarts_witnesses: bool) {
+/// Node 4 is an observer of node 3 instead of node 1 while the disk of node 3 is replaced.
+fn check_new_disk_beside_former_observer(restarts_observers: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
         let (node, machine) = (processes[0].node.clone(), Machine::default());
@@ -573,7 +573,7 @@ fn check_new_disk_beside_former_witness(restarts_witnesses: bool) {
         sleep(Duration::from_secs(10)).await;
         node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        if restarts_witnesses {
+        if restarts_observers {
             restart_node(&mut launcher, &mut processes, 1, &machines[1]);
             restart_node(&mut launcher, &mut processes, 3, &fourth_machine);
         }
@@ -727,7 +727,7 @@ fn lead_on_latest_disk_of_coordinator_after_start_on_backup() {
     });
 }
 
-/// Only the metadata group leads on the backup, so it must not tell the restarted witnesses its position.
+/// Only the metadata group leads on the backup, so it must not tell the restarted observers its position.
 #[test]
 fn lead_on_latest_disk_of_coordinator_after_start_on_backup_without_bucket() {
     run_test(async |mut launcher| {

@@ -10,7 +10,7 @@ use super::FetchError;
 use crate::change_log::ChangeQuery;
 use crate::fragment::EncodedFragment;
 use crate::layout::{
-    FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
+    FragmentId, FragmentRecord, KEYSPACE_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
     get_fragment_range, get_successor,
 };
 use crate::staging::SealedSegments;
@@ -50,8 +50,7 @@ impl Cursor {
     ) -> Result<Self, StoreError> {
         let mut cursor = Self::default();
         if let Some(machine) = view.get_machine() {
-            cursor.start_key =
-                get_fragment_range(machine.generation, first_segment..SegmentId(u64::MAX)).start;
+            cursor.start_key = get_fragment_range(machine.keyspace, first_segment..SegmentId(u64::MAX)).start;
         }
         if let Some((machine, base)) = view.get_machine().zip(base)
             && build_query(base, &[], 1).find_keys(&*view.rows, machine)?.is_some()
@@ -87,12 +86,12 @@ impl Page {
         let Some(machine) = view.get_machine() else { return Ok(page) };
         let kept_end = cursor.base.and_then(|base| base.untiered_segments.find_kept_end(&machine.header));
         let segments = kept_end.unwrap_or(machine.first_local_segment)..SegmentId(u64::MAX);
-        let mut range = get_fragment_range(machine.generation, segments);
+        let mut range = get_fragment_range(machine.keyspace, segments);
         range.start = range.start.max(cursor.start_key.clone());
         visit_rows_until(&*view.rows, range, |key, value| {
             let record: FragmentRecord = codec::decode(&value)?;
             let segment_id = FragmentId::parse_segment_id(&key)?;
-            let data = Bytes::from(view.hot_files.read_fragment(machine.generation, segment_id, &record)?);
+            let data = Bytes::from(view.hot_files.read_fragment(machine.keyspace, segment_id, &record)?);
             let index = Bytes::copy_from_slice(record.summary.index);
             let byte_count = data.len() + index.len();
             let fragment = EncodedFragment { data, checksum: record.summary.checksum, index };
@@ -100,7 +99,7 @@ impl Page {
             Ok(page.finish_item(&key, byte_count, page_bytes))
         })?;
         if page.next_cursor.is_none() {
-            let mut range = Table::Replicated.get_generation_range(machine.row_generation);
+            let mut range = Table::Replicated.get_keyspace_range(machine.row_keyspace);
             range.start = range.start.max(cursor.start_key.clone());
             match cursor.base {
                 Some(base) => page.add_changed_rows(view, machine, base, &range.start, page_bytes)?,
@@ -121,12 +120,12 @@ impl Page {
         start_key: &[u8],
         page_bytes: usize,
     ) -> Result<(), StoreError> {
-        let start_key = start_key.get(GENERATION_PREFIX_BYTES..).unwrap_or_default();
+        let start_key = start_key.get(KEYSPACE_PREFIX_BYTES..).unwrap_or_default();
         let keys = build_query(base, start_key, MAX_CHANGED_ROW_COUNT).find_keys(&*view.rows, machine)?;
         let keys = keys.ok_or_else(|| StoreError::Corrupt("a view has lost a change record".into()))?;
         for (index, key) in keys.iter().enumerate() {
             let page_bytes = if index + 1 == MAX_CHANGED_ROW_COUNT { 0 } else { page_bytes };
-            if self.add_row(build_replicated_key(machine.row_generation, key), view.get(key)?, page_bytes) {
+            if self.add_row(build_replicated_key(machine.row_keyspace, key), view.get(key)?, page_bytes) {
                 break;
             }
         }
@@ -136,7 +135,7 @@ impl Page {
     /// Adds the row with the row store's `key`, and returns whether the page is full.
     fn add_row(&mut self, key: Bytes, value: Option<Bytes>, page_bytes: usize) -> bool {
         let byte_count = key.len() + value.as_ref().map_or(0, Bytes::len);
-        self.rows.push((key.slice(GENERATION_PREFIX_BYTES..), value));
+        self.rows.push((key.slice(KEYSPACE_PREFIX_BYTES..), value));
         self.finish_item(&key, byte_count, page_bytes)
     }
 

@@ -25,7 +25,7 @@ pub(super) struct IncomingRequest {
     pub request: Request,
 }
 
-struct Session {
+struct SnapshotSession {
     view: GroupView,
     deadline: Instant,
     /// The highest page index that was requested.
@@ -51,7 +51,7 @@ struct FinishedRead {
 pub struct SnapshotServer {
     context: Arc<Context>,
     requests: mpsc::Receiver<IncomingRequest>,
-    sessions: BTreeMap<SessionKey, Session>,
+    sessions: BTreeMap<SessionKey, SnapshotSession>,
     reads: FuturesUnordered<BoxFuture<'static, FinishedRead>>,
 }
 
@@ -136,7 +136,7 @@ impl SnapshotServer {
             let abandoned_key = self.find_abandoned_session().ok_or(SessionError::SessionLimitReached)?;
             self.sessions.remove(&abandoned_key);
         }
-        let open_session = || Session {
+        let open_session = || SnapshotSession {
             view: self.context.store.open_view(group),
             deadline: Instant::now(),
             page_index: 0,

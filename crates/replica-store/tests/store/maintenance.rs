@@ -183,9 +183,9 @@ fn purge_removed_group_and_keep_its_raft_state() {
     assert_eq!((storage.count_rows(), storage.list_hot_files()), (3, vec![]));
 }
 
-/// A removal detaches the group's generation, as the installation of a snapshot does.
+/// A removal detaches the group's keyspace, as the installation of a snapshot does.
 #[test]
-fn bound_detached_generations_that_arrive_faster_than_the_purge() {
+fn bound_detached_keyspaces_that_arrive_faster_than_the_purge() {
     let storage = Storage::default();
     let store = storage.open(build_config());
     let count_rows_after_removals = |removal_count| {

@@ -25,11 +25,11 @@ pub(super) const CREDIT_TIMEOUT: Millis = 500;
 /// Counts only the time in which the node answers, so that the pause of a failover refuses nothing.
 pub(super) const MAX_CREDIT_WAIT: Millis = 2_000;
 
-/// Writes wait in one queue for each class. The queues take turns, so busy clients do not delay quiet ones.
+/// Writes wait in one queue for each class. The queues take turns, so busy clients do not delay low-rate ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ClientClass {
     /// A connection with few requests in progress.
-    Quiet,
+    LowRate,
     /// Any other writer.
     #[default]
     Busy,
@@ -57,7 +57,7 @@ impl Default for Balance {
 }
 
 impl Balance {
-    /// Each class has the minimum credit to itself, so a quiet client does not wait for an answer to a busy one.
+    /// Each class has the minimum credit to itself, so a low-rate client does not wait for an answer to a busy one.
     fn has_credit(&self, class: ClientClass) -> bool {
         self.used_unit_counts.iter().sum::<usize>() < self.credit.into()
             || self.used_unit_counts[class as usize] < LeaderFeedback::MIN_CREDIT.into()
@@ -103,7 +103,7 @@ impl Account {
         let indexes = [self.next_queue_index, self.next_queue_index ^ 1];
         indexes
             .into_iter()
-            .filter(|&index| self.balance.has_credit([ClientClass::Quiet, ClientClass::Busy][index]))
+            .filter(|&index| self.balance.has_credit([ClientClass::LowRate, ClientClass::Busy][index]))
             .find_map(|index| {
                 let write = self.queues[index].pop_item(
                     |write| self.balance.blocks_bulk_write(write.unit_count),

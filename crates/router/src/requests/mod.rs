@@ -4,12 +4,12 @@ mod credits;
 mod delays;
 mod fair_queue;
 mod peers;
+mod prefetch;
 mod results;
 mod retry;
 mod route;
 mod search;
 mod shedding;
-mod warm_up;
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -388,7 +388,7 @@ impl Requests {
             group: entry.group,
             worker: self.config.worker,
             request_id: build_request_id(number, slot),
-            is_quiet: entry.client_class == ClientClass::Quiet,
+            is_low_rate: entry.client_class == ClientClass::LowRate,
             request: Box::new(entry.request.clone()),
         };
         self.outgoing.push((node, message));

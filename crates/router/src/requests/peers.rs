@@ -21,9 +21,9 @@ struct Peer {
     attempt_count: usize,
     subscription_count: usize,
     /// The node's last message or the start of its current use, whichever is later.
-    quiet_since: Millis,
+    silent_since: Millis,
     last_ping_time: Millis,
-    /// The first ping since `quiet_since`.
+    /// The first ping since `silent_since`.
     unanswered_since: Option<Millis>,
     /// The node's last reply or push.
     last_activity_time: Millis,
@@ -42,7 +42,7 @@ impl Peer {
     }
 
     fn restart_silence(&mut self, now: Millis) {
-        (self.quiet_since, self.unanswered_since) = (now, None);
+        (self.silent_since, self.unanswered_since) = (now, None);
     }
 }
 
@@ -129,16 +129,16 @@ impl Peers {
         let idle_count = self.peers.values().filter(|peer| peer.is_idle(now)).count() as Millis;
         let idle_interval = PING_INTERVAL.max(idle_count * IDLE_PING_SPACING);
         for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_in_use()) {
-            let quiet_time = if node == local_node { 0 } else { now - peer.quiet_since };
+            let silent_time = if node == local_node { 0 } else { now - peer.silent_since };
             let time_since_ping = now - peer.last_ping_time;
             let interval = if peer.is_idle(now) { idle_interval } else { PING_INTERVAL };
             let needs_keepalive =
                 peer.subscription_count > 0 && time_since_ping >= KEEPALIVE_INTERVAL.max(interval);
             let is_unanswered =
                 peer.unanswered_since.is_some_and(|time| now - time >= SILENCE_TIMEOUT - PING_INTERVAL);
-            if quiet_time >= SILENCE_TIMEOUT && is_unanswered {
+            if silent_time >= SILENCE_TIMEOUT && is_unanswered {
                 check.silent_nodes.push(node);
-            } else if needs_keepalive || quiet_time.min(time_since_ping) >= interval {
+            } else if needs_keepalive || silent_time.min(time_since_ping) >= interval {
                 peer.last_ping_time = now;
                 peer.unanswered_since.get_or_insert(now);
                 check.nodes_to_ping.push(node);

@@ -142,7 +142,7 @@ impl Requests {
     /// Returns `None` to admit a write to `name`. Otherwise returns the time until the stream's next turn.
     ///
     /// The last quarter of the memory for waiting requests is not for a hot group, and the last eighth is only
-    /// for quiet clients. That also covers groups without a leader, whose writes are in no queue.
+    /// for low-rate clients. That also covers groups without a leader, whose writes are in no queue.
     pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
         let eighth_bytes = self.config.get_request_budget_bytes() as u64 / 8;
         let is_memory_low = self.reserved_bytes as u64 > 6 * eighth_bytes;

@@ -10,11 +10,11 @@ mod fan_out;
 mod fetch;
 mod join;
 mod paged_slab;
+mod prefetch;
 mod reader;
 mod refresh;
 mod refresh_queue;
 mod subscription;
-mod warm_up;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -132,16 +132,18 @@ fn follow_the_granted_credit_after_leader_exhausts_its_budget() {
 }
 
 #[test]
-fn send_quiet_writes_while_busy_ones_hold_all_credit() {
+fn send_low_rate_writes_while_busy_ones_hold_all_credit() {
     let mut harness = Harness::new();
     let _busy_writes = start_writes(&harness, 2 * WINDOW_SIZE);
     assert_eq!(harness.take_requests().len(), WINDOW_SIZE);
     let submit_write =
-        |_| harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
-    let _quiet_writes: Vec<_> = (0..100).map(submit_write).collect();
+        |_| harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::LowRate);
+    let _low_rate_writes: Vec<_> = (0..100).map(submit_write).collect();
     let messages = harness.take_messages();
     assert_eq!(messages.len(), usize::from(LeaderFeedback::MIN_CREDIT));
-    assert!(messages.iter().all(|(_, message)| matches!(message, Message::Request { is_quiet: true, .. })));
+    assert!(
+        messages.iter().all(|(_, message)| matches!(message, Message::Request { is_low_rate: true, .. }))
+    );
 }
 
 #[test]
@@ -243,28 +245,28 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
 }
 
 #[test]
-fn neither_shed_nor_delay_quiet_client() {
+fn neither_shed_nor_delay_low_rate_client() {
     let mut overload = Overload::new();
     (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
     assert!(overload.run_tick(list_names(200)).contains(&false));
     let harness = &mut overload.harness;
-    assert!(list_names(200).all(|name| !is_shed(harness, &name, ClientClass::Quiet)));
+    assert!(list_names(200).all(|name| !is_shed(harness, &name, ClientClass::LowRate)));
     let _write =
-        harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
-    let is_quiet_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
-    assert!(harness.take_requests()[..2].iter().any(is_quiet_write));
+        harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::LowRate);
+    let is_low_rate_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
+    assert!(harness.take_requests()[..2].iter().any(is_low_rate_write));
 }
 
 #[test]
 fn shed_only_the_busy_group() {
     let mut overload = Overload::new();
     let busy_group = build_name("busy").get_group(GROUP_COUNT);
-    let quiet_names = list_names(20).filter(|name| build_name(name).get_group(GROUP_COUNT) != busy_group);
-    let quiet_names: Vec<_> = quiet_names.collect();
+    let low_rate_names = list_names(20).filter(|name| build_name(name).get_group(GROUP_COUNT) != busy_group);
+    let low_rate_names: Vec<_> = low_rate_names.collect();
     for _ in 0..400 {
-        let names = quiet_names.iter().cloned().chain(std::iter::repeat_n("busy".to_owned(), 200));
+        let names = low_rate_names.iter().cloned().chain(std::iter::repeat_n("busy".to_owned(), 200));
         let admissions = overload.run_tick(names);
-        assert!(admissions[..quiet_names.len()].iter().all(|is_admitted| *is_admitted));
+        assert!(admissions[..low_rate_names.len()].iter().all(|is_admitted| *is_admitted));
     }
     assert!(overload.writes.len() < 2 * WINDOW_SIZE);
     for write in overload.finished_writes {
@@ -301,12 +303,12 @@ fn admit_a_shed_stream_after_the_reported_delay() {
 }
 
 #[test]
-fn keep_memory_for_quiet_clients() {
+fn keep_memory_for_low_rate_clients() {
     let harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
     let admitted_names = list_names(1000).take_while(|name| !is_shed(&harness, name, ClientClass::Busy));
     let writes: Vec<_> = admitted_names.map(|name| start_write(&harness, &name, 1)).collect();
     assert!(writes.len() < 700, "busy clients have taken the whole budget");
-    assert!(!is_shed(&harness, "quiet", ClientClass::Quiet));
+    assert!(!is_shed(&harness, "quiet", ClientClass::LowRate));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tailwater_node::{Dispatcher, Mailboxes};
+use tailwater_node::{Mailboxes, MessageDispatcher};
 use tailwater_types::{Message, NodeId, WorkerIndex, codec};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -63,7 +63,7 @@ pub(crate) async fn receive_connections(
 ) {
     let mut readers = FxHashMap::<(NodeId, WorkerIndex), JoinHandle<()>>::default();
     while let Some(InboundConnection { header, stream }) = connections.recv().await {
-        let mut dispatcher = Dispatcher::new(mailboxes.clone(), worker);
+        let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), worker);
         let key = (header.source, header.source_worker);
         let previous_reader = readers.remove(&key).filter(|reader| !reader.is_finished());
         if let Some(reader) = &previous_reader {
@@ -87,7 +87,7 @@ pub(crate) async fn receive_connections(
 async fn read_messages(
     mut stream: PeerStream,
     source: NodeId,
-    dispatcher: &mut Dispatcher,
+    dispatcher: &mut MessageDispatcher,
 ) -> io::Result<()> {
     move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;

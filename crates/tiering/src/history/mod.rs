@@ -72,7 +72,7 @@ impl Branch {
     }
 }
 
-/// The part of a [`crate::Lineage`] that only a restore uses.
+/// The part of a [`crate::HeartbeatChain`] that only a restore uses.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UploadHistory {
     current: Branch,

@@ -19,16 +19,18 @@ async fn list_candidates(bucket: &Bucket) -> Result<Vec<Candidate>, CatalogError
     for heartbeat in records.list_records().await?.heartbeats {
         heartbeats.push(retry_with_limit(|| records.load_heartbeat(heartbeat)).await?);
     }
-    heartbeats.sort_unstable_by_key(|(lineage, _)| Reverse(lineage.get_last_heartbeat()));
+    heartbeats.sort_unstable_by_key(|(heartbeat_chain, _)| Reverse(heartbeat_chain.get_last_heartbeat()));
     let last_heartbeats: Vec<_> = (heartbeats.iter())
-        .filter(|(lineage, _)| {
-            let heartbeat = lineage.get_last_heartbeat();
-            !heartbeats.iter().any(|(other, _)| other != lineage && other.contains_heartbeat(&heartbeat))
+        .filter(|(heartbeat_chain, _)| {
+            let heartbeat = heartbeat_chain.get_last_heartbeat();
+            !heartbeats
+                .iter()
+                .any(|(other, _)| other != heartbeat_chain && other.contains_heartbeat(&heartbeat))
         })
         .collect();
     let mut candidates = Vec::new();
-    for (lineage, object) in &last_heartbeats {
-        let mut history = lineage.history.clone();
+    for (heartbeat_chain, object) in &last_heartbeats {
+        let mut history = heartbeat_chain.history.clone();
         if last_heartbeats.len() > 1 {
             history.record_conflict();
         }
@@ -39,10 +41,10 @@ async fn list_candidates(bucket: &Bucket) -> Result<Vec<Candidate>, CatalogError
         let description = format!("{state}; last heartbeat at {}", object.last_modified);
         candidates.push(Candidate { branch: history.current, description });
     }
-    for (lineage, _) in last_heartbeats {
-        let Some(branch) = lineage.history.last_owner.clone() else { continue };
+    for (heartbeat_chain, _) in last_heartbeats {
+        let Some(branch) = heartbeat_chain.history.last_owner.clone() else { continue };
         if candidates.iter().all(|candidate| candidate.branch.get_id() != branch.get_id()) {
-            let description = format!("owned the bucket before {}", lineage.history.get_branch_id());
+            let description = format!("owned the bucket before {}", heartbeat_chain.history.get_branch_id());
             candidates.push(Candidate { branch, description });
         }
     }

@@ -122,8 +122,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let records = OwnerRecords::new(self.context);
         let last_heartbeat = records.list_records().await?.heartbeats.into_iter().max();
         // A listing can miss both a heartbeat and its replacement.
-        let (lineage, _) = records.load_heartbeat(last_heartbeat.ok_or(MaintenanceError::Outdated)?).await?;
-        if !lineage.history.has_group(group) {
+        let (heartbeat_chain, _) =
+            records.load_heartbeat(last_heartbeat.ok_or(MaintenanceError::Outdated)?).await?;
+        if !heartbeat_chain.history.has_group(group) {
             return Ok(false);
         }
         // An earlier attempt may have started the restore, in entries that the checkpoint lacks.

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership};
+use super::{OwnerHeartbeat, OwnerListing, OwnerSessionId, Ownership};
 use crate::UploadHistory;
 
-/// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
-pub const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
+/// How long a running cluster has to answer an ownership probe. If it is late, both copies are contested.
+pub const OWNERSHIP_PROBE_DURATION: Duration = Duration::from_secs(3);
 /// The same for a copy that a command would discard. Covers the timeout of one of its PUTs.
-pub const DISCARDING_CHALLENGE_DURATION: Duration = Duration::from_secs(15);
+pub const DISCARDING_OWNERSHIP_PROBE_DURATION: Duration = Duration::from_secs(15);
 /// A takeover delay that only an operator's claim ends.
 const UNLIMITED_DELAY: Duration = Duration::MAX;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
@@ -19,22 +19,22 @@ const MIN_HEARTBEATS_PER_TAKEOVER_DELAY: u32 = 4;
 const RETAINED_SESSION_COUNT: usize = 64;
 /// The low bits of a heartbeat's sequence number are random, so that two copies of one session write different keys.
 const NONCE_BITS: u32 = 24;
-const _: () = assert!(2 * Arbiter::CHECK_INTERVAL.as_millis() < CHALLENGE_DURATION.as_millis());
+const _: () = assert!(2 * Arbiter::CHECK_INTERVAL.as_millis() < OWNERSHIP_PROBE_DURATION.as_millis());
 
 /// A cluster's own heartbeats, which its metadata group replicates.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lineage {
+pub struct HeartbeatChain {
     /// The last heartbeat of each recent session, own or discarded. The current session is the last.
-    sessions: Vec<Heartbeat>,
+    sessions: Vec<OwnerHeartbeat>,
     /// The rest of the takeover delay.
     remaining_delay: Duration,
     /// Tells a restore which objects to expect.
     pub history: UploadHistory,
 }
 
-impl Lineage {
+impl HeartbeatChain {
     /// Returns the last committed heartbeat, or the default before the first.
-    pub fn get_last_heartbeat(&self) -> Heartbeat {
+    pub fn get_last_heartbeat(&self) -> OwnerHeartbeat {
         self.sessions.last().copied().unwrap_or_default()
     }
 
@@ -44,7 +44,7 @@ impl Lineage {
     }
 
     /// Iterates over the heartbeats of `listing` that may be deleted once the last one is in the bucket.
-    pub fn iter_replaced_heartbeats(&self, listing: &OwnerListing) -> impl Iterator<Item = Heartbeat> {
+    pub fn iter_replaced_heartbeats(&self, listing: &OwnerListing) -> impl Iterator<Item = OwnerHeartbeat> {
         let heartbeats = listing.heartbeats.iter().copied();
         heartbeats
             .filter(|heartbeat| self.contains_heartbeat(heartbeat) && *heartbeat != self.get_last_heartbeat())
@@ -56,10 +56,10 @@ impl Lineage {
     }
 
     /// Returns whether this cluster has committed or discarded `heartbeat`.
-    pub fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
+    pub fn contains_heartbeat(&self, heartbeat: &OwnerHeartbeat) -> bool {
         self.sessions
             .iter()
-            .chain([&Heartbeat::default()])
+            .chain([&OwnerHeartbeat::default()])
             .any(|last| last.session_id == heartbeat.session_id && last.sequence >= heartbeat.sequence)
     }
 
@@ -67,7 +67,7 @@ impl Lineage {
         &mut self,
         epoch: u32,
         session_id: OwnerSessionId,
-        discarded: Vec<Heartbeat>,
+        discarded: Vec<OwnerHeartbeat>,
         listing: &OwnerListing,
         nonce: u64,
     ) {
@@ -82,11 +82,11 @@ impl Lineage {
         let count = self.sessions.iter().map(|last| last.sequence >> NONCE_BITS).max().unwrap_or(0) + 1;
         let sequence = (count << NONCE_BITS) | (nonce % (1 << NONCE_BITS));
         self.sessions.retain(|last| last.session_id != session_id);
-        self.sessions.push(Heartbeat { epoch, sequence, session_id });
+        self.sessions.push(OwnerHeartbeat { epoch, sequence, session_id });
     }
 }
 
-/// What the coordinator knows about the sessions of its [`Lineage`].
+/// What the coordinator knows about the sessions of its [`HeartbeatChain`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Continuity {
     /// A running node has been part of one. Memory is not copied with a disk.
@@ -100,15 +100,15 @@ pub enum Continuity {
 /// What the coordinator does after a listing.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum OwnershipAction {
-    /// Nothing, while a challenge runs.
+    /// Nothing, while an ownership probe runs.
     Wait,
-    /// Writes a challenge.
-    Challenge(OwnerSessionId),
+    /// Writes an ownership probe.
+    OwnershipProbe(OwnerSessionId),
     /// Tells the nodes this state. A deposed coordinator takes its successor's heartbeats for foreign ones, so a
     /// change of the state needs a commit first.
     Announce(Ownership),
-    /// Commits the lineage, writes its last heartbeat, and then tells the nodes the state.
-    Heartbeat(Lineage, Ownership),
+    /// Commits the heartbeat chain, writes its last heartbeat, and then tells the nodes the state.
+    Heartbeat(HeartbeatChain, Ownership),
 }
 
 /// The state of one term as coordinator.
@@ -118,14 +118,14 @@ pub struct Arbiter {
     takeover_delay: Duration,
     /// Each term has its own session, so the two halves of a split cluster never share one.
     session_id: OwnerSessionId,
-    /// The time since the challenge was written.
-    challenge_age: Option<Duration>,
-    challenge_duration: Duration,
+    /// The time since the ownership probe was written.
+    ownership_probe_age: Option<Duration>,
+    ownership_probe_duration: Duration,
     heartbeat_age: Duration,
     /// During an operator's claim, the heartbeats that it discards.
-    claimed_heartbeats: Option<Vec<Heartbeat>>,
+    claimed_heartbeats: Option<Vec<OwnerHeartbeat>>,
     has_legacy_writer: bool,
-    /// The other copy may have missed the answer to its challenge, and learns of this one only from a heartbeat.
+    /// The other copy may have missed the answer to its ownership probe, and learns of this one only from a heartbeat.
     has_answered_conflict: bool,
 }
 
@@ -139,8 +139,8 @@ impl Arbiter {
             epoch,
             takeover_delay,
             session_id,
-            challenge_age: None,
-            challenge_duration: CHALLENGE_DURATION,
+            ownership_probe_age: None,
+            ownership_probe_duration: OWNERSHIP_PROBE_DURATION,
             heartbeat_age: Duration::ZERO,
             claimed_heartbeats: None,
             has_legacy_writer: false,
@@ -151,37 +151,38 @@ impl Arbiter {
     /// Counts `duration`, in which the bucket was reachable.
     pub fn advance_time(&mut self, duration: Duration) {
         self.heartbeat_age = MAX_HEARTBEAT_INTERVAL.min(self.heartbeat_age + duration);
-        self.challenge_age = self.challenge_age.map(|age| self.challenge_duration.min(age + duration));
+        self.ownership_probe_age =
+            self.ownership_probe_age.map(|age| self.ownership_probe_duration.min(age + duration));
     }
 
-    /// Records that the PUT of an [`OwnershipAction::Challenge`] has succeeded.
-    pub fn record_challenge(&mut self) {
-        self.challenge_age = Some(Duration::ZERO);
+    /// Records that the PUT of an [`OwnershipAction::OwnershipProbe`] has succeeded.
+    pub fn record_ownership_probe(&mut self) {
+        self.ownership_probe_age = Some(Duration::ZERO);
     }
 
-    /// Returns how long the current challenge, if any, still runs, but at most as long as a short one.
-    pub fn get_remaining_challenge_time(&self) -> Option<Duration> {
-        let remaining_time = self.challenge_duration.saturating_sub(self.challenge_age?);
-        Some(remaining_time.min(CHALLENGE_DURATION)).filter(|time| !time.is_zero())
+    /// Returns how long the current ownership probe, if any, still runs, but at most as long as a short one.
+    pub fn get_remaining_ownership_probe_time(&self) -> Option<Duration> {
+        let remaining_time = self.ownership_probe_duration.saturating_sub(self.ownership_probe_age?);
+        Some(remaining_time.min(OWNERSHIP_PROBE_DURATION)).filter(|time| !time.is_zero())
     }
 
     /// Returns whether `listing` has a heartbeat of this term and no foreign one. Any other copy then finds that
     /// heartbeat after writing its own.
-    pub fn is_only_writer(&self, lineage: &Lineage, listing: &OwnerListing) -> bool {
+    pub fn is_only_writer(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) -> bool {
         listing.heartbeats.iter().any(|heartbeat| heartbeat.session_id == self.session_id)
-            && listing.heartbeats.iter().all(|heartbeat| lineage.contains_heartbeat(heartbeat))
+            && listing.heartbeats.iter().all(|heartbeat| heartbeat_chain.contains_heartbeat(heartbeat))
     }
 
     /// Returns whether this term has written no heartbeat, and no claim or forced recovery has accepted the disks.
-    pub fn may_continue_copy(&self, lineage: &Lineage) -> bool {
-        let last = lineage.get_last_heartbeat();
+    pub fn may_continue_copy(&self, heartbeat_chain: &HeartbeatChain) -> bool {
+        let last = heartbeat_chain.get_last_heartbeat();
         last.session_id != self.session_id && last.epoch == self.epoch && self.claimed_heartbeats.is_none()
     }
 
     /// Returns whether `listing` has a heartbeat that only a claim can discard.
-    pub fn has_conflict(&self, lineage: &Lineage, listing: &OwnerListing) -> bool {
+    pub fn has_conflict(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) -> bool {
         (listing.heartbeats.iter())
-            .any(|heartbeat| heartbeat.epoch >= self.epoch && !lineage.contains_heartbeat(heartbeat))
+            .any(|heartbeat| heartbeat.epoch >= self.epoch && !heartbeat_chain.contains_heartbeat(heartbeat))
     }
 
     /// Returns whether a claim has started, and has neither succeeded nor failed.
@@ -192,11 +193,11 @@ impl Arbiter {
     /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
     pub fn start_claim(&mut self, listing: &OwnerListing) {
         if self.claimed_heartbeats.is_none() {
-            (self.claimed_heartbeats, self.challenge_age) = (Some(listing.heartbeats.clone()), None);
+            (self.claimed_heartbeats, self.ownership_probe_age) = (Some(listing.heartbeats.clone()), None);
         }
     }
 
-    /// Records that the PUT of an [`OwnershipAction::Heartbeat`] has succeeded. Otherwise a claim repeats its challenge.
+    /// Records that the PUT of an [`OwnershipAction::Heartbeat`] has succeeded. Otherwise a claim repeats its ownership probe.
     pub fn finish_claim(&mut self) {
         self.claimed_heartbeats = None;
     }
@@ -206,21 +207,21 @@ impl Arbiter {
         self.has_legacy_writer = has_legacy_writer;
     }
 
-    /// `listing` must have started after `lineage` was read. `has_new_progress` asks for a heartbeat.
+    /// `listing` must have started after `heartbeat_chain` was read. `has_new_progress` asks for a heartbeat.
     /// `nonce` must differ in a copy of the process's memory.
     pub fn plan_action(
         &mut self,
-        mut lineage: Lineage,
+        mut heartbeat_chain: HeartbeatChain,
         continuity: Continuity,
         listing: &OwnerListing,
         has_new_progress: bool,
         nonce: u64,
     ) -> OwnershipAction {
-        let last = lineage.get_last_heartbeat();
+        let last = heartbeat_chain.get_last_heartbeat();
         let is_running = continuity == Continuity::Running && last.epoch == self.epoch;
         // A forced recovery discards the metadata group's last entries, and with them its last heartbeats.
         let (mut discarded, conflicting): (Vec<_>, Vec<_>) = (listing.heartbeats.iter())
-            .filter(|heartbeat| !lineage.contains_heartbeat(heartbeat))
+            .filter(|heartbeat| !heartbeat_chain.contains_heartbeat(heartbeat))
             .partition(|heartbeat| heartbeat.epoch < self.epoch);
         self.claimed_heartbeats.take_if(|claimed| {
             discarded.iter().chain(&conflicting).any(|heartbeat| !claimed.contains(heartbeat))
@@ -232,16 +233,16 @@ impl Arbiter {
         // A copy of this process's memory is ahead. Both would upload under the same keys.
         let is_duplicated = conflicting.iter().any(|heartbeat| heartbeat.session_id == self.session_id);
         if has_conflict && (!is_running || is_replaced || is_duplicated) {
-            self.challenge_age = None;
+            self.ownership_probe_age = None;
             return OwnershipAction::Announce(Ownership::Superseded);
         }
         if is_claimed || continuity == Continuity::Unknown {
             let discards_copy = is_claimed && !conflicting.is_empty();
-            self.challenge_duration =
-                if discards_copy { DISCARDING_CHALLENGE_DURATION } else { CHALLENGE_DURATION };
-            match self.challenge_age {
-                None => return OwnershipAction::Challenge(self.session_id),
-                Some(age) if age < self.challenge_duration => return OwnershipAction::Wait,
+            self.ownership_probe_duration =
+                if discards_copy { DISCARDING_OWNERSHIP_PROBE_DURATION } else { OWNERSHIP_PROBE_DURATION };
+            match self.ownership_probe_age {
+                None => return OwnershipAction::OwnershipProbe(self.session_id),
+                Some(age) if age < self.ownership_probe_duration => return OwnershipAction::Wait,
                 Some(_) => {}
             }
         }
@@ -249,20 +250,20 @@ impl Arbiter {
         let remaining_delay = if is_claimed {
             discarded.extend(conflicting);
             if self.has_legacy_writer { UNLIMITED_DELAY } else { Duration::ZERO }
-        } else if lineage.remaining_delay == UNLIMITED_DELAY
+        } else if heartbeat_chain.remaining_delay == UNLIMITED_DELAY
             || (continuity == Continuity::Unknown
-                && lineage.sessions.is_empty()
+                && heartbeat_chain.sessions.is_empty()
                 && listing.heartbeats.is_empty())
         {
             // Release 0.1 writes no heartbeats, so its silence does not show that it has stopped.
             UNLIMITED_DELAY
         } else if continuity == Continuity::Unknown {
-            self.takeover_delay.saturating_sub(CHALLENGE_DURATION)
+            self.takeover_delay.saturating_sub(OWNERSHIP_PROBE_DURATION)
         } else if is_running && !discarded.is_empty() {
             // The majority that a forced recovery has left behind is still running.
             self.takeover_delay
         } else {
-            lineage.remaining_delay.min(self.takeover_delay).saturating_sub(self.heartbeat_age)
+            heartbeat_chain.remaining_delay.min(self.takeover_delay).saturating_sub(self.heartbeat_age)
         };
         let ownership = match (has_conflict, remaining_delay.is_zero()) {
             (true, _) => Ownership::Contested,
@@ -274,17 +275,17 @@ impl Arbiter {
             || is_claimed
             || (has_conflict && !self.has_answered_conflict)
             || !discarded.is_empty()
-            || remaining_delay.is_zero() != lineage.remaining_delay.is_zero();
+            || remaining_delay.is_zero() != heartbeat_chain.remaining_delay.is_zero();
         self.has_answered_conflict = has_conflict;
         let is_requested =
-            has_new_progress || !listing.challenges.is_empty() || !listing.heartbeats.contains(&last);
+            has_new_progress || !listing.ownership_probes.is_empty() || !listing.heartbeats.contains(&last);
         if !has_changed && !is_requested && self.heartbeat_age < self.get_heartbeat_interval(has_conflict) {
             return OwnershipAction::Announce(ownership);
         }
-        lineage.remaining_delay = remaining_delay;
-        lineage.add_heartbeat(self.epoch, self.session_id, discarded, listing, nonce);
-        (self.heartbeat_age, self.challenge_age) = (Duration::ZERO, None);
-        OwnershipAction::Heartbeat(lineage, ownership)
+        heartbeat_chain.remaining_delay = remaining_delay;
+        heartbeat_chain.add_heartbeat(self.epoch, self.session_id, discarded, listing, nonce);
+        (self.heartbeat_age, self.ownership_probe_age) = (Duration::ZERO, None);
+        OwnershipAction::Heartbeat(heartbeat_chain, ownership)
     }
 
     fn get_heartbeat_interval(&self, has_conflict: bool) -> Duration {
@@ -301,15 +302,15 @@ mod tests {
 
     /// Returns the announced state, after storing any heartbeat in `bucket`.
     fn run_check(
-        (arbiter, lineage): &mut (Arbiter, Lineage),
+        (arbiter, heartbeat_chain): &mut (Arbiter, HeartbeatChain),
         listing: &OwnerListing,
         bucket: &mut OwnerListing,
         nonce: u64,
     ) -> Ownership {
-        match arbiter.plan_action(lineage.clone(), Continuity::Running, listing, true, nonce) {
-            OwnershipAction::Heartbeat(next_lineage, ownership) => {
-                bucket.heartbeats.push(next_lineage.get_last_heartbeat());
-                *lineage = next_lineage;
+        match arbiter.plan_action(heartbeat_chain.clone(), Continuity::Running, listing, true, nonce) {
+            OwnershipAction::Heartbeat(next_heartbeat_chain, ownership) => {
+                bucket.heartbeats.push(next_heartbeat_chain.get_last_heartbeat());
+                *heartbeat_chain = next_heartbeat_chain;
                 ownership
             }
             OwnershipAction::Announce(ownership) => ownership,
@@ -320,7 +321,7 @@ mod tests {
     #[test]
     fn supersede_one_of_two_coordinators_with_the_same_memory() {
         for is_concurrent in [false, true] {
-            let mut original = (Arbiter::new(0, Duration::MAX, OwnerSessionId(1)), Lineage::default());
+            let mut original = (Arbiter::new(0, Duration::MAX, OwnerSessionId(1)), HeartbeatChain::default());
             let mut bucket = OwnerListing::default();
             run_check(&mut original, &bucket.clone(), &mut bucket, 1);
             let (mut copy, listing) = (original.clone(), bucket.clone());

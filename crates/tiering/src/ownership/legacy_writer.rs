@@ -17,8 +17,8 @@ const MIN_ACTIVITY_DURATION: Duration = Duration::from_secs(30);
 const CONCURRENT_LISTING_COUNT: usize = 64;
 
 impl TieringContext {
-    /// Returns whether release 0.1 has uploaded recently, by the store's clock. It answers no challenge, so nothing
-    /// else shows that it is running. The challenge of `session_id` is written only for its modification time.
+    /// Returns whether release 0.1 has uploaded recently, by the store's clock. It answers no ownership probe, so nothing
+    /// else shows that it is running. The ownership probe of `session_id` is written only for its modification time.
     pub async fn find_recent_legacy_upload(
         &self,
         group_count: u32,
@@ -26,7 +26,7 @@ impl TieringContext {
         session_id: OwnerSessionId,
     ) -> Result<bool, RequestError> {
         let records = OwnerRecords::new(self);
-        records.put_challenge(session_id).await?;
+        records.put_ownership_probe(session_id).await?;
         let listing = self.bucket.list_prefix(&records.build_prefix()).await?;
         let store_time = listing.iter().map(|object| SystemTime::from(object.last_modified)).max();
         let max_age = MIN_ACTIVITY_DURATION.max(flush_interval * ACTIVITY_FLUSH_INTERVAL_COUNT);

@@ -2,10 +2,10 @@
 //!
 //! A copy of all disks is a cluster with the same ID, whose merges and sweeps would delete the original's
 //! objects. So the coordinator writes *heartbeats* to `<cluster ID>/owners/`, each after the metadata group has
-//! committed it. A heartbeat that is not in the committed [`Lineage`] is therefore another copy's.
+//! committed it. A heartbeat that is not in the committed [`HeartbeatChain`] is therefore another copy's.
 //!
 //! A cluster whose nodes have all stopped may be a copy. It continues, unless the bucket has a
-//! foreign heartbeat. If its data directories have moved, it first *challenges* any running original to write
+//! foreign heartbeat. If its data directories have moved, it first writes an *ownership probe*, which asks any running original to write
 //! one, and then deletes nothing for the takeover delay. See journal/bucket-ownership.md.
 
 mod arbiter;
@@ -15,10 +15,12 @@ mod records;
 use serde::{Deserialize, Serialize};
 
 pub use self::arbiter::{
-    Arbiter, CHALLENGE_DURATION, Continuity, DISCARDING_CHALLENGE_DURATION, Lineage, OwnershipAction,
+    Arbiter, Continuity, DISCARDING_OWNERSHIP_PROBE_DURATION, HeartbeatChain, OWNERSHIP_PROBE_DURATION,
+    OwnershipAction,
 };
 pub use self::records::{
-    Heartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
+    OwnerHeartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat, find_last_heartbeat,
+    get_answer_delay,
 };
 use crate::WriteAccess;
 

@@ -10,26 +10,26 @@ use tailwater_storage::FileFormat;
 use tailwater_types::ClusterId;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Arbiter, Lineage, OwnerSessionId};
+use super::{Arbiter, HeartbeatChain, OwnerSessionId};
 use crate::bucket::{Bucket, RequestError, retry_with_limit};
 use crate::{CatalogError, TieringContext};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWHB", version: 1, corruption_message: "it is damaged" };
-const CHALLENGE_PREFIX: &str = "challenge-";
+const OWNERSHIP_PROBE_PREFIX: &str = "challenge-";
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
-/// The name of a heartbeat object. Those of one [`Lineage`] are ordered by age.
+/// The name of a heartbeat object. Those of one [`HeartbeatChain`] are ordered by age.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Heartbeat {
+pub struct OwnerHeartbeat {
     /// The epoch of the metadata group.
     pub epoch: u32,
-    /// Grows with each heartbeat of the lineage.
+    /// Grows with each heartbeat of the heartbeat chain.
     pub sequence: u64,
     /// The writer's session.
     pub session_id: OwnerSessionId,
 }
 
-impl Heartbeat {
+impl OwnerHeartbeat {
     /// Returns the last part of the object's key.
     pub fn format_name(self) -> String {
         format!("{:08x}-{:016x}-{:016x}", self.epoch, self.sequence, self.session_id.0)
@@ -47,30 +47,30 @@ impl Heartbeat {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct OwnerListing {
     /// The heartbeats.
-    pub heartbeats: Vec<Heartbeat>,
+    pub heartbeats: Vec<OwnerHeartbeat>,
     /// The sessions that wait for a running cluster to write a heartbeat.
-    pub challenges: Vec<OwnerSessionId>,
+    pub ownership_probes: Vec<OwnerSessionId>,
 }
 
-/// Writes the default [`Heartbeat`], which every lineage contains. It distinguishes a new cluster from one of
+/// Writes the default [`OwnerHeartbeat`], which every heartbeat chain contains. It distinguishes a new cluster from one of
 /// release 0.1.
 pub async fn create_initial_heartbeat(
     store: Arc<dyn ObjectStore>,
     cluster_id: ClusterId,
 ) -> Result<(), RequestError> {
-    OwnerRecords(&Bucket::new(store, cluster_id, 0)).put_heartbeat(&Lineage::default()).await
+    OwnerRecords(&Bucket::new(store, cluster_id, 0)).put_heartbeat(&HeartbeatChain::default()).await
 }
 
 /// Returns the latest heartbeat of `cluster_id` in `store`.
 pub async fn find_last_heartbeat(
     store: Arc<dyn ObjectStore>,
     cluster_id: ClusterId,
-) -> Result<Option<Heartbeat>, RequestError> {
+) -> Result<Option<OwnerHeartbeat>, RequestError> {
     Ok(OwnerRecords(&Bucket::new(store, cluster_id, 0)).list_records().await?.heartbeats.into_iter().max())
 }
 
-/// Returns how much later a running cluster answers a challenge if a listing takes `listing_duration`: it finishes
-/// one listing, finds the challenge in the next, and writes a heartbeat.
+/// Returns how much later a running cluster answers an ownership probe if a listing takes `listing_duration`: it finishes
+/// one listing, finds the ownership probe in the next, and writes a heartbeat.
 pub fn get_answer_delay(listing_duration: Duration) -> Duration {
     3 * listing_duration
 }
@@ -88,26 +88,27 @@ impl<'a> OwnerRecords<'a> {
         Path::from(format!("{}/owners", self.0.cluster_id))
     }
 
-    fn build_heartbeat_path(&self, heartbeat: Heartbeat) -> Path {
+    fn build_heartbeat_path(&self, heartbeat: OwnerHeartbeat) -> Path {
         self.build_prefix().join(heartbeat.format_name())
     }
 
-    fn build_challenge_path(&self, session_id: OwnerSessionId) -> Path {
-        self.build_prefix().join(format!("{CHALLENGE_PREFIX}{:016x}", session_id.0))
+    fn build_ownership_probe_path(&self, session_id: OwnerSessionId) -> Path {
+        self.build_prefix().join(format!("{OWNERSHIP_PROBE_PREFIX}{:016x}", session_id.0))
     }
 
     /// Lists the prefix.
     pub async fn list_records(&self) -> Result<OwnerListing, RequestError> {
         let objects = self.0.list_prefix(&self.build_prefix()).await?;
         let names = objects.iter().filter_map(|object| object.location.filename());
-        let parse_challenge = |name: &str| u64::from_str_radix(name.strip_prefix(CHALLENGE_PREFIX)?, 16).ok();
+        let parse_ownership_probe =
+            |name: &str| u64::from_str_radix(name.strip_prefix(OWNERSHIP_PROBE_PREFIX)?, 16).ok();
         Ok(OwnerListing {
-            heartbeats: names.clone().filter_map(Heartbeat::parse_name).collect(),
-            challenges: names.filter_map(parse_challenge).map(OwnerSessionId).collect(),
+            heartbeats: names.clone().filter_map(OwnerHeartbeat::parse_name).collect(),
+            ownership_probes: names.filter_map(parse_ownership_probe).map(OwnerSessionId).collect(),
         })
     }
 
-    /// Like [`Self::list_records`], with a second request if the first is slow. A challenge is then still answered.
+    /// Like [`Self::list_records`], with a second request if the first is slow. An ownership probe is then still answered.
     pub async fn list_records_with_hedge(&self) -> Result<OwnerListing, RequestError> {
         let hedge = async {
             sleep(HEDGE_DELAY).await;
@@ -121,7 +122,10 @@ impl<'a> OwnerRecords<'a> {
     }
 
     /// Returns `expected` if the bucket has it, and otherwise its last heartbeat.
-    pub async fn find_heartbeat(&self, expected: Heartbeat) -> Result<Option<Heartbeat>, RequestError> {
+    pub async fn find_heartbeat(
+        &self,
+        expected: OwnerHeartbeat,
+    ) -> Result<Option<OwnerHeartbeat>, RequestError> {
         // The name suffices, so an unreadable object is left to the listing.
         if matches!(self.0.has_path(&self.build_heartbeat_path(expected)).await, Ok(true)) {
             return Ok(Some(expected));
@@ -134,8 +138,11 @@ impl<'a> OwnerRecords<'a> {
         }
     }
 
-    /// Returns the lineage that ends with `heartbeat`.
-    pub async fn load_heartbeat(&self, heartbeat: Heartbeat) -> Result<(Lineage, ObjectMeta), CatalogError> {
+    /// Returns the heartbeat chain that ends with `heartbeat`.
+    pub async fn load_heartbeat(
+        &self,
+        heartbeat: OwnerHeartbeat,
+    ) -> Result<(HeartbeatChain, ObjectMeta), CatalogError> {
         let path = self.build_heartbeat_path(heartbeat);
         let (object, bytes) =
             self.0.get_object(&path).await.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
@@ -143,19 +150,19 @@ impl<'a> OwnerRecords<'a> {
     }
 
     /// Asks a running cluster to write a heartbeat.
-    pub async fn put_challenge(&self, session_id: OwnerSessionId) -> Result<(), RequestError> {
-        self.0.put_metadata(&self.build_challenge_path(session_id), Vec::new()).await
+    pub async fn put_ownership_probe(&self, session_id: OwnerSessionId) -> Result<(), RequestError> {
+        self.0.put_metadata(&self.build_ownership_probe_path(session_id), Vec::new()).await
     }
 
-    /// Writes a challenge, and returns whether a heartbeat that `earlier` lacks appears within `duration`. A slow
+    /// Writes an ownership probe, and returns whether a heartbeat that `earlier` lacks appears within `duration`. A slow
     /// store extends that time.
-    pub async fn run_challenge(
+    pub async fn run_ownership_probe(
         &self,
         session_id: OwnerSessionId,
         earlier: &OwnerListing,
         duration: Duration,
     ) -> Result<bool, RequestError> {
-        retry_with_limit(|| self.put_challenge(session_id)).await?;
+        retry_with_limit(|| self.put_ownership_probe(session_id)).await?;
         let (start_time, mut listing_duration) = (Instant::now(), Duration::ZERO);
         loop {
             let listing_time = Instant::now();
@@ -172,21 +179,23 @@ impl<'a> OwnerRecords<'a> {
         }
     }
 
-    /// Writes the last heartbeat of `lineage`, which must be committed.
-    pub async fn put_heartbeat(&self, lineage: &Lineage) -> Result<(), RequestError> {
-        let path = self.build_heartbeat_path(lineage.get_last_heartbeat());
-        self.0.put_metadata(&path, FORMAT.encode(lineage)).await
+    /// Writes the last heartbeat of `heartbeat_chain`, which must be committed.
+    pub async fn put_heartbeat(&self, heartbeat_chain: &HeartbeatChain) -> Result<(), RequestError> {
+        let path = self.build_heartbeat_path(heartbeat_chain.get_last_heartbeat());
+        self.0.put_metadata(&path, FORMAT.encode(heartbeat_chain)).await
     }
 
-    /// Deletes the records of `listing` that the last heartbeat of `lineage` has replaced or answered.
+    /// Deletes the records of `listing` that the last heartbeat of `heartbeat_chain` has replaced or answered.
     pub async fn delete_outdated_records(
         &self,
-        lineage: &Lineage,
+        heartbeat_chain: &HeartbeatChain,
         listing: &OwnerListing,
     ) -> Result<(), RequestError> {
-        let heartbeats =
-            lineage.iter_replaced_heartbeats(listing).map(|heartbeat| self.build_heartbeat_path(heartbeat));
-        let challenges = listing.challenges.iter().map(|&session_id| self.build_challenge_path(session_id));
-        self.0.delete_paths(heartbeats.chain(challenges).collect()).await
+        let heartbeats = heartbeat_chain
+            .iter_replaced_heartbeats(listing)
+            .map(|heartbeat| self.build_heartbeat_path(heartbeat));
+        let ownership_probes =
+            listing.ownership_probes.iter().map(|&session_id| self.build_ownership_probe_path(session_id));
+        self.0.delete_paths(heartbeats.chain(ownership_probes).collect()).await
     }
 }

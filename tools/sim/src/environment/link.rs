@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_node::{Dispatcher, PeerSender};
+use tailwater_node::{MessageDispatcher, PeerSender};
 use tailwater_types::{Message, NodeId, OrderingKey, Outbox, WorkerIndex, codec, find_ordering_key};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -232,7 +232,7 @@ impl Link {
         let (network, (source_id, destination_id)) = (&self.cluster.network, self.path);
         let mailboxes = receiver.get_node().get_mailboxes();
         let receiving_worker = (usize::from(self.worker) % mailboxes.get_worker_count()) as WorkerIndex;
-        let mut dispatcher = Dispatcher::new(mailboxes.clone(), receiving_worker);
+        let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), receiving_worker);
         let reader_key = (receiver.run_id, source_id, self.worker);
         if network.readers.borrow_mut().insert(reader_key, self.source.run_id).is_some() || follows_loss {
             dispatcher.report_link_reset(source_id);
@@ -284,7 +284,7 @@ impl Link {
         }
     }
 
-    fn dispatch_arrived_frames(&self, dispatcher: &mut Dispatcher) {
+    fn dispatch_arrived_frames(&self, dispatcher: &mut MessageDispatcher) {
         let (now, mut frames) = (Instant::now(), self.frames.borrow_mut());
         while let Some(frame) = frames.pop_front_if(|frame| frame.arrival_time <= now) {
             let mut input = &frame.messages[..];

@@ -13,7 +13,7 @@ use crate::signal::wait_until;
 use crate::workloads::run_appender;
 
 const CLIENT_COUNT: usize = 50;
-const QUIET_DURATION: Duration = Duration::from_secs(5);
+const IDLE_DURATION: Duration = Duration::from_secs(5);
 
 /// With one group, its appends overwrite the log memory during every snapshot transfer.
 pub(super) async fn run_catch_up(group_count: u32) {
@@ -39,7 +39,7 @@ pub(super) async fn run_catch_up(group_count: u32) {
     cluster.verify_recovery().await;
 }
 
-/// Waits until the nodes have installed no snapshot for [`QUIET_DURATION`], under the same load.
+/// Waits until the nodes have installed no snapshot for [`IDLE_DURATION`], under the same load.
 async fn wait_for_followers(cluster: &Cluster) {
     let mut last_change = (0, Instant::now());
     wait_until("catch-up", RECOVERY_TIMEOUT, || {
@@ -50,8 +50,8 @@ async fn wait_for_followers(cluster: &Cluster) {
         if count != last_change.0 {
             last_change = (count, Instant::now());
         }
-        let is_quiet = last_change.1.elapsed() >= QUIET_DURATION;
-        is_quiet.then_some(()).ok_or_else(|| format!("followers still fetch snapshots, {count} so far"))
+        let is_idle = last_change.1.elapsed() >= IDLE_DURATION;
+        is_idle.then_some(()).ok_or_else(|| format!("followers still fetch snapshots, {count} so far"))
     })
     .await;
 }

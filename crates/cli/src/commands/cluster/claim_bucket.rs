@@ -10,7 +10,7 @@ use ureq::http::StatusCode;
 use super::{BULK_REQUEST_TIMEOUT, ClusterClient, POLL_INTERVAL, read_body};
 use crate::progress::Progress;
 
-/// Covers the challenge of the other copy, which a slow store extends.
+/// Covers the ownership probe of the other copy, which a slow store extends.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn get_leadership(status: &ClusterStatus) -> Option<(u32, Option<u64>)> {
@@ -58,7 +58,7 @@ impl ClusterClient {
                     Ok(()) => {
                         coordinator = get_leadership(&status);
                         status_at_claim.get_or_insert(status);
-                        // The challenge starts only now, after any refused attempts and the listing of the objects.
+                        // The ownership probe starts only now, after any refused attempts and the listing of the objects.
                         start_time = Instant::now();
                     }
                     Err(error) if !is_retryable => return Err(error),

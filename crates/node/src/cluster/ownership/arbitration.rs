@@ -7,9 +7,9 @@ use tailwater_raft::get_epoch;
 use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
-    Arbiter, CHALLENGE_DURATION, CatalogError, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords,
-    OwnerSessionId, Ownership, OwnershipAction, ProposalResult, RequestError, WriteAccess, get_answer_delay,
-    get_transfer_timeout, retry_with_limit,
+    Arbiter, CatalogError, Continuity, HeartbeatChain, OWNERSHIP_PROBE_DURATION, OwnerHeartbeat,
+    OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, ProposalResult, RequestError,
+    WriteAccess, get_answer_delay, get_transfer_timeout, retry_with_limit,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
@@ -18,7 +18,7 @@ use super::{CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
 use crate::cluster::agent::get_interval;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 2, corruption_message: "it is damaged" };
-/// Has only the lineage, without [`Arbitration::stored_heartbeat`].
+/// Has only the heartbeat chain, without [`Arbitration::stored_heartbeat`].
 const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
@@ -38,7 +38,7 @@ enum CheckError {
     Request(#[from] RequestError),
     #[error(transparent)]
     Heartbeat(#[from] CatalogError),
-    #[error("the lineage was not committed")]
+    #[error("the heartbeat chain was not committed")]
     Uncommitted,
     #[error("cannot replace the WAL positions: {0}")]
     Positions(String),
@@ -46,11 +46,16 @@ enum CheckError {
     CatalogUnverified,
 }
 
-pub(super) fn decode_lineage(content: &[u8]) -> Result<(Lineage, Option<Heartbeat>), String> {
+pub(super) fn decode_heartbeat_chain(
+    content: &[u8],
+) -> Result<(HeartbeatChain, Option<OwnerHeartbeat>), String> {
     if content.is_empty() {
         return Ok(Default::default());
     }
-    FORMAT_V1.decode(content).map(|lineage| (lineage, None)).or_else(|_| FORMAT.decode(content))
+    FORMAT_V1
+        .decode(content)
+        .map(|heartbeat_chain| (heartbeat_chain, None))
+        .or_else(|_| FORMAT.decode(content))
 }
 
 /// One term as coordinator.
@@ -61,14 +66,14 @@ struct Arbitration<'a> {
     arbiter: Arbiter,
     listing_time: Instant,
     heartbeat_time: Instant,
-    /// The last heartbeat that any coordinator has known to be in the bucket. It is committed with the lineage, because
+    /// The last heartbeat that any coordinator has known to be in the bucket. It is committed with the heartbeat chain, because
     /// a node that was down, or has a new disk, has not saved it.
-    stored_heartbeat: Option<Heartbeat>,
+    stored_heartbeat: Option<OwnerHeartbeat>,
     /// When the PUT of this term's first heartbeat had succeeded.
     first_heartbeat_time: Option<Instant>,
     /// See [`CheckResult::allows_deletion`].
     allows_deletion: bool,
-    announcement: Option<(CheckResult, Heartbeat, Instant)>,
+    announcement: Option<(CheckResult, OwnerHeartbeat, Instant)>,
 }
 
 impl OwnershipService {
@@ -99,9 +104,10 @@ impl OwnershipService {
     }
 
     /// Without a permit, a running session may be that of a copy which has raced with another one.
-    fn get_continuity(&self, lineage: &Lineage) -> Continuity {
+    fn get_continuity(&self, heartbeat_chain: &HeartbeatChain) -> Continuity {
         let knowledge = self.ownership.knowledge.lock();
-        let contains_any = |sessions: &VecDeque<_>| sessions.iter().any(|&id| lineage.contains_session(id));
+        let contains_any =
+            |sessions: &VecDeque<_>| sessions.iter().any(|&id| heartbeat_chain.contains_session(id));
         if knowledge.permit == ServingPermit::Granted && contains_any(&knowledge.running_sessions) {
             Continuity::Running
         } else if contains_any(&knowledge.local.sessions) {
@@ -131,10 +137,11 @@ impl OwnershipService {
         Ok(is_found)
     }
 
-    async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
-        let session_id = lineage.get_last_heartbeat().session_id;
+    async fn find_continuity(&self, heartbeat_chain: &HeartbeatChain) -> Continuity {
+        let session_id = heartbeat_chain.get_last_heartbeat().session_id;
         for _ in 0..MAX_QUERY_COUNT {
-            if self.get_continuity(lineage) == Continuity::Running || session_id == OwnerSessionId::default()
+            if self.get_continuity(heartbeat_chain) == Continuity::Running
+                || session_id == OwnerSessionId::default()
             {
                 break;
             }
@@ -147,7 +154,7 @@ impl OwnershipService {
                 break;
             }
         }
-        self.get_continuity(lineage)
+        self.get_continuity(heartbeat_chain)
     }
 }
 
@@ -157,19 +164,19 @@ impl Arbitration<'_> {
         while let Some((_, metadata)) =
             self.service.cluster.find_metadata_leadership().await.filter(|(term, _)| *term == self.term)
         {
-            let result = match decode_lineage(&metadata.lineage) {
-                Ok((lineage, stored_heartbeat)) => {
+            let result = match decode_heartbeat_chain(&metadata.heartbeat_chain) {
+                Ok((heartbeat_chain, stored_heartbeat)) => {
                     self.stored_heartbeat = stored_heartbeat.max(self.service.binding.get_saved_heartbeat());
-                    self.check_bucket(lineage).await
+                    self.check_bucket(heartbeat_chain).await
                 }
                 Err(cause) => {
-                    tracing::error!(cause, "cannot use the lineage in the metadata group");
+                    tracing::error!(cause, "cannot use the heartbeat chain in the metadata group");
                     Ok(())
                 }
             };
             let result = result
                 .inspect_err(|error| tracing::debug!(%error, "cannot check the ownership of the bucket"));
-            sleep(match (result, self.arbiter.get_remaining_challenge_time()) {
+            sleep(match (result, self.arbiter.get_remaining_ownership_probe_time()) {
                 (Err(_), _) => QUERY_TIMEOUT,
                 (Ok(()), Some(remaining_time)) => {
                     remaining_time.saturating_sub(QUERY_TIMEOUT).max(LEADERSHIP_POLL_INTERVAL)
@@ -180,9 +187,9 @@ impl Arbitration<'_> {
         }
     }
 
-    async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
+    async fn check_bucket(&mut self, mut heartbeat_chain: HeartbeatChain) -> Result<(), CheckError> {
         let service = self.service;
-        let mut continuity = service.find_continuity(&lineage).await;
+        let mut continuity = service.find_continuity(&heartbeat_chain).await;
         let listing_time = Instant::now();
         let listing = self.records.list_records_with_hedge().await?;
         let listing_duration = listing_time.elapsed();
@@ -200,24 +207,24 @@ impl Arbitration<'_> {
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        self.start_requested_claim(&lineage, &listing);
-        let answer_timeout = CHALLENGE_DURATION + get_answer_delay(listing_duration);
+        self.start_requested_claim(&heartbeat_chain, &listing);
+        let answer_timeout = OWNERSHIP_PROBE_DURATION + get_answer_delay(listing_duration);
         self.allows_deletion |=
             self.first_heartbeat_time.is_some_and(|time| listing_time >= time + answer_timeout);
         let (has_foreign_heartbeat, allows_deletion) =
-            (self.arbiter.has_conflict(&lineage, &listing), self.allows_deletion);
+            (self.arbiter.has_conflict(&heartbeat_chain, &listing), self.allows_deletion);
         let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion };
         // A heartbeat would hide the rollback, and uploads would be lost when the bucket's latest state returns.
         if !self.arbiter.is_claiming() && listing.heartbeats.iter().copied().max() < self.stored_heartbeat {
-            return self.confirm_and_announce(build_result(Ownership::RolledBack), &lineage).await;
+            return self.confirm_and_announce(build_result(Ownership::RolledBack), &heartbeat_chain).await;
         }
         // Until a heartbeat shows that the restore has ended, this cluster cannot be restored itself.
         let descriptor = &service.cluster.descriptor;
-        let is_restoring =
-            descriptor.restore_source.is_some() && !lineage.history.has_all_groups(descriptor.group_count);
+        let is_restoring = descriptor.restore_source.is_some()
+            && !heartbeat_chain.history.has_all_groups(descriptor.group_count);
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
-            && service.update_upload_progress(&mut lineage.history);
+            && service.update_upload_progress(&mut heartbeat_chain.history);
         // A running peer also continues the session of a metadata group that has started on backups.
         let may_write_on_backups = if has_foreign_heartbeat {
             continuity == Continuity::Running
@@ -227,10 +234,11 @@ impl Arbitration<'_> {
                 || !service.cluster.has_other_replicas()
         };
         let may_be_outdated = may_write_on_backups
-            && self.arbiter.may_continue_copy(&lineage)
-            && (continuity != Continuity::Unknown || self.arbiter.get_remaining_challenge_time().is_none());
+            && self.arbiter.may_continue_copy(&heartbeat_chain)
+            && (continuity != Continuity::Unknown
+                || self.arbiter.get_remaining_ownership_probe_time().is_none());
         let is_outdated = if may_be_outdated {
-            service.find_outdated_majority(&lineage.history, has_foreign_heartbeat).await
+            service.find_outdated_majority(&heartbeat_chain.history, has_foreign_heartbeat).await
         } else {
             Some(false)
         };
@@ -238,28 +246,34 @@ impl Arbitration<'_> {
             Some(true) => OwnershipAction::Announce(Ownership::Superseded),
             Some(false) => {
                 let nonce = (service.node.environment.generate_nonce)();
-                self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress, nonce)
+                self.arbiter.plan_action(
+                    heartbeat_chain.clone(),
+                    continuity,
+                    &listing,
+                    has_new_progress,
+                    nonce,
+                )
             }
             None => OwnershipAction::Wait,
         };
         match action {
             OwnershipAction::Wait => {}
-            OwnershipAction::Challenge(session_id) => {
-                self.records.put_challenge(session_id).await?;
+            OwnershipAction::OwnershipProbe(session_id) => {
+                self.records.put_ownership_probe(session_id).await?;
                 sleep(get_answer_delay(listing_duration)).await;
-                self.arbiter.record_challenge();
+                self.arbiter.record_ownership_probe();
                 self.listing_time = Instant::now();
             }
             OwnershipAction::Announce(ownership) => {
-                self.confirm_and_announce(build_result(ownership), &lineage).await?;
-                self.issue_permits(&lineage, &listing);
+                self.confirm_and_announce(build_result(ownership), &heartbeat_chain).await?;
+                self.issue_permits(&heartbeat_chain, &listing);
                 if ownership != Ownership::Superseded
-                    && lineage.iter_replaced_heartbeats(&listing).next().is_some()
+                    && heartbeat_chain.iter_replaced_heartbeats(&listing).next().is_some()
                 {
-                    self.records.delete_outdated_records(&lineage, &listing).await?;
+                    self.records.delete_outdated_records(&heartbeat_chain, &listing).await?;
                 }
             }
-            OwnershipAction::Heartbeat(mut next_lineage, ownership) => {
+            OwnershipAction::Heartbeat(mut next_heartbeat_chain, ownership) => {
                 let is_claiming = self.arbiter.is_claiming();
                 if is_claiming
                     && service.ownership.get_serving_permit() == ServingPermit::Denied
@@ -269,48 +283,49 @@ impl Arbitration<'_> {
                         .await
                         .map_err(CheckError::Positions)?;
                 }
-                let heartbeat = next_lineage.get_last_heartbeat();
+                let heartbeat = next_heartbeat_chain.get_last_heartbeat();
                 // A claim can discard a later epoch.
                 self.stored_heartbeat.take_if(|stored| *stored > heartbeat);
-                next_lineage.history =
-                    service.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
-                let lineage = next_lineage;
-                self.commit_lineage(&lineage).await?;
-                service.ownership.join_session(lineage.get_last_heartbeat().session_id);
+                next_heartbeat_chain.history = service
+                    .build_next_history(heartbeat_chain, &listing, heartbeat, continuity, ownership)
+                    .await?;
+                let heartbeat_chain = next_heartbeat_chain;
+                self.commit_heartbeat_chain(&heartbeat_chain).await?;
+                service.ownership.join_session(heartbeat_chain.get_last_heartbeat().session_id);
                 service.ownership.broadcast_ownership_message(OwnershipMessage::Running(
-                    lineage.get_last_heartbeat().session_id,
+                    heartbeat_chain.get_last_heartbeat().session_id,
                 ));
-                self.records.put_heartbeat(&lineage).await?;
+                self.records.put_heartbeat(&heartbeat_chain).await?;
                 self.arbiter.finish_claim();
                 self.heartbeat_time = Instant::now();
                 self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
-                self.announce_ownership(build_result(ownership), &lineage);
+                self.announce_ownership(build_result(ownership), &heartbeat_chain);
                 if is_claiming && ownership != Ownership::Contested {
                     service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed(heartbeat));
                 }
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
-                    self.issue_permits(&lineage, &self.records.list_records().await?);
+                    self.issue_permits(&heartbeat_chain, &self.records.list_records().await?);
                 }
-                self.records.delete_outdated_records(&lineage, &listing).await?;
+                self.records.delete_outdated_records(&heartbeat_chain, &listing).await?;
             }
         }
         Ok(())
     }
 
-    fn start_requested_claim(&mut self, lineage: &Lineage, listing: &OwnerListing) {
+    fn start_requested_claim(&mut self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) {
         let claim = self.service.ownership.knowledge.lock().queued_claim.take();
         if let Some(claim) = claim.filter(|claim| claim.arrival_time.elapsed() < MAX_CLAIM_AGE) {
             let may_have_legacy_writer = claim.checks.has_legacy_writer != Some(false);
             let heartbeats = claim.checks.earlier_heartbeats.unwrap_or_else(|| listing.heartbeats.clone());
-            self.arbiter.set_legacy_writer(lineage.is_unclaimed() && may_have_legacy_writer);
+            self.arbiter.set_legacy_writer(heartbeat_chain.is_unclaimed() && may_have_legacy_writer);
             self.arbiter.start_claim(&OwnerListing { heartbeats, ..OwnerListing::default() });
         }
     }
 
-    fn issue_permits(&self, lineage: &Lineage, listing: &OwnerListing) {
+    fn issue_permits(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) {
         if self.service.ownership.get_serving_permit() != ServingPermit::Granted
             && self.service.ownership.fences.is_record_applied()
-            && self.arbiter.is_only_writer(lineage, listing)
+            && self.arbiter.is_only_writer(heartbeat_chain, listing)
         {
             self.service
                 .ownership
@@ -318,10 +333,10 @@ impl Arbitration<'_> {
         }
     }
 
-    async fn commit_lineage(&self, lineage: &Lineage) -> Result<(), CheckError> {
+    async fn commit_heartbeat_chain(&self, heartbeat_chain: &HeartbeatChain) -> Result<(), CheckError> {
         let (group, command) = (
             self.service.cluster.get_map().get_metadata_group(),
-            Command::SetLineage(FORMAT.encode(&(lineage, self.stored_heartbeat)).into()),
+            Command::SetHeartbeatChain(FORMAT.encode(&(heartbeat_chain, self.stored_heartbeat)).into()),
         );
         match self.service.node.workers.propose_command(group, self.term, command).await {
             ProposalResult::Accepted => Ok(()),
@@ -329,21 +344,21 @@ impl Arbitration<'_> {
         }
     }
 
-    /// Commits `lineage` before a change of the state, which shows that this node is still the coordinator.
+    /// Commits `heartbeat_chain` before a change of the state, which shows that this node is still the coordinator.
     async fn confirm_and_announce(
         &mut self,
         result: CheckResult,
-        lineage: &Lineage,
+        heartbeat_chain: &HeartbeatChain,
     ) -> Result<(), CheckError> {
         if self.announcement.is_none_or(|(announced, ..)| announced.ownership != result.ownership) {
-            self.commit_lineage(lineage).await?;
+            self.commit_heartbeat_chain(heartbeat_chain).await?;
         }
-        self.announce_ownership(result, lineage);
+        self.announce_ownership(result, heartbeat_chain);
         Ok(())
     }
 
     /// An unchanged state and heartbeat are repeated at most once in each report interval.
-    fn announce_ownership(&mut self, mut result: CheckResult, lineage: &Lineage) {
+    fn announce_ownership(&mut self, mut result: CheckResult, heartbeat_chain: &HeartbeatChain) {
         let report_time = self.service.ownership.knowledge.lock().missing_heartbeat_time;
         let has_other_bucket = result.ownership.get_write_access() != WriteAccess::None
             && report_time.is_some_and(|time| time.elapsed() < MISSING_HEARTBEAT_LIFETIME);
@@ -351,7 +366,7 @@ impl Arbitration<'_> {
             result.ownership = Ownership::Contested;
         }
         let interval = get_interval(&self.service.cluster.get_map());
-        let heartbeat = lineage.get_last_heartbeat();
+        let heartbeat = heartbeat_chain.get_last_heartbeat();
         if self.announcement.is_none_or(|(last_result, last_heartbeat, time)| {
             (last_result, last_heartbeat) != (result, heartbeat) || time.elapsed() >= interval
         }) {
@@ -359,7 +374,7 @@ impl Arbitration<'_> {
             self.service.ownership.broadcast_ownership_message(OwnershipMessage::Announcement(
                 result,
                 heartbeat,
-                lineage.history.get_branch_id(),
+                heartbeat_chain.history.get_branch_id(),
             ));
         }
     }

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{
-    DISCARDING_CHALLENGE_DURATION, Heartbeat, OwnerListing, OwnerRecords, OwnerSessionId,
+    DISCARDING_OWNERSHIP_PROBE_DURATION, OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId,
 };
 use tokio::time::Instant;
 
 use super::OwnershipService;
-use super::arbitration::decode_lineage;
-use crate::ClaimError;
+use super::arbitration::decode_heartbeat_chain;
+use crate::BucketClaimError;
 use crate::control::ControlRequest;
 
 pub(super) struct QueuedClaim {
@@ -22,30 +22,30 @@ pub(crate) struct ClaimChecks {
     /// Whether a search has found a recent upload of release 0.1. Absent without a search.
     pub has_legacy_writer: Option<bool>,
     /// Listed before the first check, if any. Any other heartbeat of another copy fails the claim.
-    pub earlier_heartbeats: Option<Vec<Heartbeat>>,
+    pub earlier_heartbeats: Option<Vec<OwnerHeartbeat>>,
 }
 
 /// The answer to [`ControlRequest::ClaimBucket`].
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ClaimResponse {
     Queued,
-    /// The lineage is unclaimed, and the request lacks `has_legacy_writer`.
+    /// The heartbeat chain is unclaimed, and the request lacks `has_legacy_writer`.
     SearchRequired,
     NotCoordinator,
 }
 
 impl OwnershipService {
     /// Succeeds once the coordinator has queued the claim. The search for uploads of release 0.1 runs here, because
-    /// it has no time limit, and the coordinator's checks must keep answering challenges.
+    /// it has no time limit, and the coordinator's checks must keep answering ownership probes.
     pub(crate) async fn claim_bucket(
         &self,
-        earlier_heartbeats: Option<Vec<Heartbeat>>,
-    ) -> Result<(), ClaimError> {
+        earlier_heartbeats: Option<Vec<OwnerHeartbeat>>,
+    ) -> Result<(), BucketClaimError> {
         let mut checks = ClaimChecks { has_legacy_writer: None, earlier_heartbeats };
         let mut response = self.send_claim(checks.clone()).await;
         if response == Some(ClaimResponse::SearchRequired) {
             if !self.binding.is_catalog_verified() {
-                return Err(ClaimError::Unchecked("this node has not read cluster.json".into()));
+                return Err(BucketClaimError::Unchecked("this node has not read cluster.json".into()));
             }
             if checks.earlier_heartbeats.is_none() {
                 checks.earlier_heartbeats = Some(self.list_heartbeats().await?);
@@ -55,24 +55,28 @@ impl OwnershipService {
                 (self.cluster.descriptor.group_count, self.node.config.flush_interval);
             let search = self.tiering.find_recent_legacy_upload(group_count, flush_interval, session_id);
             checks.has_legacy_writer =
-                Some(search.await.map_err(|error| ClaimError::Unchecked(error.to_string()))?);
+                Some(search.await.map_err(|error| BucketClaimError::Unchecked(error.to_string()))?);
             response = self.send_claim(checks).await;
         }
-        (response == Some(ClaimResponse::Queued)).then_some(()).ok_or(ClaimError::NoCoordinator)
+        (response == Some(ClaimResponse::Queued)).then_some(()).ok_or(BucketClaimError::NoCoordinator)
     }
 
-    pub(crate) async fn list_heartbeats(&self) -> Result<Vec<Heartbeat>, ClaimError> {
+    pub(crate) async fn list_heartbeats(&self) -> Result<Vec<OwnerHeartbeat>, BucketClaimError> {
         let listing = OwnerRecords::new(&self.tiering).list_records().await;
-        Ok(listing.map_err(|error| ClaimError::Unchecked(error.to_string()))?.heartbeats)
+        Ok(listing.map_err(|error| BucketClaimError::Unchecked(error.to_string()))?.heartbeats)
     }
 
     /// Makes a running copy write a heartbeat that `earlier_heartbeats` lacks. Returns when it has, or has stayed silent.
-    pub(crate) async fn challenge_owner(&self, earlier_heartbeats: &[Heartbeat]) -> Result<(), ClaimError> {
+    pub(crate) async fn probe_owner(
+        &self,
+        earlier_heartbeats: &[OwnerHeartbeat],
+    ) -> Result<(), BucketClaimError> {
         let earlier = OwnerListing { heartbeats: earlier_heartbeats.to_vec(), ..OwnerListing::default() };
         let (records, session_id) =
             (OwnerRecords::new(&self.tiering), OwnerSessionId(self.node.generate_random_number()));
-        let result = records.run_challenge(session_id, &earlier, DISCARDING_CHALLENGE_DURATION).await;
-        result.map(drop).map_err(|error| ClaimError::Unchecked(error.to_string()))
+        let result =
+            records.run_ownership_probe(session_id, &earlier, DISCARDING_OWNERSHIP_PROBE_DURATION).await;
+        result.map(drop).map_err(|error| BucketClaimError::Unchecked(error.to_string()))
     }
 
     async fn send_claim(&self, checks: ClaimChecks) -> Option<ClaimResponse> {
@@ -90,7 +94,8 @@ impl OwnershipService {
             return ClaimResponse::NotCoordinator;
         };
         if checks.has_legacy_writer.is_none()
-            && decode_lineage(&metadata.lineage).is_ok_and(|(lineage, _)| lineage.is_unclaimed())
+            && decode_heartbeat_chain(&metadata.heartbeat_chain)
+                .is_ok_and(|(heartbeat_chain, _)| heartbeat_chain.is_unclaimed())
         {
             return ClaimResponse::SearchRequired;
         }

@@ -1,6 +1,6 @@
 //! Looks for the announced heartbeat in this node's own bucket. A copy of the bucket has the catalog, but not that.
 
-use tailwater_tiering::{Heartbeat, OwnerRecords, Ownership};
+use tailwater_tiering::{OwnerHeartbeat, OwnerRecords, Ownership};
 
 use super::{OwnershipMessage, OwnershipService};
 
@@ -12,7 +12,7 @@ impl OwnershipService {
         let state = &self.ownership;
         let tiering = &self.tiering;
         let records = OwnerRecords::new(tiering);
-        let mut found_heartbeats = Vec::<Heartbeat>::new();
+        let mut found_heartbeats = Vec::<OwnerHeartbeat>::new();
         let (mut recorded_branch_id, mut saved_heartbeat) = (None, None);
         let mut checked_heartbeat = None;
         loop {

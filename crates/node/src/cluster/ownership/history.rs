@@ -3,27 +3,27 @@
 use futures::TryFutureExt;
 use tailwater_raft::get_epoch;
 use tailwater_tiering::{
-    BranchId, CatalogError, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, Ownership,
-    UploadHistory,
+    BranchId, CatalogError, Continuity, HeartbeatChain, OwnerHeartbeat, OwnerListing, OwnerRecords,
+    Ownership, UploadHistory,
 };
 
 use super::OwnershipService;
 
 impl OwnershipService {
-    /// Returns the history for `heartbeat`, which follows the last one of `lineage`.
+    /// Returns the history for `heartbeat`, which follows the last one of `heartbeat_chain`.
     pub(super) async fn build_next_history(
         &self,
-        lineage: Lineage,
+        heartbeat_chain: HeartbeatChain,
         listing: &OwnerListing,
-        heartbeat: Heartbeat,
+        heartbeat: OwnerHeartbeat,
         continuity: Continuity,
         ownership: Ownership,
     ) -> Result<UploadHistory, CatalogError> {
-        let (discarded, conflicting): (Vec<&Heartbeat>, Vec<_>) = (listing.heartbeats.iter())
-            .filter(|listed| !lineage.contains_heartbeat(listed))
+        let (discarded, conflicting): (Vec<&OwnerHeartbeat>, Vec<_>) = (listing.heartbeats.iter())
+            .filter(|listed| !heartbeat_chain.contains_heartbeat(listed))
             .partition(|listed| listed.epoch < heartbeat.epoch);
-        let is_first_in_epoch = lineage.get_last_heartbeat().epoch < heartbeat.epoch;
-        let mut history = lineage.history;
+        let is_first_in_epoch = heartbeat_chain.get_last_heartbeat().epoch < heartbeat.epoch;
+        let mut history = heartbeat_chain.history;
         let records = OwnerRecords::new(&self.tiering);
         for &listed in discarded.into_iter().rev().filter(|_| is_first_in_epoch) {
             // The second GET tells a corrupt response from a corrupt object.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{BranchId, Heartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
+use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
 use tailwater_types::{NodeId, RunId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -58,7 +58,7 @@ pub(super) struct CheckResult {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) enum OwnershipMessage {
     /// From the coordinator, after a listing of the bucket.
-    Announcement(CheckResult, Heartbeat, BranchId),
+    Announcement(CheckResult, OwnerHeartbeat, BranchId),
     /// To the coordinator: the sender's bucket lacks the announced heartbeat.
     HeartbeatMissing,
     /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
@@ -67,13 +67,13 @@ pub(super) enum OwnershipMessage {
     /// The sender is part of the session. The coordinator also sends it after a commit.
     Running(OwnerSessionId),
     /// From the coordinator, after `cluster claim-bucket` has succeeded with this heartbeat.
-    Claimed(Heartbeat),
+    Claimed(OwnerHeartbeat),
     /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
     PermitRequest(RunId),
     /// With the sender's [`RecoveryFences`]. An answer applies only to the run that has asked, not to a copy of it.
     Permit(GroupEpochMap, Option<RunId>),
     /// From a node that hears no coordinator: the last heartbeat that one has announced to it.
-    LastHeartbeat(Heartbeat),
+    LastHeartbeat(OwnerHeartbeat),
 }
 
 #[derive(Default)]
@@ -83,11 +83,11 @@ struct OwnershipKnowledge {
     /// When the node last began to lead a group for the first time in this run.
     first_leadership_time: Option<Instant>,
     /// With the coordinator that announced it.
-    announced_heartbeat: Option<(NodeId, Heartbeat, BranchId)>,
+    announced_heartbeat: Option<(NodeId, OwnerHeartbeat, BranchId)>,
     /// Whether the last check has found the announced heartbeat in this node's bucket.
     has_current_bucket: Option<bool>,
     /// The latest [`OwnershipMessage::LastHeartbeat`] since the last announcement.
-    peer_heartbeat: Option<Heartbeat>,
+    peer_heartbeat: Option<OwnerHeartbeat>,
     /// The last result of [`OwnershipService::verify_access`].
     is_bucket_rolled_back: bool,
     /// When another node last reported [`OwnershipMessage::HeartbeatMissing`].
@@ -99,7 +99,7 @@ struct OwnershipKnowledge {
     /// The claim that the next check handles.
     queued_claim: Option<claim::QueuedClaim>,
     /// The heartbeat of the last claim that has succeeded during this run.
-    last_claim: Option<Heartbeat>,
+    last_claim: Option<OwnerHeartbeat>,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
     /// Absent until this run has had a permit, or an answer of the bucket.
@@ -171,12 +171,12 @@ impl BucketOwnership {
     }
 
     /// Returns the last heartbeat that a coordinator has announced while the cluster could write to the bucket.
-    pub(crate) fn get_announced_heartbeat(&self) -> Option<Heartbeat> {
+    pub(crate) fn get_announced_heartbeat(&self) -> Option<OwnerHeartbeat> {
         Some(self.knowledge.lock().announced_heartbeat?.1)
     }
 
     /// Returns the announced heartbeat, unless the bucket has one of another copy that nothing has discarded.
-    pub(crate) fn get_uncontested_heartbeat(&self) -> Option<Heartbeat> {
+    pub(crate) fn get_uncontested_heartbeat(&self) -> Option<OwnerHeartbeat> {
         let is_uncontested = matches!(
             self.get_bucket_ownership()?,
             Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed
@@ -190,7 +190,7 @@ impl BucketOwnership {
     }
 
     /// Returns the heartbeat with which it has last succeeded.
-    pub(crate) fn get_last_claim(&self) -> Option<Heartbeat> {
+    pub(crate) fn get_last_claim(&self) -> Option<OwnerHeartbeat> {
         self.knowledge.lock().last_claim
     }
 
@@ -254,7 +254,7 @@ impl BucketOwnership {
         }
     }
 
-    /// A node without a permit may be a copy that hears its original. As coordinator it must still challenge that
+    /// A node without a permit may be a copy that hears its original. As coordinator it must still probe that
     /// original, so the session becomes a local one only with the permit.
     fn join_peer_session(&self, session_id: OwnerSessionId) {
         if self.knowledge.lock().local.has_permit {
@@ -366,7 +366,7 @@ impl OwnershipService {
         &self,
         source: NodeId,
         result: CheckResult,
-        heartbeat: Heartbeat,
+        heartbeat: OwnerHeartbeat,
         branch_id: BranchId,
     ) {
         let (state, ownership) = (&self.ownership, result.ownership);

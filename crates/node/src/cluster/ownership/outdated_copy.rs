@@ -35,7 +35,7 @@ impl OwnershipService {
         DirectoryReport {
             is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
                 || self.directory_check.is_outdated()
-                || self.directory_check.is_refuted_without_bucket(),
+                || self.directory_check.is_stale_without_bucket(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
             group_epochs: self.ownership.fences.get_group_epochs(),
             node_id: self.node.config.node_id,
@@ -91,7 +91,7 @@ impl OwnershipService {
             let check = &self.directory_check;
             let branch_ids = check.get_suspected_replicas()?.branch_ids;
             return Some(
-                has_valid_position(&branch_ids) || (check.is_outdated() && check.is_refuted_by_witness()),
+                has_valid_position(&branch_ids) || (check.is_outdated() && check.is_stale_by_observer()),
             );
         }
         let list_outdated_groups = |report: Option<DirectoryReport>| {

@@ -11,7 +11,9 @@
 use std::time::Duration;
 
 use tailwater_placement::MemberState;
-use tailwater_tiering::{Arbiter, Heartbeat, OwnerListing, OwnerRecords, OwnerSessionId, get_answer_delay};
+use tailwater_tiering::{
+    Arbiter, OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId, get_answer_delay,
+};
 use tailwater_types::{NodeId, RunId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -26,7 +28,7 @@ const PROBE_RETRY_DURATION: Duration = Duration::from_secs(2);
 /// If the bucket answers, it waits this long for the nodes' directory checks, and longer with a slow store.
 const DIRECTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// If the bucket answers, `cluster resume` gives the own coordinator and that of another copy this long.
-const RESUME_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
+const RESUME_OWNERSHIP_PROBE_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) const PENDING_PERMIT_REMEDY: &str = "The nodes cannot prove that they are not an outdated copy of the \
     cluster, as after a restart of all nodes, so they answer no request until the coordinator has checked the bucket. If the \
@@ -101,7 +103,7 @@ impl OwnershipService {
     /// A second process of `destination` would pass the permit to the other copies of the cluster's nodes.
     pub(super) fn share_permit(&self, destination: NodeId, run_id: RunId) {
         if self.ownership.get_serving_permit() == ServingPermit::Granted
-            && !self.shared.incumbents.has_other_incumbent(destination, run_id)
+            && !self.shared.active_runs.has_other_active_run(destination, run_id)
         {
             self.ownership
                 .send_ownership_message(destination, self.ownership.build_permit_message(Some(run_id)));
@@ -115,7 +117,7 @@ impl OwnershipService {
         if let Some(earlier) = self.probe_bucket().await {
             let probe_duration = start_time.elapsed();
             let (is_only_copy, are_checks_finished) = futures::join!(
-                self.challenge_other_copies(&earlier, probe_duration),
+                self.probe_other_copies(&earlier, probe_duration),
                 self.wait_for_directory_checks(DIRECTORY_CHECK_TIMEOUT + 2 * probe_duration)
             );
             if !is_only_copy || !are_checks_finished {
@@ -143,13 +145,14 @@ impl OwnershipService {
     }
 
     /// Returns false if another copy of the cluster writes a heartbeat that `earlier` lacks.
-    async fn challenge_other_copies(&self, earlier: &OwnerListing, probe_duration: Duration) -> bool {
+    async fn probe_other_copies(&self, earlier: &OwnerListing, probe_duration: Duration) -> bool {
         let (records, session_id) =
             (OwnerRecords::new(&self.tiering), OwnerSessionId(self.node.generate_random_number()));
-        let challenge = records.run_challenge(session_id, earlier, RESUME_CHALLENGE_DURATION);
-        let max_duration = 3 * (RESUME_CHALLENGE_DURATION + get_answer_delay(probe_duration));
+        let ownership_probe =
+            records.run_ownership_probe(session_id, earlier, RESUME_OWNERSHIP_PROBE_DURATION);
+        let max_duration = 3 * (RESUME_OWNERSHIP_PROBE_DURATION + get_answer_delay(probe_duration));
         if self.ownership.get_serving_permit() != ServingPermit::Pending
-            || !matches!(timeout(max_duration, challenge).await, Ok(Ok(true)))
+            || !matches!(timeout(max_duration, ownership_probe).await, Ok(Ok(true)))
         {
             return true;
         }
@@ -217,14 +220,14 @@ impl OwnershipService {
     }
 
     /// Waits for the bucket.
-    async fn find_last_heartbeat(&self) -> Option<Heartbeat> {
+    async fn find_last_heartbeat(&self) -> Option<OwnerHeartbeat> {
         let records = OwnerRecords::new(&self.tiering);
         let listing = retry_request(|| records.list_records_with_hedge()).await;
         listing.heartbeats.into_iter().max()
     }
 
     /// Returns whether `last_heartbeat` is of a session that this directory does not know.
-    fn is_unknown_session(&self, last_heartbeat: Option<Heartbeat>) -> bool {
+    fn is_unknown_session(&self, last_heartbeat: Option<OwnerHeartbeat>) -> bool {
         last_heartbeat
             .is_some_and(|last| !self.ownership.knowledge.lock().local.sessions.contains(&last.session_id))
     }

@@ -2,7 +2,7 @@
 //!
 //! An earlier heartbeat shows a rollback, and a later one that no coordinator has announced may be another copy's.
 
-use tailwater_tiering::{Arbiter, Heartbeat, OwnerRecords, RequestError, WriteAccess};
+use tailwater_tiering::{Arbiter, OwnerHeartbeat, OwnerRecords, RequestError, WriteAccess};
 use tokio::time::sleep;
 
 use super::{OwnershipMessage, OwnershipService};
@@ -44,7 +44,7 @@ impl OwnershipService {
         }
     }
 
-    pub(super) fn record_peer_heartbeat(&self, heartbeat: Heartbeat) {
+    pub(super) fn record_peer_heartbeat(&self, heartbeat: OwnerHeartbeat) {
         if !self.has_recent_announcement() {
             let mut knowledge = self.ownership.knowledge.lock();
             knowledge.peer_heartbeat = knowledge.peer_heartbeat.max(Some(heartbeat));
@@ -57,11 +57,11 @@ impl OwnershipService {
     }
 
     /// An announcement takes precedence, because a claim can discard a later heartbeat.
-    fn get_own_heartbeat(&self) -> Option<Heartbeat> {
+    fn get_own_heartbeat(&self) -> Option<OwnerHeartbeat> {
         self.ownership.get_announced_heartbeat().or_else(|| self.binding.get_saved_heartbeat())
     }
 
-    fn get_expected_heartbeat(&self) -> Option<Heartbeat> {
+    fn get_expected_heartbeat(&self) -> Option<OwnerHeartbeat> {
         let peer_heartbeat = self.ownership.knowledge.lock().peer_heartbeat;
         self.get_own_heartbeat().max(peer_heartbeat)
     }

@@ -129,7 +129,7 @@ fn lead_no_group_on_backup_in_contested_cluster() {
         create_streams(&processes[&1], 0..40).await;
         sleep(PUBLICATION_DELAY).await;
 
-        // The bucket loses the coordinator's position, and no query reaches a witness.
+        // The bucket loses the coordinator's position, and no query reaches an observer.
         processes.retain(|&id, _| id != coordinator);
         crate::restore::delete_objects(&launcher, &format!("/positions/{coordinator}/")).await;
         launcher.network.aliases.lock().extend((1..=3).map(|id| (format!("a{id}"), vec!["nowhere".into()])));
@@ -141,9 +141,9 @@ fn lead_no_group_on_backup_in_contested_cluster() {
     });
 }
 
-/// Only a witness knows the coordinator's last position.
+/// Only an observer knows the coordinator's last position.
 #[test]
-fn own_bucket_on_latest_disk_after_start_on_copy_that_peer_refutes() {
+fn own_bucket_on_latest_disk_after_start_on_copy_that_peer_reports_stale() {
     run_test(async |mut launcher| {
         let (voters, mut processes) = create_cluster(&mut launcher, 1).await;
         // The next publication follows after 10 s.

@@ -245,7 +245,7 @@ fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
 }
 
 #[test]
-fn answer_challenge_of_copy_during_search_for_uploads_of_release_0_1() {
+fn answer_ownership_probe_of_copy_during_search_for_uploads_of_release_0_1() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
         let claim = async { originals[0].node.claim_bucket().await.unwrap() };
@@ -346,7 +346,7 @@ fn refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check() {
         let store = connect_faulty_store(&mut launcher);
         let copies = launcher.start_nodes(&copy_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        // The original finishes answering the copy's challenge.
+        // The original finishes answering the copy's ownership probe.
         sleep(Duration::from_secs(5)).await;
         store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
         let claim_bucket = async || copies[0].node.claim_intact_bucket().await.unwrap();

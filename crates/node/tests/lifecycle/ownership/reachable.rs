@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
-use tailwater_node::Dispatcher;
+use tailwater_node::MessageDispatcher;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::{Ownership, format_object_path};
 use tailwater_types::{GroupId, NodeId, ObjectKey, Term};
@@ -65,7 +65,7 @@ pub async fn start_copies_with_contact(
     original_network.route_address(&copies[2]);
     for _ in 0..1000 {
         if contact == Contact::ResetsLinks {
-            Dispatcher::new(originals[0].node.get_mailboxes().clone(), 0).report_link_reset(NodeId(3));
+            MessageDispatcher::new(originals[0].node.get_mailboxes().clone(), 0).report_link_reset(NodeId(3));
         }
         sleep(Duration::from_millis(1)).await;
     }

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_node::ClaimError;
+use tailwater_node::BucketClaimError;
 use tailwater_tiering::Ownership;
 use tailwater_types::{ReadRequest, ReadStart};
 use tokio::time::sleep;
@@ -197,7 +197,7 @@ fn upload_to_rolled_back_bucket_after_operator_accepts_loss() {
             let restriction = processes[0].node.get_bucket_ownership().unwrap().describe_restriction();
             assert!(restriction.is_some_and(|text| text.contains("--accept-loss")), "{restriction:?}");
             let result = processes[0].node.claim_intact_bucket().await;
-            assert!(matches!(result, Err(ClaimError::MissingObjects { .. })), "{result:?}");
+            assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
             processes[0].node.claim_bucket().await.unwrap();
             wait_for_ownership(&processes, Ownership::Owner).await;
             create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;

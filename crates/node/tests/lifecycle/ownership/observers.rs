@@ -11,7 +11,7 @@ use crate::membership::grow_cluster;
 use crate::{build_name, create_streams};
 
 /// The copy is later than the last publication. One of its groups lacks a leader, so its replica stays unverified.
-/// A copy that reaches a witness at its start sends no position at all, so one case starts isolated.
+/// A copy that reaches an observer at its start sends no position at all, so one case starts isolated.
 #[test]
 fn refuse_to_trust_copy_that_has_rejoined_other_groups() {
     for (is_latest, starts_isolated) in [(false, false), (false, true), (true, false)] {

@@ -7,7 +7,7 @@ use super::{StreamKey, Tails};
 
 impl Tails {
     /// Follows each pointer for all `streams` before the next one.
-    pub fn warm_up_pushes(&self, streams: impl Iterator<Item = StreamKey>) {
+    pub fn prefetch_pushes(&self, streams: impl Iterator<Item = StreamKey>) {
         let subscriptions: SmallVec<[_; 32]> = streams
             .filter_map(|stream| self.subscriptions.get(self.find_subscription(stream)?))
             .inspect(|subscription| prefetch_value(*subscription))
@@ -26,7 +26,7 @@ impl Tails {
     }
 
     /// Prepares for polling the readers in `slots`, in the same way.
-    pub fn warm_up_readers(&self, slots: impl Iterator<Item = usize>) {
+    pub fn prefetch_readers(&self, slots: impl Iterator<Item = usize>) {
         let mut subscriptions = SmallVec::<[_; 32]>::new();
         let find_subscription =
             |slot| self.subscriptions.get(self.readers.get(slot)?.subscription_slot as usize);

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use tailwater_tiering::{
-    Arbiter, CHALLENGE_DURATION, DISCARDING_CHALLENGE_DURATION, OwnerRecords, OwnerSessionId, Ownership,
-    retry_with_limit,
+    Arbiter, DISCARDING_OWNERSHIP_PROBE_DURATION, OWNERSHIP_PROBE_DURATION, OwnerRecords, OwnerSessionId,
+    Ownership, retry_with_limit,
 };
 use tokio::time::{Instant, sleep};
 
@@ -13,21 +13,22 @@ use super::{POLL_INTERVAL, RecoveryError, RecoveryPlan};
 use crate::forced_recovery::ForcedRecovery;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
-pub const RECOVERY_CHALLENGE_DURATION: Duration = DISCARDING_CHALLENGE_DURATION;
+pub const RECOVERY_OWNERSHIP_PROBE_DURATION: Duration = DISCARDING_OWNERSHIP_PROBE_DURATION;
 
-const _: () = assert!(RECOVERY_CHALLENGE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
-/// Covers the election of a coordinator, and its challenge.
+const _: () =
+    assert!(RECOVERY_OWNERSHIP_PROBE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
+/// Covers the election of a coordinator, and its ownership probe.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ForcedRecovery {
     /// Fails if the bucket shows that the cluster runs elsewhere, or if `plan` has become outdated meanwhile.
-    pub(super) async fn challenge_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
+    pub(super) async fn probe_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let mut ownership = self.find_ownership(plan).await?;
         if ownership == Ownership::Unclaimed {
             let start_time = Instant::now();
             self.require_no_legacy_writer(OwnerSessionId(self.node.generate_random_number())).await?;
-            // The cluster may have started elsewhere, and begun to serve after its own challenge.
-            if start_time.elapsed() >= CHALLENGE_DURATION {
+            // The cluster may have started elsewhere, and begun to serve after its own ownership probe.
+            if start_time.elapsed() >= OWNERSHIP_PROBE_DURATION {
                 ownership = self.find_ownership(plan).await?;
             }
         }
@@ -48,17 +49,17 @@ impl ForcedRecovery {
     async fn find_ownership(&self, plan: &RecoveryPlan) -> Result<Ownership, RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
-        // The coordinator of a cluster that only WAL positions supersede neither makes nor answers a challenge.
+        // The coordinator of a cluster that only WAL positions supersede neither makes nor answers an ownership probe.
         let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group)
             || (self.wait_for_ownership().await? == Ownership::Superseded
                 && !self.ownership.is_superseded_by_heartbeat())
         {
             self.find_ownership_without_coordinator(session_id).await?
         } else {
-            // The own coordinator would answer a challenge, and makes one itself.
+            // The own coordinator would answer an ownership probe, and makes one itself.
             if self.wait_for_ownership().await? == Ownership::Waiting {
-                // That challenge is short, and a late answer contests the bucket.
-                sleep(RECOVERY_CHALLENGE_DURATION).await;
+                // That ownership probe is short, and a late answer contests the bucket.
+                sleep(RECOVERY_OWNERSHIP_PROBE_DURATION).await;
             }
             self.wait_for_ownership().await?
         };
@@ -71,15 +72,16 @@ impl ForcedRecovery {
     ) -> Result<Ownership, RecoveryError> {
         let records = OwnerRecords::new(&self.tiering);
         let earlier = retry_with_limit(|| records.list_records()).await.map_err(RecoveryError::from_store)?;
-        let challenge = records.run_challenge(session_id, &earlier, RECOVERY_CHALLENGE_DURATION);
-        if challenge.await.map_err(RecoveryError::from_store)? {
+        let ownership_probe =
+            records.run_ownership_probe(session_id, &earlier, RECOVERY_OWNERSHIP_PROBE_DURATION);
+        if ownership_probe.await.map_err(RecoveryError::from_store)? {
             return Ok(Ownership::Contested);
         }
         // A rehearsal of the upgrade from release 0.1 leaves an unclaimed heartbeat.
         for heartbeat in earlier.heartbeats {
             if retry_with_limit(|| records.load_heartbeat(heartbeat))
                 .await
-                .is_ok_and(|(lineage, _)| !lineage.is_unclaimed())
+                .is_ok_and(|(heartbeat_chain, _)| !heartbeat_chain.is_unclaimed())
             {
                 return Ok(Ownership::Owner);
             }

@@ -15,13 +15,13 @@ use crate::group::Group;
 use crate::rows::StreamRow;
 
 /// The most commands in a batch whose memory fits the first levels of the CPU cache.
-pub const WARM_UP_BATCH_LENGTH: usize = 32;
+pub const PREFETCH_BATCH_LENGTH: usize = 32;
 
-pub(crate) type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
+pub(crate) type Batch<T> = SmallVec<[T; PREFETCH_BATCH_LENGTH]>;
 
 impl StateMachines {
     /// Prepares the CPU cache for [`Self::prefetch_rows`] of `commands`.
-    pub fn warm_up_rows(&self, commands: &[(GroupId, &StreamCommand)]) {
+    pub fn prefetch_stream_rows(&self, commands: &[(GroupId, &StreamCommand)]) {
         for &(group, command) in commands {
             self.find_open_group(group).inspect(|group| prefetch_value(&group.owner));
             prefetch_command(command);
@@ -30,7 +30,7 @@ impl StateMachines {
     }
 
     /// Prepares the CPU cache for [`Self::apply_record`] of `commands`. Calls `visit_stream` with their probable streams.
-    pub fn warm_up_buffers(
+    pub fn prefetch_buffers(
         &self,
         commands: &[(GroupId, &StreamCommand)],
         visit_stream: impl Fn(GroupId, StreamId),
@@ -39,15 +39,15 @@ impl StateMachines {
             self.find_open_group(group).inspect(|group| prefetch_value(*group));
             prefetch_command(command);
         }
-        self.warm_up_writes(iter_writes(commands), visit_stream);
+        self.prefetch_writes(iter_writes(commands), visit_stream);
     }
 
-    pub(crate) fn warm_up_appends(&self, group: GroupId, records: &[AppendRecord<'_>]) {
+    pub(crate) fn prefetch_appends(&self, group: GroupId, records: &[AppendRecord<'_>]) {
         let writes = records.iter().map(|record| (group, &record.name, record.append.data.len()));
-        self.warm_up_writes(writes, |_, _| {});
+        self.prefetch_writes(writes, |_, _| {});
     }
 
-    fn warm_up_writes<'a>(
+    fn prefetch_writes<'a>(
         &self,
         writes: impl Iterator<Item = Write<'a>>,
         visit_stream: impl Fn(GroupId, StreamId),

@@ -5,7 +5,7 @@
 //! state. See `journal/cpu-per-append.md`.
 
 use smallvec::SmallVec;
-use tailwater_streams::WARM_UP_BATCH_LENGTH;
+use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Entry, GroupId, Message, Payload, RaftBody, Request};
 
@@ -13,11 +13,11 @@ use crate::Shard;
 
 const GROUP_PREFETCH_DISTANCE: usize = 6;
 
-type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
+type Batch<T> = SmallVec<[T; PREFETCH_BATCH_LENGTH]>;
 
 impl Shard {
-    /// Prepares the CPU cache for [`Self::receive_message`] of up to [`WARM_UP_BATCH_LENGTH`] `messages`.
-    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+    /// Prepares the CPU cache for [`Self::receive_message`] of up to [`PREFETCH_BATCH_LENGTH`] `messages`.
+    pub fn prefetch_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
         let (mut appending_groups, mut requests, mut commands) = (Batch::new(), Batch::new(), Batch::new());
         for message in messages {
             match message {
@@ -41,7 +41,7 @@ impl Shard {
                 commands.push((group, command));
             }
         }
-        self.context.machines.warm_up_rows(&commands);
+        self.context.machines.prefetch_stream_rows(&commands);
         for group in appending_groups.iter().filter_map(|&id| self.groups.get(id)) {
             group.replica.get_log().prefetch_next_slot();
             if group.get_led_term().is_some() {
@@ -52,13 +52,13 @@ impl Shard {
 
     /// Starts loading a group that follows `ids[index]`. The groups of a long turn have left the CPU cache by its flush.
     #[inline]
-    pub(crate) fn warm_up_later_group(&self, ids: &[GroupId], index: usize) {
+    pub(crate) fn prefetch_later_group(&self, ids: &[GroupId], index: usize) {
         ids.get(index + GROUP_PREFETCH_DISTANCE).inspect(|&&id| self.groups.prefetch_group(id));
     }
 
     /// Starts loading the first unsaved entry of the groups that follow `ids[index]`, one pointer for each call.
     #[inline]
-    pub(crate) fn warm_up_later_entries(&self, ids: &[GroupId], index: usize) {
+    pub(crate) fn prefetch_later_entries(&self, ids: &[GroupId], index: usize) {
         let find_entry = |distance: usize| {
             self.groups.get(*ids.get(index + distance)?)?.replica.find_first_unsaved_entry()
         };
@@ -69,7 +69,7 @@ impl Shard {
     }
 
     /// Prepares the CPU cache for applying the first committed proposal of each of `ids`.
-    pub(crate) fn warm_up_proposals(&self, ids: &[GroupId]) {
+    pub(crate) fn prefetch_proposals(&self, ids: &[GroupId]) {
         let mut proposals = Batch::new();
         for group in ids.iter().filter_map(|&id| self.groups.get(id)) {
             if group.get_applied_index() < group.replica.get_commit_index()
@@ -86,8 +86,8 @@ impl Shard {
         }
         let commands =
             proposals.iter().filter_map(|&(id, proposal)| Some((id, proposal.content.get_stream_command()?)));
-        self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
-            self.groups.get(id).inspect(|group| group.leader.subscriptions.warm_up_stream(stream_id));
+        self.context.machines.prefetch_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
+            self.groups.get(id).inspect(|group| group.leader.subscriptions.prefetch_stream(stream_id));
         });
     }
 }
