@@ -45,8 +45,10 @@ fn parse_version(cluster_id: ClusterId, tag: &[u8]) -> Option<StreamVersion> {
 struct TagList(Vec<u8>);
 
 impl TagList {
+    /// A compressing proxy adds `W/` to a tag, which still names one version of the stream.
     fn iterate_tags(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.split(|&byte| byte == b',').map(<[u8]>::trim_ascii)
+        let tags = self.0.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+        tags.map(|tag| tag.strip_prefix(b"W/").unwrap_or(tag))
     }
 
     fn parse_versions(&self, cluster_id: ClusterId) -> VersionSet {
@@ -81,14 +83,9 @@ impl ConditionalHeaders {
     /// Returns the condition of a write.
     pub fn parse_precondition(&self, cluster_id: ClusterId) -> Option<Box<Precondition>> {
         let TagLists { if_match, if_none_match } = self.0.as_deref()?;
-        let remove_weak_prefixes = |list: &TagList| {
-            TagList(list.iterate_tags().map(remove_weak_prefix).collect::<Vec<_>>().join(&b','))
-        };
         Some(Box::new(Precondition {
             required: if_match.as_ref().map(|list| list.parse_versions(cluster_id)),
-            excluded: if_none_match
-                .as_ref()
-                .map(|list| remove_weak_prefixes(list).parse_versions(cluster_id)),
+            excluded: if_none_match.as_ref().map(|list| list.parse_versions(cluster_id)),
         }))
     }
 
@@ -129,13 +126,9 @@ impl ConditionalHeaders {
         {
             return Err(StreamError::PreconditionFailed.into());
         }
-        if if_none_match.iter().flat_map(TagList::iterate_tags).map(remove_weak_prefix).any(is_current) {
+        if if_none_match.iter().flat_map(TagList::iterate_tags).any(is_current) {
             head.status = 304;
         }
         Ok(())
     }
-}
-
-fn remove_weak_prefix(tag: &[u8]) -> &[u8] {
-    tag.strip_prefix(b"W/").unwrap_or(tag)
 }

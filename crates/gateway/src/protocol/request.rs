@@ -145,12 +145,13 @@ impl StreamRequest {
                 append.conditions.precondition = parse_precondition();
                 Ok(Self::Append(append))
             }
-            "GET" => ReadQuery::parse(head).map(Self::Read),
             "PUT" => parse_create(head),
-            "HEAD" if parse_flag(head.query, "incarnation")? => {
+            // A caching proxy forwards a `HEAD` as a `GET`, so the query selects these answers.
+            "GET" | "HEAD" if parse_flag(head.query, "incarnation")? => {
                 Ok(Self::Extended(Box::new(ExtendedRequest::DescribeName(parse_name(head.encoded_name)?))))
             }
-            "HEAD" => Ok(Self::Head(parse_name(head.encoded_name)?, conditions.clone())),
+            "GET" if !parse_flag(head.query, "metadata")? => ReadQuery::parse(head).map(Self::Read),
+            "GET" | "HEAD" => Ok(Self::Head(parse_name(head.encoded_name)?, conditions.clone())),
             "DELETE" if parse_purge(head.query)? => {
                 conditions.require_absence()?;
                 let (name, stream_id) = (parse_name(head.encoded_name)?, head.headers.parse_incarnation()?);

@@ -22,7 +22,7 @@ fn refuse_requests_with_outdated_entity_tag() {
         let earlier_tail = fetch_entity_tag(&client).await;
         client.append_bytes("s", &[TEXT, ("if-match", "\"x\""), ("if-match", &earlier_tail)], "b").await;
         let current = fetch_entity_tag(&client).await;
-        for tag in [&earlier_incarnation, &earlier_tail, &format!("W/{current}"), "\"x\"", ""] {
+        for tag in [&earlier_incarnation, &earlier_tail, &format!("W/{earlier_tail}"), "\"x\"", ""] {
             for (method, body) in [("POST", "c"), ("DELETE", ""), ("PUT", ""), ("GET", "")] {
                 let reply = client.send(method, "s", &[TEXT, ("if-match", tag)], body).await;
                 reply.assert_problem(412, "precondition_failed").await;
@@ -96,4 +96,39 @@ fn distinguish_entity_tags_of_two_clusters() {
             assert_eq!(reply.read_body().await, content);
         });
     }
+}
+
+#[test]
+fn answer_head_requests_that_a_proxy_forwards_as_get() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT, ("stream-ttl", "600")], "text").await;
+        for (target, specific_header) in
+            [("s?incarnation=true", "stream-creation-token"), ("s?metadata=true", "stream-ttl")]
+        {
+            let (head_reply, get_reply) =
+                (client.send("HEAD", target, &[], "").await, client.send_get(target).await);
+            assert_eq!(get_reply.get_status(), head_reply.get_status(), "{target}");
+            for name in ["stream-incarnation", "stream-cluster", specific_header] {
+                assert_eq!(
+                    get_reply.get_header(name),
+                    Some(head_reply.get_header(name).unwrap()),
+                    "{target}"
+                );
+            }
+            assert_eq!(get_reply.get_header("cache-control"), Some("no-store"));
+            assert_eq!(get_reply.read_body().await, "");
+        }
+    });
+}
+
+#[test]
+fn accept_entity_tag_that_a_compressing_proxy_has_made_weak() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "a").await;
+        let weak_tag = format!("W/{}", fetch_entity_tag(&client).await);
+        assert_eq!(client.send("GET", "s", &[("if-match", &weak_tag)], "").await.read_body().await, "a");
+        client.append_bytes("s", &[TEXT, ("if-match", &weak_tag)], "b").await;
+    });
 }
