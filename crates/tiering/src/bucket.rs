@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
+use tokio::time::Instant;
 
 use crate::metrics::{RequestDurations, measure_request};
 
@@ -26,6 +27,8 @@ pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
 const MAX_PROBED_GET_BYTES: u64 = 256 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long uploads omit the create-only condition after the store has refused it as unsupported.
+const CREATE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns an object's path. Within a group and an epoch, paths sort like their keys.
 pub fn format_object_path(cluster_id: ClusterId, group: GroupId, key: ObjectKey) -> Path {
@@ -85,6 +88,26 @@ impl RequestError {
     pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Store(object_store::Error::NotFound { .. }))
     }
+
+    /// Returns whether the store has answered that it does not implement create-only PUTs.
+    fn is_create_unsupported(&self) -> bool {
+        let Self::Store(error) = self else { return false };
+        match find_http_response(error) {
+            Some((501, _)) => true,
+            Some((400, body)) => {
+                let body = body.to_ascii_lowercase();
+                body.contains("notimplemented") || body.contains("if-none-match")
+            }
+            _ => matches!(error, object_store::Error::NotImplemented { .. }),
+        }
+    }
+}
+
+/// Returns the status and the body of the response that caused `error`.
+pub(crate) fn find_http_response(error: &object_store::Error) -> Option<(u16, &str)> {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+    let response = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
+    Some((response.status()?.as_u16(), response.body().unwrap_or_default()))
 }
 
 #[derive(Default)]
@@ -134,8 +157,8 @@ pub(crate) struct Bucket {
     failed_put_bytes: AtomicU64,
     /// The start of the largest failed range, until one of at least that size has been answered.
     failed_get: Mutex<Option<(Path, Range<u64>)>>,
-    /// Whether the store has accepted the first create-only PUT of this run.
-    supports_create: OnceLock<bool>,
+    /// When the store last refused a create-only PUT as unsupported.
+    create_refusal_time: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -151,7 +174,7 @@ impl Bucket {
             attempts,
             failed_put_bytes: AtomicU64::new(0),
             failed_get: Mutex::default(),
-            supports_create: OnceLock::new(),
+            create_refusal_time: Mutex::default(),
         }
     }
 
@@ -239,9 +262,10 @@ impl Bucket {
     }
 
     /// Fails if `path` exists, because a snapshot of this process's memory allocates the same keys.
-    /// A HEAD replaces the condition for a store that may refuse create-only PUTs.
+    /// A HEAD replaces the condition for a store that has recently refused it as unsupported.
     async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<(), RequestError> {
-        let mode = if self.supports_create.get() != Some(&false) {
+        let refusal_time = *self.create_refusal_time.lock();
+        let mode = if refusal_time.is_none_or(|time| time.elapsed() >= CREATE_RETRY_INTERVAL) {
             PutMode::Create
         } else if self.has_path(path).await? {
             let (path, source) = (path.to_string(), "another process has used the key".into());
@@ -251,8 +275,8 @@ impl Bucket {
         };
         let timeout = get_transfer_timeout(bytes.len() as u64);
         let result = self.put_bytes(path, bytes.into(), mode, timeout).await;
-        if !matches!(result, Err(RequestError::Timeout(_))) {
-            self.supports_create.get_or_init(|| result.is_ok());
+        if result.as_ref().is_err_and(RequestError::is_create_unsupported) {
+            *self.create_refusal_time.lock() = Some(Instant::now());
         }
         result
     }
@@ -435,4 +459,55 @@ pub(crate) async fn send_request<T>(
     request: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T, RequestError> {
     Ok(tokio::time::timeout(timeout, request).await.map_err(|_| RequestError::Timeout(timeout))??)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{ObjectStoreConfig, build_object_store};
+
+    /// Answers one request without a body, and returns its head.
+    async fn answer_request(listener: &TcpListener, status: u16, code: &str) -> String {
+        let (mut connection, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while connection.read_line(&mut head).await.unwrap() > 2 {}
+        let response = format!("HTTP/1.1 {status} Error\r\nconnection: close\r\n\r\n<Code>{code}</Code>");
+        connection.write_all(response.as_bytes()).await.unwrap();
+        head
+    }
+
+    #[tokio::test]
+    async fn omit_create_only_condition_only_after_recent_refusal_as_unsupported() {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Some("test".to_owned()));
+        let config = ObjectStoreConfig {
+            url: "s3://bucket".into(),
+            endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+            access_key_id: key.clone(),
+            secret_access_key: key,
+            ..Default::default()
+        };
+        for (status, code, expects_condition) in [
+            (500, "InternalError", true),
+            (503, "SlowDown", true),
+            (400, "ExpiredToken", true),
+            (403, "AccessDenied", true),
+            (412, "PreconditionFailed", true),
+            (501, "NotImplemented", false),
+            (400, "NotImplemented", false),
+        ] {
+            let bucket = Bucket::new(build_object_store(&config).unwrap(), ClusterId(1), 0);
+            let is_upload_conditional = async || {
+                let upload = bucket.put_object(GroupId(0), 0, Term(1), Bytes::new());
+                tokio::join!(upload, answer_request(&listener, status, code)).1.contains("if-none-match: *")
+            };
+            assert!(is_upload_conditional().await);
+            assert_eq!(is_upload_conditional().await, expects_condition, "{status} {code}");
+            tokio::time::pause();
+            tokio::time::advance(CREATE_RETRY_INTERVAL).await;
+            tokio::time::resume();
+            assert!(is_upload_conditional().await, "{status} {code}");
+        }
+    }
 }

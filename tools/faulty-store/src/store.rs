@@ -95,7 +95,11 @@ impl ObjectStore for FaultyStore {
             options.mode = object_store::PutMode::Overwrite;
         }
         if self.state.lock().refuses_put_mode && options.mode != object_store::PutMode::Overwrite {
-            return Err(self.convert_fault(Fault::Failed));
+            self.record_fault(Fault::Failed);
+            return Err(Error::NotImplemented {
+                operation: "conditional PUT".into(),
+                implementer: self.to_string(),
+            });
         }
         if self.state.lock().dropped_put_path.is_some_and(|text| path.as_ref().contains(text)) {
             let scratch_store = InMemory::new();
