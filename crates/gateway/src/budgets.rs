@@ -23,6 +23,8 @@ pub(crate) const FIRST_READ_BYTES: usize = 8 << 10;
 /// No read waits for memory that a slow client holds: such memory is either optional or can be evicted.
 pub struct ClientBudgets {
     pub(crate) tails: Budget,
+    /// Outside the tree: one unit for each connection that has carried a live read.
+    pub(crate) tail_connections: Budget,
     /// Requests that wait in the gateway, and their bodies.
     requests: Budget,
     /// In `requests`: bodies that are reserved as they arrive, and the results of batches.
@@ -68,6 +70,7 @@ impl ClientBudgets {
         let bulk_uploads = create_child(&uploads, 75);
         Self {
             tails: root.create_child(tail_bytes),
+            tail_connections: Budget::new(config.get_max_tail_connection_count()),
             upload_credit: create_child(&bulk_uploads, 40),
             spare_upload_credit: create_child(&bulk_uploads, 15),
             queued_uploads: create_child(&requests, 50),

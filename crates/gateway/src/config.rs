@@ -23,12 +23,19 @@ pub struct GatewayConfig {
     pub client_timeout: Duration,
     /// Time without a request after which a connection is closed.
     pub idle_timeout: Duration,
-    /// Most open connections on this worker. Further ones are answered with 503.
+    /// Most open connections on this worker. Further ones get only health checks, metrics and 503.
     pub max_connection_count: usize,
     /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
     pub max_tail_count: usize,
     /// The unit of [`crate::ClientBudgets`]: requests, responses and slow clients hold four times this at most.
     pub max_buffered_body_bytes: usize,
+}
+
+impl GatewayConfig {
+    /// Returns how many connections may carry live reads. An eighth is reserved for all other requests.
+    pub fn get_max_tail_connection_count(&self) -> usize {
+        self.max_connection_count - self.max_connection_count / 8
+    }
 }
 
 impl Default for GatewayConfig {

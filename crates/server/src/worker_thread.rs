@@ -31,6 +31,9 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Clients may use this share of the limit on open files. The rest is for peers and storage.
 const CLIENT_FILE_PERCENT: u64 = 90;
 
+/// TLS connections of one worker beyond its limit that get a handshake, for a health check or a refusal.
+const MAX_EXCESS_TLS_CONNECTION_COUNT: usize = 256;
+
 /// A client's operation causes about this many messages to peers.
 const MESSAGES_PER_OPERATION: u64 = 2;
 
@@ -188,7 +191,8 @@ async fn serve_clients(
     counters: Arc<WorkerCounters>,
     server: Arc<Server>,
 ) {
-    let max_connection_count = build_gateway_config(&server).max_connection_count;
+    let max_connection_count =
+        build_gateway_config(&server).max_connection_count + MAX_EXCESS_TLS_CONNECTION_COUNT;
     while let Some(stream) = streams.recv().await {
         limit_unsent_bytes(&stream);
         let is_full = counters.connection_count.load(Ordering::Relaxed) > max_connection_count;

@@ -75,6 +75,11 @@ pub(super) enum Route {
 }
 
 impl ParsedRequest {
+    /// Returns whether the request is an SSE read or a long-poll.
+    pub fn is_live_read(&self) -> bool {
+        matches!(&self.route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode != ReadMode::CatchUp)
+    }
+
     /// Returns the largest allowed body, or `None` if the request is answered without its body.
     pub fn get_body_limit(&self) -> Option<usize> {
         match self.route.as_ref().ok().filter(|_| self.refusal_delay.is_none())? {

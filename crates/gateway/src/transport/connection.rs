@@ -120,7 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Self {
             socket,
             session: ServerSession::default(),
-            exchanges: ExchangeTable::new(RequestContext { dispatcher, client, is_refused: false }, is_tls),
+            exchanges: ExchangeTable::new(RequestContext { dispatcher, client }, is_tls),
             unparsed: None,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
@@ -138,7 +138,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
-    /// Makes the connection refuse its requests, and end after the first.
+    /// Makes the connection refuse all requests but health checks and metrics, and end after the first.
     pub fn refuse_requests(&mut self) {
         self.exchanges.refuse_requests();
     }

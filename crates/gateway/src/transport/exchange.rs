@@ -8,10 +8,10 @@ use futures::future::LocalBoxFuture;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
 use tailwater_types::cpu_cache::prefetch_value;
 
+use super::admission::Admission;
 use super::response_head::{DateCache, write_response_head};
 use super::upload::{Upload, UploadMemory};
 use super::{StallCounter, TICKS_PER_TIMEOUT};
-use crate::GatewayConfig;
 use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -62,8 +62,6 @@ pub enum Progress {
 pub struct RequestContext {
     pub dispatcher: Rc<RequestDispatcher>,
     pub client: Rc<Client>,
-    /// Whether the connection exceeds `max_connection_count`, so that no request is executed.
-    pub is_refused: bool,
 }
 
 pub enum Exchange {
@@ -94,6 +92,7 @@ pub struct OutgoingBody {
 impl Exchange {
     pub fn begin(
         shared: &RequestContext,
+        admission: &mut Admission,
         head: Result<&RequestHead<'_>, HeadError>,
         is_tls: bool,
         write_count: usize,
@@ -109,13 +108,8 @@ impl Exchange {
         let RequestHead { method, path, query, authority, .. } = *head;
         let mut request = dispatcher
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
-        if shared.is_refused {
-            return Self::execute_request(
-                shared,
-                request,
-                Err(refuse_connection(&dispatcher.service.config)),
-                None,
-            );
+        if let Err(problem) = admission.admit_request(&dispatcher.service, path, request.is_live_read()) {
+            return Self::execute_request(shared, request, Err(problem), None);
         }
         dispatcher.admit_request(&mut request, write_count);
         // Health checks and metrics need no budget.
@@ -380,11 +374,6 @@ impl OutgoingBody {
         }
         Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })
     }
-}
-
-pub fn refuse_connection(config: &GatewayConfig) -> Problem {
-    let detail = format!("the limit of {} connections per worker is reached", config.max_connection_count);
-    Problem::new(ErrorCode::Overloaded, detail)
 }
 
 fn reject_head(error: HeadError) -> Problem {

@@ -9,6 +9,7 @@ use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink,
 use tailwater_router::Tail;
 use tailwater_types::cpu_cache::prefetch_value;
 
+use super::admission::Admission;
 use super::exchange::{Exchange, Progress, RequestContext, Responder};
 use super::wake_queue::{RequestWaker, WakeQueue};
 
@@ -36,6 +37,7 @@ struct Slot {
 
 pub struct ExchangeTable {
     shared: RequestContext,
+    admission: Admission,
     /// Indexed by [`RequestKey`].
     slots: Vec<Slot>,
     wake_queue: WakeQueue,
@@ -64,6 +66,7 @@ impl ExchangeTable {
         let (slots, wake_queue, ready_keys, capacity_keys, bulk_keys) = Default::default();
         Self {
             shared,
+            admission: Admission::default(),
             slots,
             wake_queue,
             ready_keys,
@@ -98,11 +101,11 @@ impl ExchangeTable {
     }
 
     pub fn has_refused_request(&self) -> bool {
-        self.shared.is_refused && self.active_count > 0
+        self.admission.requires_closure() && self.active_count > 0
     }
 
     pub fn refuse_requests(&mut self) {
-        self.shared.is_refused = true;
+        self.admission = Admission::BeyondLimit;
     }
 
     pub fn has_bulk_work(&self) -> bool {
@@ -231,8 +234,8 @@ impl ExchangeTable {
 
     /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.
     pub fn cancel_all_requests(&mut self) {
-        let read_run_length = self.read_run_length;
-        *self = Self { read_run_length, ..Self::new(self.shared.clone(), self.is_tls) };
+        let (read_run_length, admission) = (self.read_run_length, std::mem::take(&mut self.admission));
+        *self = Self { read_run_length, admission, ..Self::new(self.shared.clone(), self.is_tls) };
     }
 
     fn queue_if_runnable(&mut self, key: RequestKey) {
@@ -270,7 +273,13 @@ impl RequestSink for ExchangeTable {
         // The slot and its waker load while the head is parsed.
         prefetch_value(&self.slots[key]);
         prefetch_value(&*self.slots[key].waker);
-        let new_exchange = Exchange::begin(&self.shared, head, self.is_tls, self.peak_write_count.into());
+        let new_exchange = Exchange::begin(
+            &self.shared,
+            &mut self.admission,
+            head,
+            self.is_tls,
+            self.peak_write_count.into(),
+        );
         let Slot { exchange, is_write, .. } = &mut self.slots[key];
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
         (*exchange, *is_write) = (new_exchange, !is_read);

@@ -13,8 +13,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
 
+use super::admission::refuse_connection;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
-use super::exchange::refuse_connection;
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::backlog::Backlog;
 use crate::scheduler::WorkClass;
@@ -136,7 +136,8 @@ impl Gateway {
         }
     }
 
-    /// Answers the first request with a refusal, whose form depends on the request: see `protocol/event_source.rs`.
+    /// Answers the first request. Unless it is a health check or for metrics, the answer is a refusal, whose form
+    /// depends on the request: see `protocol/event_source.rs`.
     async fn serve_refusal(&self, connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin>) {
         let StreamService { config, worker, .. } = self.get_service();
         connection.refuse_requests();

@@ -4,6 +4,7 @@
 //! wakers fire. A turn reads once, advances the woken requests, and writes once. All connections of a
 //! worker share one input and one output buffer; bytes that outlive a turn go to the [`crate::backlog`].
 
+mod admission;
 mod connection;
 mod exchange;
 mod exchange_table;

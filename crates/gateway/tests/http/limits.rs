@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
 use tailwater_http::frame;
 use tailwater_types::limits::MAX_APPEND_BYTES;
@@ -121,6 +122,49 @@ fn limit_connections_and_tails() {
         assert!(read_until_closed(refused).await.starts_with("HTTP/1.1 503"));
         client.append_bytes("s", &[TEXT], "x").await;
     });
+}
+
+#[test]
+fn reserve_connections_for_requests_other_than_tails() {
+    run_test_with_config(
+        GatewayConfig { max_connection_count: 16, ..GatewayConfig::default() },
+        async |server| {
+            let (producer, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+            producer.create_stream("s", &[TEXT], "").await;
+            let request = "GET /v1/stream/s?offset=0&live=sse HTTP/1.1\r\nhost: test\r\n\r\n";
+            let mut tails = join_all((0..14).map(|_| server.send_raw(request))).await;
+            wait_until(|| metrics.budgets.get_tail_count() == 14).await;
+            for _ in 0..4 {
+                let response = read_until_closed(server.send_raw(request).await).await;
+                assert!(
+                    response.starts_with("HTTP/1.1 503") && response.contains("live reads"),
+                    "{response}"
+                );
+                wait_until(|| metrics.open_connections.get_value() == 15).await;
+            }
+            server.create_http2_client().await.append_bytes("s", &[TEXT], "x").await;
+            tails.pop();
+            wait_until(|| metrics.budgets.get_tail_count() == 13).await;
+            assert_eq!(producer.send_get("s?offset=0&live=sse").await.read_frame().await.0, "x");
+        },
+    );
+}
+
+#[test]
+fn answer_health_check_beyond_connection_limit() {
+    run_test_with_config(
+        GatewayConfig { max_connection_count: 0, ..GatewayConfig::default() },
+        async |server| {
+            for path in ["/healthz", "/readyz", "/metrics"] {
+                let response = read_until_closed(
+                    server.send_raw(format!("GET {path} HTTP/1.1\r\nhost: test\r\n\r\n")).await,
+                )
+                .await;
+                // This is the answer of the test server's admin handler.
+                assert!(response.starts_with("HTTP/1.1 404"), "{response}");
+            }
+        },
+    );
 }
 
 #[test]
