@@ -193,6 +193,77 @@ test("abort a browser's event stream over TLS when its node dies", TEST_OPTIONS,
   await assert.rejects(response.toArray());
 });
 
+/** Opens an SSE response for a new stream through the proxy, served by node 1. */
+async function openTail(context, proxyUrl) {
+  const url = `${proxyUrl}/v1/stream/chat/42?route=n1`;
+  await DurableStream.create({ url, contentType: "text/plain" });
+  let response;
+  await waitUntil("node 1 serves the tail", async () => {
+    response?.destroy();
+    response = await openResponse(`${url}&offset=-1&live=sse`, "GET");
+    return response.statusCode === 200 && response.headers["x-served-by"] === "n1";
+  });
+  context.after(() => response.destroy());
+  return response;
+}
+
+// A partial packet is held for 200 ms. The control is the same event on a direct connection, so a slow machine
+// only needs more attempts.
+test("forward each SSE event without waiting for a full packet", TEST_OPTIONS, async (context) => {
+  const { cluster, proxyUrl } = await startProxiedCluster(context);
+  const url = cluster.getStreamUrl(0, "chat/42");
+  const responses = [
+    await openTail(context, proxyUrl),
+    await openResponse(`${url}?offset=-1&live=sse`, "GET"),
+  ];
+  context.after(() => responses[1].destroy());
+  const chunkIterators = responses.map((response) => response[Symbol.asyncIterator]());
+  const getArrivalTime = async (chunks) => {
+    while (!(await chunks.next()).value.includes("~"));
+    return performance.now();
+  };
+  let undelayedCount = 0;
+  await waitUntil("10 consecutive events arrive with the direct ones", async () => {
+    const arrivalTimes = Promise.all(chunkIterators.map(getArrivalTime));
+    await new DurableStream({ url, contentType: "text/plain" }).append("~");
+    const [proxiedTime, directTime] = await arrivalTimes;
+    undelayedCount = proxiedTime - directTime < 100 ? undelayedCount + 1 : 0;
+    return undelayedCount === 10;
+  });
+});
+
+test(
+  "probe the node of a tail, and abort the tail when the node is silent",
+  TEST_OPTIONS,
+  async (context) => {
+    // Only the timeout for SSE can then end the response.
+    const directory = mkdtempSync(join(tmpdir(), "tailwater-"));
+    context.after(() => rmSync(directory, { recursive: true }));
+    const configPath = join(directory, "haproxy.cfg");
+    writeFileSync(
+      configPath,
+      readFileSync(CONFIG_PATH, "utf8").replace(/^( +timeout (client|server)) .*/gm, "$1 1h"),
+    );
+    const { cluster, proxyUrl } = await startProxiedCluster(context, configPath);
+    const response = await openTail(context, proxyUrl);
+    const { pid, url } = cluster.nodes[0];
+    // In /proc/net/tcp, state 01 is an established connection, and timer 02 is the keepalive timer.
+    const port = Number(new URL(url).port).toString(16).toUpperCase().padStart(4, "0");
+    const pattern = new RegExp(`:${port} 01 \\S+ 02:`);
+    await waitUntil("a connection to node 1 has a keepalive timer", () =>
+      pattern.test(readFileSync("/proc/net/tcp", "utf8")),
+    );
+    process.kill(pid, "SIGSTOP");
+    try {
+      response.on("error", () => {}).resume();
+      await waitUntil("the response ends", () => response.destroyed);
+      assert.equal(response.complete, false);
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+  },
+);
+
 test("keep official producers and readers working through a SIGTERM", TEST_OPTIONS, async (context) => {
   const { cluster, proxyUrl } = await startProxiedCluster(context);
   const node = cluster.nodes[1];
