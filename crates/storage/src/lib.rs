@@ -16,7 +16,9 @@ mod rows;
 mod wal;
 
 pub use device_errors::retry_device_error;
-pub use disk::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, LocalDisk, MemoryDisk};
+pub use disk::{
+    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, FileFingerprint, LocalDisk, MemoryDisk,
+};
 pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker, WalPosition};

@@ -97,7 +97,7 @@ impl Machine {
         Rc::get_mut(&mut copy).expect("the machine is new").unclaimed_stops = self.unclaimed_stops.clone();
         copy.is_retired.set(self.is_retired.get());
         copy.server_number.set(u32::MAX);
-        copy.replace_drive(self.get_drive().copy_contents());
+        copy.replace_drive(self.get_drive().create_snapshot());
         if self.move_count.get() > 0 {
             // The operator lets a refused directory start again, as on the original machine.
             tailwater_storage::Disk::remove_file(&*copy.get_drive().files, tailwater_node::DUPLICATE_PATH)

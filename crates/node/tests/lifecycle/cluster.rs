@@ -160,12 +160,25 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn copy_disk(&self) -> Self {
+    /// Returns this machine with a snapshot of its disk from below the file system, which no fingerprint reveals.
+    pub fn snapshot_disk(&self) -> Self {
         Self {
-            disk: Arc::new(self.disk.copy_contents()),
+            disk: Arc::new(self.disk.create_snapshot()),
             rows: Arc::new(self.rows.copy_contents()),
             marker: self.marker.clone(),
         }
+    }
+
+    /// Returns another machine with a copy of each file, as `cp -a` makes it.
+    #[allow(dead_code)]
+    pub fn copy_files(&self) -> Self {
+        Self { disk: Arc::new(self.disk.copy_files()), marker: Arc::default(), ..self.snapshot_disk() }
+    }
+
+    /// Loses the unsynced writes that `seed` selects, and the freshness marker. The files keep their fingerprints.
+    pub fn reboot(&self, seed: u64) {
+        self.disk.lose_power(seed);
+        self.marker.clear_position();
     }
 }
 

@@ -454,7 +454,7 @@ fn keep_log_after_power_loss_if_marker_has_shown_corruption_to_be_harmless() {
         for path in list_paths(&machines[0], "wal") {
             let bit_count = 8 * machines[0].disk.open_file(&path).unwrap().get_length().unwrap();
             for bit_index in (100..bit_count).step_by(8 * 4096) {
-                let machine = Machine { marker: Default::default(), ..machines[0].copy_disk() };
+                let machine = Machine { marker: Default::default(), ..machines[0].snapshot_disk() };
                 machine.marker.store_position(position);
                 machine.disk.flip_bit(&path, bit_index).unwrap();
                 if recover_node(&machine) == Trust::Verified {

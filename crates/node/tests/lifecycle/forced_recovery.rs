@@ -145,8 +145,7 @@ fn fence_old_majority_that_cannot_reach_survivor() {
         assert_eq!(returned[0].node.get_cluster_status().await.groups_available, 0);
 
         // The survivor has rebooted, and still is the only voter.
-        machines[2].disk.lose_power(1);
-        machines[2].marker.clear_position();
+        machines[2].reboot(1);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
         check_streams_closed(&returned[0], 0..STREAM_COUNT).await;
@@ -176,7 +175,7 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
         drop(survivor);
         let mut stream_ids = Vec::new();
         for epoch in 1..=2 {
-            let survivor = launcher.start_node(3, &machines[2].copy_disk()).unwrap();
+            let survivor = launcher.start_node(3, &machines[2].snapshot_disk()).unwrap();
             survivor.wait_for_router().await;
             assert_eq!(recover_groups(&launcher, &survivor).await, epoch);
             create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
@@ -200,8 +199,7 @@ fn finish_recovery_after_power_loss_at_any_step() {
             .await
             .ok();
             drop(survivor);
-            machines[2].disk.lose_power(delay_ms);
-            machines[2].marker.clear_position();
+            machines[2].reboot(delay_ms);
 
             let survivor = launcher.start_node(3, &machines[2]).unwrap();
             survivor.wait_for_router().await;
@@ -294,8 +292,7 @@ fn keep_or_export_every_append_that_rebooted_survivor_holds() {
             assert!(matches!(result, Ok(Outcome::Appended(_))));
         }
         processes.clear();
-        machines[0].disk.lose_power(1);
-        machines[0].marker.clear_position();
+        machines[0].reboot(1);
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
 
@@ -370,7 +367,7 @@ fn refuse_recovery_of_copied_disk_while_original_runs() {
         sleep(Duration::from_secs(15)).await;
         launcher.switch_to_new_network();
         let copy = launcher
-            .start_node(3, &Machine { marker: Default::default(), ..machines[2].copy_disk() })
+            .start_node(3, &Machine { marker: Default::default(), ..machines[2].snapshot_disk() })
             .unwrap();
         copy.wait_for_router().await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;

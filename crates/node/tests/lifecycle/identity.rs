@@ -14,9 +14,9 @@ use crate::ownership::disconnect_store;
 use crate::store_binding::connect_faulty_store;
 use crate::{check_streams, create_streams};
 
-/// Returns another machine with a copy of the disk of `machine`.
-pub fn copy_to_new_machine(machine: &Machine) -> Machine {
-    Machine { marker: Default::default(), ..machine.copy_disk() }
+/// Returns another machine with a snapshot of the disk of `machine`.
+pub fn snapshot_to_new_machine(machine: &Machine) -> Machine {
+    Machine { marker: Default::default(), ..machine.snapshot_disk() }
 }
 
 /// Waits for several election timeouts, then asserts that `processes` lead no group.
@@ -33,7 +33,7 @@ fn keep_old_directory_of_moved_node_out_of_quorum() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         drop(processes.remove(1));
-        let moved_process = launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap();
+        let moved_process = launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap();
         wait_until(async || moved_process.is_ready().await).await;
         processes.pop();
         create_streams(&processes[0], 0..20).await;
@@ -57,7 +57,7 @@ fn keep_replaced_process_out_of_quorum() {
     for is_copy in [false, true] {
         run_test(async |mut launcher| {
             let (machines, processes) = launcher.create_cluster().await;
-            let machine = if is_copy { copy_to_new_machine(&machines[1]) } else { Machine::default() };
+            let machine = if is_copy { snapshot_to_new_machine(&machines[1]) } else { Machine::default() };
             launcher.add_faults(|faults| faults.cut_off_process = Some(processes[1].node.clone()));
             let replacement = launcher.start_node(2, &machine).unwrap();
             wait_until(async || replacement.is_ready().await).await;
@@ -81,7 +81,7 @@ fn refuse_second_process_until_operator_removes_refusal() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..20).await;
-        let copy = copy_to_new_machine(&machines[1]);
+        let copy = snapshot_to_new_machine(&machines[1]);
         let mut assert_copy_is_refused = async || {
             let mut process = launcher.start_node_at(2, "copy", &copy).unwrap();
             assert!(matches!((&mut process.task).await.unwrap(), Err(NodeError::DuplicateId(_))));
@@ -126,7 +126,7 @@ fn verify_only_first_successor_of_clean_stop() {
             let (machines, processes) = launcher.create_cluster().await;
             processes[1].node.record_clean_stop(launcher.store_url, None).await;
             drop(processes);
-            let mut successors = [machines[1].clone(), copy_to_new_machine(&machines[1])];
+            let mut successors = [machines[1].clone(), snapshot_to_new_machine(&machines[1])];
             successors.rotate_left(is_copy_first.into());
             // The second round restarts each after a crash.
             for _ in 0..2 {
@@ -142,7 +142,7 @@ fn detect_rollback_after_clean_stop() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(20)).await;
-        let backup = machines[1].copy_disk();
+        let backup = machines[1].snapshot_disk();
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
         drop(processes);
         assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
@@ -155,9 +155,9 @@ fn distrust_backup_of_successor_on_machine_that_stopped_cleanly() {
         let (machines, processes) = launcher.create_cluster().await;
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
         drop(processes);
-        let successor = copy_to_new_machine(&machines[1]);
+        let successor = snapshot_to_new_machine(&machines[1]);
         assert_eq!(get_startup_trust(&mut launcher, &successor).await, Trust::Verified);
-        let backup = Machine { marker: machines[1].marker.clone(), ..successor.copy_disk() };
+        let backup = Machine { marker: machines[1].marker.clone(), ..successor.snapshot_disk() };
         assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Unverified);
     });
 }
@@ -216,7 +216,7 @@ fn refuse_to_trust_directory_that_peer_knows_as_superseded() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         drop(processes.remove(1));
-        processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+        processes.push(launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap());
         wait_until(async || processes[2].is_ready().await).await;
         sleep(Duration::from_secs(2)).await;
         drop(processes);
@@ -236,9 +236,9 @@ fn refuse_to_trust_directory_that_bucket_knows_as_superseded() {
             processes.pop();
             if is_moved {
                 processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
-                processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+                processes.push(launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap());
             } else {
-                machines[1] = copy_to_new_machine(&machines[1]);
+                machines[1] = snapshot_to_new_machine(&machines[1]);
             }
             create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_secs(20)).await;
@@ -328,7 +328,7 @@ fn stop_the_duplicate_that_peers_do_not_send_to() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
-        let winner = launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap();
+        let winner = launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap();
         // The loser of the claim sends the first heartbeat.
         launcher.add_faults(|faults| faults.cut_off_process = Some(winner.node.clone()));
         winner.wait_for_router().await;
@@ -349,7 +349,7 @@ fn refuse_to_trust_backup_that_votes_in_other_groups() {
         let (machines, mut processes) = launcher.create_cluster().await;
         processes.extend([4, 5].map(|id| launcher.start_node(id, &Machine::default()).unwrap()));
         sleep(Duration::from_secs(30)).await;
-        let backup = copy_to_new_machine(&machines[1]);
+        let backup = snapshot_to_new_machine(&machines[1]);
         create_streams(&processes[0], 0..20).await;
         sleep(Duration::from_secs(30)).await;
         processes.drain(..2);
@@ -378,7 +378,7 @@ fn record_clean_stop_with_slow_object_store() {
         drop(processes);
         store.state.lock().latency = Duration::ZERO;
         assert_eq!(
-            get_startup_trust(&mut launcher, &copy_to_new_machine(&machines[1])).await,
+            get_startup_trust(&mut launcher, &snapshot_to_new_machine(&machines[1])).await,
             Trust::Verified
         );
     });
@@ -389,7 +389,7 @@ fn wait_for_late_heartbeats_of_predecessor_on_the_same_machine() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         // The first process stands for the messages that its kernel still sends.
-        let successor = launcher.start_node_at(2, "successor", &machines[1].copy_disk()).unwrap();
+        let successor = launcher.start_node_at(2, "successor", &machines[1].snapshot_disk()).unwrap();
         sleep(Duration::from_secs(10)).await;
         assert!(!successor.task.is_finished());
         drop(processes.remove(1));
@@ -423,13 +423,13 @@ fn refuse_second_process_of_node_without_replication_peers() {
                 processes[0].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
             }
             sleep(Duration::from_secs(20)).await;
-            let copy = launcher.start_node_at(4, "copy", &copy_to_new_machine(&machines[3])).unwrap();
+            let copy = launcher.start_node_at(4, "copy", &snapshot_to_new_machine(&machines[3])).unwrap();
             sleep(Duration::from_secs(10)).await;
             assert_eq!((processes[3].task.is_finished(), copy.task.is_finished()), (false, true));
 
             // If a partition lets both start, one of them exits after it.
             launcher.add_faults(|faults| faults.cut_off_process = Some(processes[3].node.clone()));
-            let copy = launcher.start_node_at(4, "copy", &copy_to_new_machine(&machines[3])).unwrap();
+            let copy = launcher.start_node_at(4, "copy", &snapshot_to_new_machine(&machines[3])).unwrap();
             sleep(Duration::from_secs(5)).await;
             launcher.clear_faults();
             sleep(Duration::from_secs(15)).await;
@@ -465,7 +465,7 @@ fn lead_no_group_on_copy_of_sole_voter_that_was_trusted_without_bucket() {
         sleep(Duration::from_secs(3)).await;
         processes.remove(1);
         disconnect_store(&mut launcher);
-        let backup = copy_to_new_machine(&machines[1]);
+        let backup = snapshot_to_new_machine(&machines[1]);
         let process = launcher.start_node(2, &machines[1]).unwrap();
         sleep(Duration::from_secs(3)).await;
         processes[0].node.trust_disk(NodeId(2), true).await.unwrap();
@@ -484,14 +484,14 @@ fn trust_directory_that_returns_to_its_earlier_machine() {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;
             processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
-            let second_machine = copy_to_new_machine(&machines[1]);
+            let second_machine = snapshot_to_new_machine(&machines[1]);
             let process = launcher.start_node(2, &second_machine).unwrap();
             create_streams(&process, 0..20).await;
             if stops_cleanly {
                 process.node.record_clean_stop(launcher.store_url, None).await;
             }
             drop((process, processes));
-            let returned = Machine { marker: machines[1].marker.clone(), ..second_machine.copy_disk() };
+            let returned = Machine { marker: machines[1].marker.clone(), ..second_machine.snapshot_disk() };
             let process = launcher.start_node(2, &returned).unwrap();
             sleep(Duration::from_secs(1)).await;
             let statuses = process.node.list_group_statuses().await;
@@ -505,13 +505,13 @@ fn trust_directory_that_returns_to_its_earlier_machine() {
 fn distrust_diverged_copy_that_returns_to_machine_of_original() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
-        let copy = copy_to_new_machine(&machines[1]);
+        let copy = snapshot_to_new_machine(&machines[1]);
         create_streams(&processes[0], 0..1).await;
         processes.remove(1);
         let process = launcher.start_node(2, &copy).unwrap();
         create_streams(&process, 1..40).await;
         drop((process, processes));
-        let returned = Machine { marker: machines[1].marker.clone(), ..copy.copy_disk() };
+        let returned = Machine { marker: machines[1].marker.clone(), ..copy.snapshot_disk() };
         assert_eq!(get_startup_trust(&mut launcher, &returned).await, Trust::Lost);
     });
 }

@@ -8,8 +8,8 @@ use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, run_test, wait_until};
-use crate::identity::{copy_to_new_machine, get_startup_trust};
-use crate::ownership::{copy_machines, wait_for_ownership};
+use crate::identity::{get_startup_trust, snapshot_to_new_machine};
+use crate::ownership::{snapshot_machines, wait_for_ownership};
 
 /// Returns the machine of node 2, which has stopped cleanly. The other nodes have crashed.
 async fn stop_node_2_cleanly(launcher: &mut Launcher) -> Machine {
@@ -29,9 +29,9 @@ async fn interrupt_start(launcher: &mut Launcher, machine: &Machine) {
 #[test]
 fn resume_interrupted_claim_only_with_its_marker() {
     run_test(async |mut launcher| {
-        let machine = copy_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
+        let machine = snapshot_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
         interrupt_start(&mut launcher, &machine).await;
-        let (copy, backup) = (copy_to_new_machine(&machine), machine.copy_disk());
+        let (copy, backup) = (snapshot_to_new_machine(&machine), machine.snapshot_disk());
         assert_eq!(get_startup_trust(&mut launcher, &copy).await, Trust::Unverified);
         assert_eq!(get_startup_trust(&mut launcher, &machine).await, Trust::Verified);
         assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
@@ -69,7 +69,7 @@ fn verify_interrupted_stop_with_its_marker() {
             machines[1].disk.inject_error(DiskOperation::Sync, sync_count);
             processes[1].node.record_clean_stop(launcher.store_url, None).await;
             drop(processes);
-            let (original, copy) = (machines[1].copy_disk(), copy_to_new_machine(&machines[1]));
+            let (original, copy) = (machines[1].snapshot_disk(), snapshot_to_new_machine(&machines[1]));
             assert_eq!(get_startup_trust(&mut launcher, &original).await, Trust::Verified, "{sync_count}");
             // The record of the clean stop takes two syncs. With it, the copy loses the claim to the original.
             let expected_trust = if sync_count < 2 { Trust::Unverified } else { Trust::Lost };
@@ -121,7 +121,7 @@ fn win_claim_despite_corrupt_responses() {
 #[test]
 fn win_claim_with_slow_store() {
     run_test(async |mut launcher| {
-        let machine = copy_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
+        let machine = snapshot_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
         let store = crate::store_binding::connect_faulty_store(&mut launcher);
         store.state.lock().latency = Duration::from_millis(2600);
         let process = launcher.start_node(2, &machine).unwrap();
@@ -138,7 +138,8 @@ fn win_claim_despite_position_of_replaced_disk() {
     for is_backup in [false, true] {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;
-            let replacement = if is_backup { copy_to_new_machine(&machines[1]) } else { Machine::default() };
+            let replacement =
+                if is_backup { snapshot_to_new_machine(&machines[1]) } else { Machine::default() };
             crate::create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_secs(20)).await;
             drop(processes.remove(1));
@@ -149,7 +150,7 @@ fn win_claim_despite_position_of_replaced_disk() {
             process.node.record_clean_stop(launcher.store_url, None).await;
             drop((process, processes.pop()));
 
-            let process = launcher.start_node(2, &copy_to_new_machine(&replacement)).unwrap();
+            let process = launcher.start_node(2, &snapshot_to_new_machine(&replacement)).unwrap();
             sleep(Duration::from_secs(5)).await;
             let statuses = process.node.list_group_statuses().await;
             assert!(statuses.iter().all(|status| status.trust == Trust::Verified), "{statuses:?}");
@@ -164,7 +165,7 @@ fn lose_claim_to_rolled_back_successor() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(5)).await;
-        let backups = copy_machines(&machines);
+        let backups = snapshot_machines(&machines);
         crate::create_streams(&processes[0], 0..100).await;
         drop(processes);
         machines.iter().for_each(|machine| machine.marker.clear_position());
@@ -202,7 +203,7 @@ fn refuse_to_trust_copy_from_finished_rejoin() {
         machines[1].marker.clear_position();
         let process = launcher.start_node(2, &machines[1]).unwrap();
         process.wait_for_router().await;
-        let copy = copy_to_new_machine(&machines[1]);
+        let copy = snapshot_to_new_machine(&machines[1]);
         wait_until(async || process.is_ready().await).await;
         sleep(Duration::from_secs(1)).await;
         drop((process, processes));
@@ -233,7 +234,7 @@ fn end_clean_stop_in_time_with_slow_store_and_hung_disk() {
 fn trust_disk_after_reboot_during_its_own_claim_on_a_full_disk() {
     run_test(async |mut launcher| {
         let machine = stop_node_2_cleanly(&mut launcher).await;
-        let earlier_copy = copy_to_new_machine(&machine);
+        let earlier_copy = snapshot_to_new_machine(&machine);
         machine.disk.set_capacity(machine.disk.get_used_bytes());
         interrupt_start(&mut launcher, &machine).await;
         machine.marker.clear_position();

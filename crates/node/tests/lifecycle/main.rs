@@ -102,8 +102,7 @@ fn keep_data_through_power_loss_and_change_of_worker_count() {
         create_streams(&processes[1], 20..40).await;
         drop(processes);
         for (seed, machine) in (0..).zip(&machines) {
-            machine.disk.lose_power(seed);
-            machine.marker.clear_position();
+            machine.reboot(seed);
         }
 
         launcher.worker_count = 3;
@@ -119,7 +118,7 @@ fn keep_empty_or_old_disk_out_of_quorum_until_it_catches_up() {
     for is_wiped in [true, false] {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;
-            let replacement = if is_wiped { Machine::default() } else { machines[1].copy_disk() };
+            let replacement = if is_wiped { Machine::default() } else { machines[1].snapshot_disk() };
             // Only the nodes 1 and 2 hold the streams.
             processes.pop();
             create_streams(&processes[0], 0..20).await;

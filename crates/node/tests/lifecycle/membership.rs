@@ -212,7 +212,7 @@ fn stay_unready_after_restart_during_rejoin_with_outdated_map() {
         let process = launcher.start_node(4, &machine).unwrap();
         process.wait_for_router().await;
         // The cached map of this copy gives the node no replica.
-        let old_machine = machine.copy_disk();
+        let old_machine = machine.snapshot_disk();
         wait_until(async || {
             let status = processes[0].node.get_cluster_status().await;
             status.groups_to_move == Some(0)

@@ -46,7 +46,7 @@ fn refuse_wal_without_its_first_checkpoint() {
 fn refuse_rows_from_before_snapshot() {
     run_test(async |mut launcher| {
         let (machines, processes) = require_snapshots_for_node_3(&mut launcher).await;
-        let old_rows = machines[2].copy_disk().rows;
+        let old_rows = machines[2].snapshot_disk().rows;
         let process = launcher.start_node(3, &machines[2]).unwrap();
         process.wait_for_router().await;
         launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([3]));

@@ -11,9 +11,9 @@ use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::identity::{assert_no_quorum, copy_to_new_machine};
+use crate::identity::{assert_no_quorum, snapshot_to_new_machine};
 use crate::membership::grow_cluster;
-use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
+use crate::ownership::{disconnect_store, snapshot_machines, wait_for_ownership};
 use crate::{build_name, check_streams, create_streams};
 
 /// The third voter stops at the time of the backups, so no voter has the later entries. The metadata group is intact.
@@ -29,7 +29,7 @@ fn elect_no_leader_with_majority_of_outdated_directories() {
             let index = (40..140).find(has_both_nodes).unwrap();
             let third_id = get_voters(index).iter().min().unwrap().0;
             processes.remove(&third_id);
-            let backups = [4, 5].map(|id| (id, copy_to_new_machine(&machines[id as usize - 1])));
+            let backups = [4, 5].map(|id| (id, snapshot_to_new_machine(&machines[id as usize - 1])));
             create_streams(&processes[&4], index..index + 1).await;
             sleep(Duration::from_secs(30)).await;
 
@@ -60,7 +60,7 @@ async fn start_backups(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) 
     let (machines, mut processes) = launcher.create_cluster().await;
     sleep(Duration::from_secs(5)).await;
     processes.pop();
-    let [first, second, _] = copy_machines(&machines);
+    let [first, second, _] = snapshot_machines(&machines);
     create_streams(&processes[0], 0..20).await;
     sleep(Duration::from_secs(20)).await;
     drop(processes);
@@ -109,7 +109,7 @@ fn elect_leaders_after_power_loss_with_slow_store() {
             let mut state = store.state.lock();
             (state.is_down, state.latency, state.list_latency) = (false, latency, latency);
         }
-        let processes = launcher.start_nodes(&copy_machines(&machines));
+        let processes = launcher.start_nodes(&snapshot_machines(&machines));
         wait_until(async || count_stream_leaders(&processes).await == 8).await;
     });
 }
@@ -122,7 +122,7 @@ fn elect_no_leader_with_backup_of_removed_replica() {
         let map = processes[&1].node.get_cluster_map().unwrap();
         let (group, _) =
             map.iter_groups().find(|(_, placement)| !placement.voters.contains(&NodeId(3))).unwrap();
-        let backup = copy_to_new_machine(&machines[3]);
+        let backup = snapshot_to_new_machine(&machines[3]);
         processes[&1].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
         while !processes
             .values()
@@ -158,7 +158,7 @@ fn elect_leaders_with_rebuilt_directory_that_has_not_published() {
         run_test(async |mut launcher| {
             let (mut machines, mut processes) = launcher.create_cluster().await;
             sleep(Duration::from_secs(5)).await;
-            let [replacement, ..] = if is_backup { copy_machines(&machines) } else { Default::default() };
+            let [replacement, ..] = if is_backup { snapshot_machines(&machines) } else { Default::default() };
             create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_secs(20)).await;
             disconnect_store(&mut launcher);
@@ -192,7 +192,7 @@ fn refuse_to_trust_loser_of_claim_after_restart() {
         let (machines, processes) = launcher.create_cluster().await;
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
         drop(processes);
-        launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap().wait_for_router().await;
+        launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap().wait_for_router().await;
         for start_index in 0..2 {
             assert!(!trust_node_2(&mut launcher, &machines[1], &machines[2]).await.1, "start {start_index}");
         }
@@ -205,7 +205,7 @@ fn distrust_backup_of_clean_stop_that_nobody_claimed() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
-        let (backup, store) = (copy_to_new_machine(&machines[1]), disconnect_store(&mut launcher));
+        let (backup, store) = (snapshot_to_new_machine(&machines[1]), disconnect_store(&mut launcher));
         let process = launcher.start_node(2, &machines[1]).unwrap();
         wait_until(async || process.is_ready().await).await;
         store.state.lock().is_down = false;
@@ -224,7 +224,7 @@ async fn copy_after_publication(launcher: &mut Launcher, stops_cleanly: bool) ->
     let (machines, mut processes) = launcher.create_cluster().await;
     sleep(Duration::from_secs(3)).await;
     processes.pop();
-    let copy = copy_to_new_machine(&machines[1]);
+    let copy = snapshot_to_new_machine(&machines[1]);
     create_streams(&processes[0], 0..20).await;
     if stops_cleanly {
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
@@ -261,12 +261,12 @@ fn refuse_to_trust_copy_that_lacks_position_known_to_peer() {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;
             sleep(Duration::from_secs(3)).await;
-            let copy = copy_to_new_machine(&machines[1]);
+            let copy = snapshot_to_new_machine(&machines[1]);
             launcher.add_faults(|faults| faults.hung_wal_nodes.extend([3]));
             create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_millis(200)).await;
             processes.drain(..2);
-            let machine = if is_latest { copy_to_new_machine(&machines[1]) } else { copy };
+            let machine = if is_latest { snapshot_to_new_machine(&machines[1]) } else { copy };
             let _process = launcher.start_node(2, &machine).unwrap();
             sleep(Duration::from_secs(5)).await;
             match processes[0].node.trust_disk(NodeId(2), false).await {
@@ -284,7 +284,7 @@ fn name_recovery_as_remedy_once_disk_is_trusted() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         processes.clear();
-        let process = launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap();
+        let process = launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap();
         sleep(Duration::from_secs(5)).await;
         process.node.trust_disk(NodeId(2), false).await.unwrap();
         let remedies = process.node.get_cluster_status().await.remedies.concat();
@@ -306,7 +306,7 @@ fn elect_no_leader_on_old_machines_of_moved_majority() {
             let mut new_machines = Vec::new();
             for id in [4, 5] {
                 processes.remove(&id);
-                new_machines.push((id, copy_to_new_machine(&machines[id as usize - 1])));
+                new_machines.push((id, snapshot_to_new_machine(&machines[id as usize - 1])));
             }
             for (id, machine) in &new_machines {
                 processes.insert(*id, launcher.start_node(*id, machine).unwrap());
@@ -370,7 +370,8 @@ fn elect_no_leader_with_majority_of_lost_claims_until_claim_of_bucket() {
         }
         let network = launcher.switch_to_new_network();
         for id in [2, 3] {
-            let winner = launcher.start_node(id, &copy_to_new_machine(&machines[id as usize - 1])).unwrap();
+            let winner =
+                launcher.start_node(id, &snapshot_to_new_machine(&machines[id as usize - 1])).unwrap();
             winner.wait_for_router().await;
         }
         launcher.network = network;
@@ -391,7 +392,7 @@ fn elect_leaders_with_old_machine_of_one_moved_node() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         processes.remove(1);
-        processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+        processes.push(launcher.start_node(2, &snapshot_to_new_machine(&machines[1])).unwrap());
         create_streams(&processes[0], 0..20).await;
         sleep(Duration::from_secs(5)).await;
         drop(processes);
@@ -412,14 +413,14 @@ fn check_backup_of_replica_that_empty_disk_omits(
             sleep(Duration::from_secs(3)).await;
             processes.clear();
             for (id, machine) in (1..).zip(&mut machines) {
-                *machine = copy_to_new_machine(machine);
+                *machine = snapshot_to_new_machine(machine);
                 processes.insert(id, launcher.start_node(id, machine).unwrap());
             }
             wait_until(async || processes[&1].node.get_bucket_ownership() == Some(Ownership::Waiting)).await;
             sleep(Duration::from_secs(3)).await;
         }
         let node = processes[&1].node.clone();
-        let (old_map, backup) = (node.get_cluster_map().unwrap(), copy_to_new_machine(&machines[3]));
+        let (old_map, backup) = (node.get_cluster_map().unwrap(), snapshot_to_new_machine(&machines[3]));
         processes.remove(&2);
         node.change_members(MemberChange::Drain(vec![NodeId(2), NodeId(4)])).await.unwrap();
         let is_used = |id| node.get_cluster_map().unwrap().list_used_nodes().contains(&NodeId(id));
@@ -539,12 +540,12 @@ fn refuse_resume_without_bucket_beside_backups_that_peer_reports_stale() {
             let store = crate::store_binding::connect_faulty_store(&mut launcher);
             let (machines, mut processes) = launcher.create_cluster().await;
             sleep(Duration::from_secs(5)).await;
-            let backups = copy_machines(&machines);
+            let backups = snapshot_machines(&machines);
             create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_secs(1)).await;
             processes.truncate(1);
             store.state.lock().is_down = true;
-            let copies = if is_latest { copy_machines(&machines) } else { backups };
+            let copies = if is_latest { snapshot_machines(&machines) } else { backups };
             processes.extend([2, 3].map(|id| launcher.start_node(id, &copies[id as usize - 1]).unwrap()));
             sleep(Duration::from_secs(3)).await;
             assert_eq!(processes[0].node.resume_serving().await, is_latest);
@@ -566,7 +567,7 @@ fn elect_no_leader_on_copies_of_all_voters_that_peers_report_stale() {
         let index = (40..140).find(|&index| get_voters(index).contains(&NodeId(5))).unwrap();
         let voter_ids: Vec<_> = get_voters(index).iter().map(|node| node.0).collect();
         let copy_voters = || -> Vec<_> {
-            voter_ids.iter().map(|&id| (id, copy_to_new_machine(&machines[id as usize - 1]))).collect()
+            voter_ids.iter().map(|&id| (id, snapshot_to_new_machine(&machines[id as usize - 1]))).collect()
         };
         let copies = copy_voters();
         create_streams(&processes[&5], index..index + 1).await;
@@ -593,7 +594,7 @@ fn elect_no_leader_on_backups_whose_later_runs_only_peers_have_heard() {
         let index = (40..140).find(|&index| get_voters(index).contains(&NodeId(5))).unwrap();
         let voters = get_voters(index).iter().map(|node| (node.0, &machines[node.0 as usize - 1]));
         let backups: Vec<_> =
-            voters.clone().map(|(id, machine)| (id, copy_to_new_machine(machine))).collect();
+            voters.clone().map(|(id, machine)| (id, snapshot_to_new_machine(machine))).collect();
         disconnect_store(&mut launcher);
         let failing_store = launcher.node_stores[&1].clone();
         for (id, machine) in voters {
@@ -621,7 +622,7 @@ fn elect_leaders_with_stale_copy_that_has_rejoined() {
         run_test(async |mut launcher| {
             let (machines, mut processes) = launcher.create_cluster().await;
             sleep(Duration::from_secs(3)).await;
-            let copy = copy_to_new_machine(&machines[0]);
+            let copy = snapshot_to_new_machine(&machines[0]);
             create_streams(&processes[0], 0..20).await;
             sleep(Duration::from_millis(200)).await;
             processes.remove(0);

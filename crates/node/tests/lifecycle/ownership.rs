@@ -41,8 +41,8 @@ pub async fn create_tiered_cluster(launcher: &mut Launcher) -> ([Machine; 3], Ve
     (machines, processes)
 }
 
-pub fn copy_machines(machines: &[Machine; 3]) -> [Machine; 3] {
-    machines.each_ref().map(|machine| Machine { marker: Default::default(), ..machine.copy_disk() })
+pub fn snapshot_machines(machines: &[Machine; 3]) -> [Machine; 3] {
+    machines.each_ref().map(|machine| Machine { marker: Default::default(), ..machine.snapshot_disk() })
 }
 
 pub async fn wait_for_ownership(processes: &[Process], expected: Ownership) {
@@ -65,7 +65,7 @@ fn refuse_requests_in_copy_of_running_cluster() {
     for is_copy_current in [true, false] {
         run_test(async |mut launcher| {
             let (machines, originals) = create_tiered_cluster(&mut launcher).await;
-            let snapshots = copy_machines(&machines);
+            let snapshots = snapshot_machines(&machines);
             let stream_count = if is_copy_current { STREAM_COUNT } else { 2 * STREAM_COUNT };
             create_streams(&originals[0], STREAM_COUNT..stream_count).await;
             // The original uploads, and merges each group into one object.
@@ -102,7 +102,7 @@ fn refuse_requests_in_copy_of_running_cluster() {
 fn keep_objects_of_stopped_cluster_until_it_claims_them() {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
-        let snapshots = copy_machines(&machines);
+        let snapshots = snapshot_machines(&machines);
         // A restart in place does not end the delay.
         wait_for_ownership(&launcher.start_nodes(&snapshots), Ownership::Waiting).await;
         let copies = launcher.start_nodes(&snapshots);
@@ -124,7 +124,7 @@ fn keep_objects_of_stopped_cluster_until_it_claims_them() {
 pub async fn start_copy_during_pause(launcher: &mut Launcher, machines: &[Machine; 3]) -> Vec<Process> {
     launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3]));
     let original_network = launcher.switch_to_new_network();
-    let copies = launcher.start_nodes(&copy_machines(machines));
+    let copies = launcher.start_nodes(&snapshot_machines(machines));
     wait_for_ownership(&copies, Ownership::Waiting).await;
     launcher.network = original_network;
     launcher.clear_faults();
@@ -156,7 +156,7 @@ fn take_over_bucket_after_delay_when_all_nodes_have_moved() {
     run_test(async |mut launcher| {
         launcher.lifecycle.takeover_delay = Some(Duration::from_secs(40));
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
-        let processes = launcher.start_nodes(&copy_machines(&machines));
+        let processes = launcher.start_nodes(&snapshot_machines(&machines));
         sleep(Duration::from_secs(39)).await;
         assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Waiting));
         erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
@@ -166,7 +166,7 @@ fn take_over_bucket_after_delay_when_all_nodes_have_moved() {
 async fn move_nodes_in_turn(launcher: &mut Launcher, machines: &[Machine; 3], processes: &mut Vec<Process>) {
     for index in 0..3 {
         processes.remove(index);
-        let process = launcher.start_node(index as u32 + 1, &copy_machines(machines)[index]).unwrap();
+        let process = launcher.start_node(index as u32 + 1, &snapshot_machines(machines)[index]).unwrap();
         wait_until(async || process.is_ready().await).await;
         processes.insert(index, process);
     }
@@ -223,7 +223,7 @@ fn answer_nothing_on_old_machines_after_move() {
             for process in processes.into_iter().filter(|_| stops_cleanly) {
                 process.node.record_clean_stop(launcher.store_url, None).await;
             }
-            let moved = launcher.start_nodes(&copy_machines(&machines));
+            let moved = launcher.start_nodes(&snapshot_machines(&machines));
             create_streams(&moved[0], STREAM_COUNT..STREAM_COUNT + 1).await;
             drop(moved);
 
@@ -247,7 +247,7 @@ fn answer_nothing_on_old_machines_of_which_one_kept_running() {
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         processes.truncate(1);
         let old_network = launcher.switch_to_new_network();
-        let moved = launcher.start_nodes(&copy_machines(&machines));
+        let moved = launcher.start_nodes(&snapshot_machines(&machines));
         check_streams(&moved[0], STREAM_COUNT).await;
         sleep(Duration::from_secs(2)).await;
         launcher.network = old_network;
@@ -283,7 +283,7 @@ fn check_service_after_power_loss_and_store_fault(faults: StoreState) {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let store = connect_faulty_store(&mut launcher);
         // Like a reboot, a copy has no marker and another `Environment::location`.
-        let processes = launcher.start_nodes(&copy_machines(&machines));
+        let processes = launcher.start_nodes(&snapshot_machines(&machines));
         wait_until(async || processes[0].node.get_cluster_status().await.coordinator.is_some()).await;
         *store.state.lock() = faults;
         sleep(Duration::from_secs(15)).await;
@@ -311,7 +311,7 @@ fn serve_soon_after_power_loss_and_store_stall() {
 fn check_service_after_power_loss_and_node_fault(is_paused: bool) {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
-        let mut processes = launcher.start_nodes(&copy_machines(&machines));
+        let mut processes = launcher.start_nodes(&snapshot_machines(&machines));
         for process in &processes {
             wait_until(async || process.is_ready().await).await;
         }
@@ -346,20 +346,20 @@ fn serve_soon_after_power_loss_and_node_pause() {
 fn resume_only_if_reachable_bucket_shows_no_other_copy() {
     run_test(async |mut launcher| {
         let (machines, _) = launcher.create_cluster().await;
-        let moved = launcher.start_nodes(&copy_machines(&machines));
+        let moved = launcher.start_nodes(&snapshot_machines(&machines));
         moved[0].wait_for_router().await;
         assert!(moved[0].node.resume_serving().await);
 
         // A single node has no coordinator, so only its ownership probe finds the running copy.
         launcher.switch_to_new_network();
-        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        let old_process = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         old_process.wait_for_router().await;
         assert!(!old_process.node.resume_serving().await);
 
         // One failed request is no outage.
         drop(old_process);
         let store = disconnect_store(&mut launcher);
-        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        let old_process = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         launcher.node_stores.clear();
         old_process.wait_for_router().await;
         let end_outage = async {
@@ -370,12 +370,12 @@ fn resume_only_if_reachable_bucket_shows_no_other_copy() {
 
         // The other copy has stopped, and only its WAL positions show it to a node without a coordinator.
         drop((moved, old_process));
-        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        let old_process = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         old_process.wait_for_router().await;
         assert!(!old_process.node.resume_serving().await);
 
         drop(old_process);
-        let old_processes = launcher.start_nodes(&copy_machines(&machines));
+        let old_processes = launcher.start_nodes(&snapshot_machines(&machines));
         old_processes[0].wait_for_router().await;
         assert!(!old_processes[0].node.resume_serving().await);
     });
@@ -422,7 +422,7 @@ fn wait_for_claim_on_copy_of_cluster_without_heartbeats() {
     run_test(async |mut launcher| {
         enable_frequent_erasure(&mut launcher);
         launcher.lifecycle.takeover_delay = Some(Duration::from_secs(5));
-        let snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
+        let snapshots = snapshot_machines(&create_cluster_without_heartbeats(&mut launcher).await);
         let mut copies = Vec::new();
         // A restart in place does not end the wait.
         for _ in 0..2 {
@@ -440,7 +440,7 @@ fn wait_for_claim_on_copy_of_cluster_without_heartbeats() {
 fn wait_for_claim_on_copy_with_empty_disk() {
     let index = 1;
     run_test(async |mut launcher| {
-        let mut snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
+        let mut snapshots = snapshot_machines(&create_cluster_without_heartbeats(&mut launcher).await);
         snapshots[index] = Machine::default();
         // The restarts make the empty node the coordinator before the first listing.
         let store = disconnect_store(&mut launcher);
@@ -487,7 +487,7 @@ fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
         // The second copy finds the heartbeat of the first.
         for initial_ownership in [Ownership::Unclaimed, Ownership::Superseded] {
-            let copies = launcher.start_nodes(&copy_machines(&machines));
+            let copies = launcher.start_nodes(&snapshot_machines(&machines));
             wait_for_ownership(&copies, initial_ownership).await;
             let path = put_legacy_object(&launcher, &copies[0]).await;
             copies[0].node.claim_bucket().await.unwrap();
@@ -508,10 +508,13 @@ fn refuse_recovery_of_copy_while_release_0_1_uploads() {
             launcher.flush_interval = Duration::from_secs(3600);
             let machines = create_cluster_without_heartbeats(&mut launcher).await;
             if follows_rehearsal {
-                wait_for_ownership(&launcher.start_nodes(&copy_machines(&machines)), Ownership::Unclaimed)
-                    .await;
+                wait_for_ownership(
+                    &launcher.start_nodes(&snapshot_machines(&machines)),
+                    Ownership::Unclaimed,
+                )
+                .await;
             }
-            let copy = launcher.start_node(3, &copy_machines(&machines)[2]).unwrap();
+            let copy = launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap();
             sleep(Duration::from_secs(2)).await;
             let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
             let path = put_legacy_object(&launcher, &copy).await;
@@ -534,7 +537,7 @@ fn refuse_recovery_of_partial_copy_right_after_its_start() {
         sleep(Duration::from_secs(10)).await;
         let id = originals[0].node.get_cluster_status().await.coordinator.unwrap();
         launcher.switch_to_new_network();
-        let copy = launcher.start_node(id, &copy_machines(&machines)[id as usize - 1]).unwrap();
+        let copy = launcher.start_node(id, &snapshot_machines(&machines)[id as usize - 1]).unwrap();
         sleep(Duration::from_millis(500)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
         let result = copy.node.force_recovery(&plan_id, false).await;
@@ -558,7 +561,7 @@ fn apply_claim_that_is_accepted_after_coordinator_crashes() {
         let (machines, processes) = launcher.create_cluster().await;
         wait_for_ownership(&processes, Ownership::Owner).await;
         drop(processes);
-        let mut processes = launcher.start_nodes(&copy_machines(&machines));
+        let mut processes = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&processes, Ownership::Waiting).await;
         let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
         processes.remove(coordinator as usize - 1);

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Machine, run_test, wait_until};
 use crate::create_streams;
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 
 #[test]
 fn stay_unready_until_each_replica_has_caught_up() {
@@ -48,7 +48,7 @@ fn stay_unready_after_crash_between_rejoins_of_two_groups() {
         let first_node = processes[0].node.clone();
         first_node.initialize_cluster(2, None).await.unwrap();
         sleep(Duration::from_secs(30)).await;
-        let backups = machines.each_ref().map(copy_to_new_machine);
+        let backups = machines.each_ref().map(snapshot_to_new_machine);
         first_node.change_members(MemberChange::Remove(vec![NodeId(3)])).await.unwrap();
         sleep(Duration::from_secs(30)).await;
         let map = first_node.get_cluster_map().unwrap();

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::ownership::{
-    STREAM_COUNT, copy_machines, create_tiered_cluster, start_copy_during_pause, wait_for_ownership,
+    STREAM_COUNT, create_tiered_cluster, snapshot_machines, start_copy_during_pause, wait_for_ownership,
 };
 use crate::restore::{UPLOAD_DELAY, copy_objects, delete_objects};
 use crate::{build_name, create_streams};
@@ -108,7 +108,7 @@ fn restore_chosen_copy_before_claim_and_original_after_it() {
         let original_options = build_options(&originals[0], originals[0].node.get_branch_id());
         drop(originals);
         // Each start raises the copy's terms.
-        let snapshots = copy_machines(&machines);
+        let snapshots = snapshot_machines(&machines);
         wait_for_ownership(&launcher.start_nodes(&snapshots), Ownership::Waiting).await;
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Waiting).await;
@@ -146,7 +146,7 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
         let (machines, mut originals) = launcher.create_cluster().await;
         create_streams(&originals[0], 0..STREAM_COUNT).await;
         sleep(2 * UPLOAD_DELAY).await;
-        let (snapshots, options) = (copy_machines(&machines), build_options(&originals[0], None));
+        let (snapshots, options) = (snapshot_machines(&machines), build_options(&originals[0], None));
         // A rolling restart raises the original's terms within its branch.
         for index in [0, 1, 2, 0, 1, 2] {
             originals.remove(index);
@@ -204,7 +204,7 @@ fn restore_either_of_two_contested_copies_on_request() {
 /// Returns snapshots of a lost cluster. It has since appended to each stream, and merged all of their objects.
 pub async fn take_snapshots_before_merge(launcher: &mut Launcher) -> [Machine; 3] {
     let (machines, originals) = create_tiered_cluster(launcher).await;
-    let (snapshots, inputs) = (copy_machines(&machines), copy_objects(launcher, 0).await);
+    let (snapshots, inputs) = (snapshot_machines(&machines), copy_objects(launcher, 0).await);
     append_and_upload(&originals[0], 0..STREAM_COUNT, "-original").await;
     wait_until(async || copy_objects(launcher, 0).await.keys().all(|path| !inputs.contains_key(path))).await;
     snapshots

@@ -9,8 +9,8 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
-use crate::identity::{assert_no_quorum, copy_to_new_machine, get_startup_trust};
-use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
+use crate::identity::{assert_no_quorum, get_startup_trust, snapshot_to_new_machine};
+use crate::ownership::{disconnect_store, snapshot_machines, wait_for_ownership};
 use crate::store_binding::{connect_faulty_store, copy_bucket};
 use crate::{check_streams, create_streams};
 
@@ -46,7 +46,7 @@ fn lead_no_group_on_old_directory_beside_running_nodes() {
             if stops_cleanly {
                 processes[index].node.record_clean_stop(launcher.store_url, None).await;
             }
-            let (mut old, mut latest) = (machines[index].clone(), copy_to_new_machine(&machines[index]));
+            let (mut old, mut latest) = (machines[index].clone(), snapshot_to_new_machine(&machines[index]));
             if is_moved {
                 restart_node(&mut launcher, &mut processes, index, &latest);
             } else {
@@ -76,7 +76,7 @@ fn lead_no_group_on_old_directory_beside_running_nodes() {
 fn close_streams_of_old_directory_in_recovery() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -146,7 +146,7 @@ fn ignore_positions_of_drill_after_claim() {
     run_test(async |mut launcher| {
         let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
         drop(processes);
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         sleep(PUBLICATION_DELAY).await;
         drop(copies);
 
@@ -164,7 +164,7 @@ fn rejoin_with_old_directory_of_survivor() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         recover_groups(&launcher, &survivor).await;
-        let backup = copy_to_new_machine(&machines[2]);
+        let backup = snapshot_to_new_machine(&machines[2]);
         let others = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
@@ -188,7 +188,7 @@ fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
         processes[index].node.record_clean_stop(launcher.store_url, None).await;
         let network = launcher.switch_to_new_network();
         launcher
-            .start_node(index as u32 + 1, &copy_to_new_machine(&machines[index]))
+            .start_node(index as u32 + 1, &snapshot_to_new_machine(&machines[index]))
             .unwrap()
             .wait_for_router()
             .await;
@@ -218,7 +218,7 @@ fn check_backup_after_store_fault_at_clean_stop(stalls_retry: bool) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        machines[index] = copy_to_new_machine(&machines[index]);
+        machines[index] = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         store.state.lock().max_put_bytes = Some(0);
         let end_errors = async {
@@ -240,7 +240,7 @@ fn lead_no_group_after_lost_claim() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
         processes[index].node.record_clean_stop(launcher.store_url, None).await;
-        let winner = copy_to_new_machine(&machines[index]);
+        let winner = snapshot_to_new_machine(&machines[index]);
         restart_node(&mut launcher, &mut processes, index, &winner);
         processes[index].wait_for_router().await;
         // The winner has published no position yet.
@@ -258,7 +258,7 @@ fn lead_no_group_after_lost_claim() {
 fn lead_no_group_on_old_directory_of_removed_node() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let (id, backup) = (index as u32 + 1, copy_to_new_machine(&machines[index]));
+        let (id, backup) = (index as u32 + 1, snapshot_to_new_machine(&machines[index]));
         processes[0].node.change_members(MemberChange::Remove(vec![NodeId(id)])).await.unwrap();
         wait_until(async || processes[(index + 1) % 3].node.get_cluster_status().await.nodes.len() == 2)
             .await;
@@ -275,7 +275,7 @@ fn lead_no_group_on_old_directory_of_removed_node() {
 fn lead_no_group_on_copy_that_lacks_position_known_to_peer() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_millis(200)).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -291,7 +291,7 @@ fn lead_no_group_on_copy_that_lacks_position_known_to_peer() {
 fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_millis(200)).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -310,7 +310,7 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
 fn lead_no_group_on_copy_from_after_last_publication() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         assert_no_quorum(&[&processes[index]]).await;
@@ -334,7 +334,8 @@ fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
             }
         };
         drop(processes.remove(index));
-        let moved = launcher.start_node(index as u32 + 1, &copy_to_new_machine(&machines[index])).unwrap();
+        let moved =
+            launcher.start_node(index as u32 + 1, &snapshot_to_new_machine(&machines[index])).unwrap();
         let end = append_text(&moved, "new").await.unwrap();
         sleep(PUBLICATION_DELAY).await;
         drop(moved);
@@ -351,7 +352,7 @@ fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
 fn lead_on_original_directory_after_unused_copy_has_run() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        restart_node(&mut launcher, &mut processes, index, &copy_to_new_machine(&machines[index]));
+        restart_node(&mut launcher, &mut processes, index, &snapshot_to_new_machine(&machines[index]));
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         sleep(Duration::from_secs(30)).await;
@@ -470,7 +471,7 @@ fn lead_with_id_that_was_removed_and_reused_during_store_outage() {
         sleep(Duration::from_secs(20)).await;
         assert!(!processes[index].node.list_group_statuses().await.is_empty());
 
-        let backup = copy_to_new_machine(&machine);
+        let backup = snapshot_to_new_machine(&machine);
         restart_node(&mut launcher, &mut processes, index, &machine);
         store.state.lock().is_down = false;
         sleep(Duration::from_secs(10)).await;
@@ -598,7 +599,7 @@ fn lead_on_real_disk_after_start_without_volume_during_drain() {
         processes[(index + 1) % 3].node.change_members(change).await.unwrap();
         // An idle node publishes after a minute.
         sleep(Duration::from_secs(65)).await;
-        restart_node(&mut launcher, &mut processes, index, &copy_to_new_machine(&machines[index]));
+        restart_node(&mut launcher, &mut processes, index, &snapshot_to_new_machine(&machines[index]));
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
     });
@@ -608,7 +609,7 @@ fn lead_on_real_disk_after_start_without_volume_during_drain() {
 fn lead_on_recovered_backup_after_immediate_restart() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -667,7 +668,7 @@ fn own_bucket_on_latest_disks_after_start_on_backups() {
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
         sleep(Duration::from_secs(5)).await;
-        let backups = machines.each_ref().map(copy_to_new_machine);
+        let backups = machines.each_ref().map(snapshot_to_new_machine);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         drop(processes);
@@ -693,7 +694,7 @@ fn recover_unreplicated_cluster_on_backups_of_all_nodes() {
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
         sleep(Duration::from_secs(5)).await;
-        let backups = machines.each_ref().map(copy_to_new_machine);
+        let backups = machines.each_ref().map(snapshot_to_new_machine);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         drop(processes);
@@ -715,7 +716,7 @@ fn lead_on_latest_disk_of_coordinator_after_start_on_backup() {
         let (machines, mut processes, other_index) = create_unreplicated_cluster(&mut launcher).await;
         let index = (other_index + 2) % 3;
         sleep(Duration::from_secs(5)).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -734,7 +735,7 @@ fn lead_on_latest_disk_of_coordinator_after_start_on_backup_without_bucket() {
         let (machines, processes, other_index) = create_unreplicated_cluster(&mut launcher).await;
         let index = (other_index + 2) % 3;
         let mut disks = machines.clone();
-        disks[index] = copy_to_new_machine(&machines[index]);
+        disks[index] = snapshot_to_new_machine(&machines[index]);
         drop(processes);
         let store = disconnect_store(&mut launcher);
         launcher.node_stores = [(index as u32 + 1, store as _)].into();
@@ -753,7 +754,7 @@ fn lead_on_latest_directory_after_refused_backup_on_its_machine() {
     for stops_cleanly in [false, true] {
         run_test(async |mut launcher| {
             let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-            let backups = [(); 2].map(|()| machines[index].copy_disk());
+            let backups = [(); 2].map(|()| machines[index].snapshot_disk());
             create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
             let latest = &machines[index];
             for machine in [&backups[0], &backups[0], latest, &backups[1], &backups[0], latest] {
@@ -777,7 +778,7 @@ fn lead_on_latest_directory_after_reboot_and_refused_backup_on_its_machine() {
     for index in 0..3 {
         run_test(async |mut launcher| {
             let (machines, mut processes, _) = create_unreplicated_cluster(&mut launcher).await;
-            let backups = [(); 2].map(|()| machines[index].copy_disk());
+            let backups = [(); 2].map(|()| machines[index].snapshot_disk());
             create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
             sleep(PUBLICATION_DELAY).await;
             machines[index].marker.clear_position();
@@ -796,7 +797,7 @@ fn lead_on_latest_directory_after_reboot_and_refused_backup_on_its_machine() {
 fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
-        let backup = machines[1].copy_disk();
+        let backup = machines[1].snapshot_disk();
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         restart_node(&mut launcher, &mut processes, 1, &backup);
         wait_until(async || processes[1].is_ready().await).await;
@@ -811,11 +812,11 @@ fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
 fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
     run_test(async |mut launcher| {
         let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = copy_to_new_machine(&machines[index]);
+        let backup = snapshot_to_new_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(PUBLICATION_DELAY).await;
         drop(processes);
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         sleep(PUBLICATION_DELAY).await;
         drop(copies);
 

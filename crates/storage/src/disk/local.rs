@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Disk, DiskFile, split_path};
+use super::{Disk, DiskFile, FileFingerprint, split_path};
 use crate::descriptors::retry_descriptor_shortage;
 use crate::device_errors::PathError;
 
@@ -146,6 +146,10 @@ impl Disk for LocalDisk {
     fn get_available_bytes(&self) -> io::Result<u64> {
         let statistics = self.access_path("", |path| Ok(rustix::fs::statvfs(path)?))?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint> {
+        self.access_path(path, FileFingerprint::read_from_path)
     }
 }
 

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::memory_file::FileContent;
-use super::{DIRECT_IO_ALIGNMENT, Disk, DiskFile, split_path};
+use super::{DIRECT_IO_ALIGNMENT, Disk, DiskFile, FileFingerprint, split_path};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -66,9 +66,15 @@ struct State {
     fault: Option<(DiskOperation, u64)>,
     injected_error_count: u64,
     bad_sectors: Vec<BadSector>,
+    last_inode_number: u64,
 }
 
 impl State {
+    fn assign_inode_number(&mut self, inode: &Inode) {
+        self.last_inode_number += 1;
+        inode.lock().inode_number = self.last_inode_number;
+    }
+
     fn check_fault(&mut self, operation: DiskOperation) -> io::Result<()> {
         match &mut self.fault {
             Some((class, _)) if *class != operation && *class != DiskOperation::Any => {}
@@ -131,8 +137,17 @@ impl MemoryDisk {
         Self::default()
     }
 
-    /// Returns an independent disk on which the currently visible files are durable, as in a backup.
-    pub fn copy_contents(&self) -> Self {
+    /// Like [`Self::create_snapshot`], but each file gets another fingerprint, as with `cp -a`.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.create_snapshot();
+        let inodes: Vec<_> = copy.state.lock().visible.values().cloned().collect();
+        inodes.iter().for_each(|inode| copy.state.lock().assign_inode_number(inode));
+        copy
+    }
+
+    /// Returns an independent disk on which the currently visible files are durable. They keep their fingerprints,
+    /// as in a snapshot below the file system.
+    pub fn create_snapshot(&self) -> Self {
         let state = self.state.lock();
         let copy_file = |(path, inode): (&String, &Inode)| {
             let mut content = inode.lock().clone();
@@ -145,6 +160,7 @@ impl MemoryDisk {
             visible: files.clone(),
             durable: files,
             capacity_bytes: state.capacity_bytes,
+            last_inode_number: state.last_inode_number,
             ..State::default()
         };
         Self { state: Arc::new(Mutex::new(copy)) }
@@ -242,7 +258,11 @@ impl Disk for MemoryDisk {
         state.check_directory(directory)?;
         match state.visible.get(path) {
             Some(inode) => inode.lock().set_length(0),
-            None => state.change_directory(directory, None, Some((path, Inode::default()))),
+            None => {
+                let inode = Inode::default();
+                state.assign_inode_number(&inode);
+                state.change_directory(directory, None, Some((path, inode)));
+            }
         }
         drop(state);
         self.open_file(path)
@@ -295,6 +315,11 @@ impl Disk for MemoryDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         Ok(self.state.lock().get_available_bytes())
+    }
+
+    fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint> {
+        let inode_number = self.state.lock().find_inode(path)?.lock().inode_number;
+        Ok(FileFingerprint { inode_number: Some(inode_number), ..FileFingerprint::default() })
     }
 }
 

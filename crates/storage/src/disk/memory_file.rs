@@ -29,6 +29,7 @@ fn write_bytes(content: &mut Vec<u8>, offset: usize, data: &[u8]) {
 /// Invariant: `visible` equals `durable` with all of `unsynced` applied.
 #[derive(Clone, Default)]
 pub(super) struct FileContent {
+    pub inode_number: u64,
     visible: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,

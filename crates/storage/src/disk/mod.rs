@@ -1,6 +1,7 @@
 //! Blocking file access, rooted at the data directory.
 
 mod aligned;
+mod fingerprint;
 mod local;
 mod memory;
 mod memory_file;
@@ -9,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use aligned::{AlignedBuffer, DIRECT_IO_ALIGNMENT};
+pub use fingerprint::FileFingerprint;
 pub use local::LocalDisk;
 pub use memory::{DiskOperation, MemoryDisk};
 
@@ -44,6 +46,9 @@ pub trait Disk: Send + Sync {
 
     /// Returns the free space of the filesystem.
     fn get_available_bytes(&self) -> io::Result<u64>;
+
+    /// Returns what distinguishes the file at `path` from its copies.
+    fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint>;
 
     /// Returns the content of a file, or `None` if it does not exist.
     fn read_file(&self, path: &str) -> io::Result<Option<Vec<u8>>> {

@@ -28,7 +28,7 @@ fn detect_rollback_until_a_new_batch_is_synced() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();
     let first_batch = run.commit_batch(b"a");
-    let backup = machine.disk.copy_contents();
+    let backup = machine.disk.create_snapshot();
     run.commit_batch(b"b");
     machine.disk = Arc::new(backup);
 
@@ -58,7 +58,7 @@ fn detect_rollback_of_a_batch_that_only_recovery_synced() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();
     run.commit_batch(b"a");
-    let backup = machine.disk.copy_contents();
+    let backup = machine.disk.create_snapshot();
     machine.disk.inject_error(DiskOperation::Sync, 0);
     run.queue.submit(b"b");
     run.writer.write_pending().unwrap_err();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::cluster::{Cluster, fetch_text};
-use super::disk::copy_directory;
+use super::disk::snapshot_directory;
 
 const OTHER_PREFIX: &str = "mistyped";
 
@@ -35,7 +35,7 @@ impl Cluster {
         let directories: Vec<_> =
             nodes.clone().map(|node| self.get_data_directory(node).with_extension("drill")).collect();
         for (node, directory) in directories.iter().enumerate() {
-            copy_directory(&self.get_data_directory(node), directory)?;
+            snapshot_directory(&self.get_data_directory(node), directory)?;
             // No client knows the copy's ports.
             let settings = [
                 "http.listen=127.0.0.1:0",

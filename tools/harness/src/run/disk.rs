@@ -18,6 +18,16 @@ fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+/// Stands in for a snapshot below the file system: no fingerprint reveals `destination` as a copy.
+pub fn snapshot_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    copy_directory(source, destination)?;
+    match fs::remove_file(destination.join("fingerprint")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Copies each file, as `cp -r` does.
 pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     fs::create_dir(destination)?;
     for path in list_paths(source)? {

@@ -29,7 +29,8 @@ impl Cluster {
         let directory = self.get_data_directory(node);
         let marker = fs::read(Self::get_marker_path(&directory)?)?;
         let old_machine = OldMachine { directory: directory.with_extension("old"), marker };
-        copy_directory(&directory, &old_machine.directory)?;
+        fs::rename(&directory, &old_machine.directory)?;
+        copy_directory(&old_machine.directory, &directory)?;
         self.remove_marker(node);
         self.start_node(node)?;
         Ok(old_machine)

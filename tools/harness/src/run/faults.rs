@@ -1,7 +1,7 @@
 //! Seeded random faults within the fault model: at most one node has lost data at any time.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use serde_json::json;
 use tailwater_testkit::send_request;
 
 use super::cluster::Cluster;
-use super::disk::{copy_directory, corrupt_random_file};
+use super::disk::{copy_directory, corrupt_random_file, snapshot_directory};
 use super::network::{Host, LinkFault};
 use crate::history::HistoryWriter;
 
@@ -232,9 +232,11 @@ impl<'a> FaultInjector<'a> {
                 self.set_node_links(node, LinkFault::Delay(delay));
             }
             Fault::Wipe => self.cluster.wipe_node(node).and_then(|()| self.restart_node(node))?,
-            Fault::Rollback => self.copy_disk(node).and_then(|copy| self.roll_back_disk(node, copy))?,
+            Fault::Rollback => {
+                self.copy_disk(node, copy_directory).and_then(|copy| self.roll_back_disk(node, copy))?
+            }
             Fault::StaleQuorum => {
-                let copy = self.copy_disk(node)?;
+                let copy = self.copy_disk(node, snapshot_directory)?;
                 self.offer_stale_quorum(node, |injector| injector.roll_back_disk(node, copy))?;
             }
             Fault::OldDirectory => self.start_old_directory(node)?,
@@ -330,14 +332,18 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Takes a crash-consistent copy, and lets the node run on.
-    fn copy_disk(&mut self, node: usize) -> anyhow::Result<PathBuf> {
+    /// Takes a crash-consistent copy with `copy_files`, and lets the node run on.
+    fn copy_disk(
+        &mut self,
+        node: usize,
+        copy_files: fn(&Path, &Path) -> std::io::Result<()>,
+    ) -> anyhow::Result<PathBuf> {
         let directory = self.cluster.get_data_directory(node);
         let copy = directory.with_extension("copy");
         self.cluster.send_signal(node, Signal::STOP);
         let pid = self.cluster.nodes[node].as_ref().context("the node is down")?.get_pid();
         self.cluster.wait_until("every thread has stopped", |_| has_only_stopped_threads(pid))?;
-        copy_directory(&directory, &copy).context("cannot copy the data directory")?;
+        copy_files(&directory, &copy).context("cannot copy the data directory")?;
         self.cluster.send_signal(node, Signal::CONT);
         self.sleep_milliseconds(200..3_000);
         Ok(copy)
@@ -361,7 +367,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn run_duplicate(&mut self, node: usize) -> anyhow::Result<()> {
-        let copy = self.copy_disk(node)?;
+        let copy = self.copy_disk(node, snapshot_directory)?;
         // Otherwise the peers refuse the duplicate.
         if self.rng.random_bool(0.7) {
             self.set_node_links(node, LinkFault::Reset);

@@ -24,9 +24,9 @@ pub(crate) struct Drive {
 }
 
 impl Drive {
-    /// Returns an independent copy, as a volume snapshot does.
-    pub fn copy_contents(&self) -> Self {
-        let files = Arc::new(self.files.copy_contents());
+    /// Returns a snapshot from below the file system, which no fingerprint reveals.
+    pub fn create_snapshot(&self) -> Self {
+        let files = Arc::new(self.files.create_snapshot());
         files.set_capacity(u64::MAX);
         let corrupt_paths = Mutex::new(self.corrupt_paths.lock().clone());
         Self { files, rows: self.rows.copy_contents(), corrupt_paths, ..Self::default() }
@@ -34,7 +34,7 @@ impl Drive {
 
     /// Returns what remains after the server has quarantined a corrupt row store.
     pub fn copy_identity(&self) -> Self {
-        let (source, copy) = (self.files.copy_contents(), Self::default());
+        let (source, copy) = (self.files.create_snapshot(), Self::default());
         for path in source.list_files("").expect("no error is injected") {
             let content = source.read_file(&path).expect("no error is injected").unwrap_or_default();
             copy.files.replace_file(&path, &content).expect("no error is injected");

@@ -40,7 +40,7 @@ pub(super) async fn wipe_disk(cluster: Rc<Cluster>) {
 /// Copies the disk of `machine`, awaits `delay`, and restores the copy. Returns whether it did.
 async fn restore_copy_after(cluster: &Cluster, machine: &Machine, delay: impl Future<Output = ()>) -> bool {
     let Some(process) = machine.get_serving_process() else { return false };
-    let (copy, copied_position) = (process.drive.copy_contents(), machine.get_marker().load_position());
+    let (copy, copied_position) = (process.drive.create_snapshot(), machine.get_marker().load_position());
     delay.await;
     if !can_corrupt(cluster, machine) {
         return false;
@@ -125,7 +125,7 @@ pub(super) async fn corrupt_file_of_stopped_node(cluster: Rc<Cluster>) {
         return;
     }
     let _hold = machine.hold_down();
-    let drive = machine.get_drive().copy_contents();
+    let drive = machine.get_drive().create_snapshot();
     corrupt_file(&drive, &["", "wal", HOT_DIRECTORY], true);
     machine.replace_drive(drive);
     if draw_chance(0.5) {

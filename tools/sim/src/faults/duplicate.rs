@@ -44,7 +44,7 @@ pub(crate) async fn move_and_return(cluster: &Rc<Cluster>, machine: &Rc<Machine>
         return;
     }
     machine.kill_process();
-    let old_server = machine.move_to_new_server(machine.get_drive().copy_contents());
+    let old_server = machine.move_to_new_server(machine.get_drive().create_snapshot());
     drop(hold);
     hold_fault(cluster).await;
     let must_wait = || is_undetectable(cluster, machine) && !cluster.allows_undetectable_copies.get();
@@ -79,7 +79,7 @@ pub(super) async fn duplicate_process(cluster: Rc<Cluster>) {
     let Some(old_process) = machine.get_serving_process().filter(|_| can_duplicate) else { return };
     // Otherwise the peers refuse the new process.
     let isolation = draw_chance(0.7).then(|| cluster.isolate_node(machine.id));
-    let drive = if draw_chance(0.7) { machine.get_drive().copy_contents() } else { Drive::default() };
+    let drive = if draw_chance(0.7) { machine.get_drive().create_snapshot() } else { Drive::default() };
     let old_server = machine.move_to_new_server(drive);
     hold_fault(&cluster).await;
     drop(isolation);

@@ -21,7 +21,7 @@ pub(super) async fn run_duplicate_process() {
     let machine = cluster.find_machine(NodeId(2)).expect("the cluster has node 2");
     let old_process = machine.get_serving_process().expect("no fault has occurred");
     let isolation = cluster.isolate_node(machine.id);
-    let _old_server = machine.move_to_new_server(machine.get_drive().copy_contents());
+    let _old_server = machine.move_to_new_server(machine.get_drive().create_snapshot());
     sleep(ISOLATION_DURATION).await;
     drop(isolation);
     let get_exit_count = || get_path_count("duplicate process exits");

@@ -8,7 +8,7 @@ use tailwater_types::NodeId;
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::{check_streams, create_streams};
 
@@ -22,8 +22,8 @@ fn restart_nodes(launcher: &mut Launcher, processes: &mut Processes, machines: &
     processes.extend(machines.iter().map(|(&id, machine)| (id, launcher.start_node(id, machine).unwrap())));
 }
 
-fn copy_machines(machines: &BTreeMap<u32, Machine>) -> BTreeMap<u32, Machine> {
-    machines.iter().map(|(&id, machine)| (id, copy_to_new_machine(machine))).collect()
+fn snapshot_machines(machines: &BTreeMap<u32, Machine>) -> BTreeMap<u32, Machine> {
+    machines.iter().map(|(&id, machine)| (id, snapshot_to_new_machine(machine))).collect()
 }
 
 /// Returns a cluster with 40 streams and `replica_count + 1` nodes, and the machines of the metadata group's voters.
@@ -70,7 +70,7 @@ fn refuse_backups_of_metadata_voters_beside_running_node() {
     for (replica_count, starts_branch) in [(1, true), (3, true), (1, false), (3, false)] {
         run_test(async |mut launcher| {
             let (voters, mut processes) = create_cluster(&mut launcher, replica_count).await;
-            let backups = copy_machines(&voters);
+            let backups = snapshot_machines(&voters);
             if starts_branch {
                 start_branch(&mut launcher, &mut processes, &voters).await;
             }
@@ -97,7 +97,7 @@ fn refuse_backups_of_metadata_voters_beside_running_node() {
 fn recover_backup_of_sole_coordinator_after_claim() {
     run_test(async |mut launcher| {
         let (voters, mut processes) = create_cluster(&mut launcher, 1).await;
-        let backups = copy_machines(&voters);
+        let backups = snapshot_machines(&voters);
         create_streams(&processes[&1], 40..80).await;
         sleep(PUBLICATION_DELAY).await;
         restart_nodes(&mut launcher, &mut processes, &backups);
@@ -122,9 +122,9 @@ fn lead_no_group_on_backup_in_contested_cluster() {
         sleep(Duration::from_secs(8)).await;
         let coordinator = processes[&1].node.get_cluster_status().await.coordinator.unwrap();
         let other_id = coordinator % 3 + 1;
-        let other_backup = [(other_id, copy_to_new_machine(&voters[&other_id]))].into();
+        let other_backup = [(other_id, snapshot_to_new_machine(&voters[&other_id]))].into();
         voters.retain(|&id, _| id == coordinator);
-        let backups = copy_machines(&voters);
+        let backups = snapshot_machines(&voters);
         start_branch(&mut launcher, &mut processes, &voters).await;
         create_streams(&processes[&1], 0..40).await;
         sleep(PUBLICATION_DELAY).await;
@@ -149,7 +149,7 @@ fn own_bucket_on_latest_disk_after_start_on_copy_that_peer_reports_stale() {
         // The next publication follows after 10 s.
         restart_nodes(&mut launcher, &mut processes, &voters);
         sleep(Duration::from_secs(4)).await;
-        let copies = copy_machines(&voters);
+        let copies = snapshot_machines(&voters);
         create_streams(&processes[&1], 40..80).await;
         sleep(Duration::from_millis(200)).await;
         for machines in [&copies, &voters] {
@@ -174,7 +174,7 @@ fn elect_no_leader_on_remaining_backups_after_return_of_metadata_voters() {
             .unwrap();
         let ids: Vec<_> = get_voters(index).iter().map(|node| node.0).collect();
         processes.remove(ids.iter().min().unwrap());
-        let backups = copy_machines(&machines);
+        let backups = snapshot_machines(&machines);
         create_streams(&processes[&4], index..index + 1).await;
         sleep(PUBLICATION_DELAY).await;
 

@@ -7,7 +7,7 @@ use tailwater_types::{GroupId, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::ownership::disconnect_store;
 use crate::{check_streams, create_streams};
@@ -23,7 +23,7 @@ fn move_nodes(
 ) -> Vec<(u32, Machine)> {
     processes.retain(|id, _| !ids.contains(id));
     let copies: Vec<_> =
-        ids.iter().map(|&id| (id, copy_to_new_machine(&machines[id as usize - 1]))).collect();
+        ids.iter().map(|&id| (id, snapshot_to_new_machine(&machines[id as usize - 1]))).collect();
     processes.extend(copies.iter().map(|(id, copy)| (*id, launcher.start_node(*id, copy).unwrap())));
     copies
 }

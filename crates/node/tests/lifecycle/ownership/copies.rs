@@ -11,8 +11,8 @@ use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::{
-    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats, disconnect_store,
-    put_legacy_object_in_group, wait_for_ownership,
+    STREAM_COUNT, assert_no_answer, create_groups_without_heartbeats, disconnect_store,
+    put_legacy_object_in_group, snapshot_machines, wait_for_ownership,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
@@ -22,7 +22,7 @@ use crate::{check_streams, create_streams};
 async fn outdate_snapshots(launcher: &mut Launcher) -> (Vec<Process>, Arc<FaultyStore>, [Machine; 3]) {
     let store = connect_faulty_store(launcher);
     let (machines, originals) = launcher.create_cluster().await;
-    let snapshots = copy_machines(&machines);
+    let snapshots = snapshot_machines(&machines);
     create_streams(&originals[0], 0..STREAM_COUNT).await;
     wait_until_trimmed(&originals).await;
     launcher.switch_to_new_network();
@@ -91,7 +91,7 @@ fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
 fn refuse_resume_through_node_that_later_copy_did_not_use() {
     run_test(async |mut launcher| {
         let (machines, _) = launcher.create_cluster().await;
-        let snapshots = copy_machines(&machines);
+        let snapshots = snapshot_machines(&machines);
         let later_processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&later_processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(5)).await;
@@ -110,7 +110,7 @@ fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
         let (machines, originals) = launcher.create_cluster().await;
         create_streams(&originals[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(10)).await;
-        let snapshots = copy_machines(&machines);
+        let snapshots = snapshot_machines(&machines);
         create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
         drop(originals);
@@ -152,7 +152,7 @@ fn notice_upload_of_release_0_1_behind_a_million_objects() {
         // The store's modification times are not simulated.
         launcher.flush_interval = Duration::from_secs(3600);
         let machines = create_groups_without_heartbeats(&mut launcher, 128).await;
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
         let cluster_id = copies[0].node.get_descriptor().unwrap().cluster_id;
         for index in 0..1_000_000 {
@@ -188,7 +188,7 @@ fn own_bucket_after_two_disks_were_replaced_without_permit() {
         drop(processes);
         // A directory in another location inherits no permit, so only the coordinator can now grant one.
         let processes =
-            replacements.map(|(id, machine)| launcher.start_node(id, &machine.copy_disk()).unwrap());
+            replacements.map(|(id, machine)| launcher.start_node(id, &machine.snapshot_disk()).unwrap());
         sleep(Duration::from_secs(10)).await;
         store.state.lock().is_down = false;
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -220,7 +220,7 @@ fn rebuild_two_disks_after_crash_and_resume_in_store_outage() {
 
 /// Returns an unclaimed cluster whose group 0 takes at least 40 s to list.
 async fn create_cluster_with_slow_listing(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
-    let machines = copy_machines(&create_groups_without_heartbeats(launcher, 8).await);
+    let machines = snapshot_machines(&create_groups_without_heartbeats(launcher, 8).await);
     let store = connect_faulty_store(launcher);
     let processes = launcher.start_nodes(&machines);
     wait_for_ownership(&processes, Ownership::Unclaimed).await;
@@ -252,7 +252,7 @@ fn answer_ownership_probe_of_copy_during_search_for_uploads_of_release_0_1() {
         tokio::join!(claim, async {
             sleep(Duration::from_secs(5)).await;
             launcher.switch_to_new_network();
-            let copies = launcher.start_nodes(&copy_machines(&machines));
+            let copies = launcher.start_nodes(&snapshot_machines(&machines));
             sleep(Duration::from_secs(15)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
         });
@@ -265,7 +265,7 @@ fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_relea
         // Without uploads, only the search lists the group.
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, _) = create_cluster_with_slow_listing(&mut launcher).await;
-        let copy = launcher.start_node(3, &copy_machines(&machines)[2]).unwrap();
+        let copy = launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap();
         sleep(Duration::from_secs(2)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
         let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id, false), async {
@@ -282,7 +282,7 @@ fn refuse_claim_of_copy_whose_original_answers_only_during_search() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
         launcher.switch_to_new_network();
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
         let claim = async { copies[0].node.claim_bucket().await.unwrap() };
         tokio::join!(claim, async {
@@ -300,7 +300,7 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
         // The store's modification times are not simulated.
         launcher.flush_interval = Duration::from_secs(3600);
         let machines = create_groups_without_heartbeats(&mut launcher, 8).await;
-        let copies = [launcher.start_node(3, &copy_machines(&machines)[2]).unwrap()];
+        let copies = [launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap()];
         sleep(Duration::from_secs(2)).await;
         let node = &copies[0].node;
         node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
@@ -321,7 +321,7 @@ fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
         wait_until_trimmed(&originals).await;
         launcher.switch_to_new_network();
         let store = connect_faulty_store(&mut launcher);
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
         store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
         let claim = async { copies[0].node.claim_intact_bucket().await.unwrap() };
@@ -344,7 +344,7 @@ fn refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check() {
         wait_until_trimmed(&originals).await;
         launcher.switch_to_new_network();
         let store = connect_faulty_store(&mut launcher);
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
         // The original finishes answering the copy's ownership probe.
         sleep(Duration::from_secs(5)).await;

@@ -12,7 +12,9 @@ use tailwater_types::{NodeId, Operation, Outcome};
 use tokio::time::sleep;
 
 use super::rollback::replace_bucket;
-use super::{copy_machines, create_groups_without_heartbeats, start_copy_during_pause, wait_for_ownership};
+use super::{
+    create_groups_without_heartbeats, snapshot_machines, start_copy_during_pause, wait_for_ownership,
+};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::restore::{copy_objects, delete_objects, enable_frequent_erasure};
@@ -65,7 +67,7 @@ fn repair_missing_object_before_takeover_delay_has_passed() {
             assert_eq!(copy_objects(&launcher, 0).await.len(), if is_merged { 1 } else { 2 });
             drop(processes);
             delete_objects(&launcher, "/0/0/").await;
-            let processes = restart_without_merges(&mut launcher, &copy_machines(&machines));
+            let processes = restart_without_merges(&mut launcher, &snapshot_machines(&machines));
             wait_for_ownership(&processes, Ownership::Waiting).await;
             sleep(REPAIR_DELAY).await;
             assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 0, "{is_merged}");
@@ -194,7 +196,7 @@ fn replace_missing_object_after_transient_read_errors() {
         launcher.hot_retention = Duration::from_secs(600);
         let (machines, _) = create_cluster(&mut launcher).await;
         delete_objects(&launcher, "/0/0/").await;
-        let machines = copy_machines(&machines);
+        let machines = snapshot_machines(&machines);
         let processes = launcher.start_nodes(&machines);
         wait_for_ownership(&processes, Ownership::Waiting).await;
         machines.iter().for_each(|machine| machine.disk.inject_error(DiskOperation::Read, 0));
@@ -369,7 +371,7 @@ fn count_no_missing_object_on_isolated_node_whose_objects_were_merged() {
 fn repair_object_after_catch_ups_above_twice_the_hot_budget_in_unclaimed_cluster() {
     run_test(async |mut launcher| {
         (launcher.hot_retention, launcher.hot_budget_bytes) = (Duration::from_secs(600), 1 << 20);
-        let machines = copy_machines(&create_groups_without_heartbeats(&mut launcher, 1).await);
+        let machines = snapshot_machines(&create_groups_without_heartbeats(&mut launcher, 1).await);
         let processes = launcher.start_nodes(&machines);
         wait_for_ownership(&processes, Ownership::Unclaimed).await;
         append_and_upload(&processes[0], 0..1, "more").await;

@@ -6,7 +6,7 @@ use tailwater_types::NodeId;
 use tokio::time::sleep;
 
 use crate::cluster::run_test;
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::{build_name, create_streams};
 
@@ -21,14 +21,14 @@ fn refuse_to_trust_copy_that_has_rejoined_other_groups() {
             let voters = &map.get_group(build_name(40).get_group(8)).voters;
             let [copied_id, stopped_id, lagging_id] = [0, 1, 2].map(|index| voters[index].0);
             let original = &machines[copied_id as usize - 1];
-            let copy = copy_to_new_machine(original);
+            let copy = snapshot_to_new_machine(original);
             processes.remove(&lagging_id);
             create_streams(&processes[&copied_id], 40..41).await;
             sleep(Duration::from_millis(200)).await;
             processes.retain(|id, _| ![copied_id, stopped_id].contains(id));
 
             let lagging = launcher.start_node(lagging_id, &machines[lagging_id as usize - 1]).unwrap();
-            let machine = if is_latest { copy_to_new_machine(original) } else { copy };
+            let machine = if is_latest { snapshot_to_new_machine(original) } else { copy };
             let peer_network = starts_isolated.then(|| launcher.switch_to_new_network());
             let process = launcher.start_node(copied_id, &machine).unwrap();
             if let Some(peer_network) = peer_network {

@@ -8,9 +8,9 @@ use tailwater_tiering::Ownership;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
-use super::{STREAM_COUNT, assert_no_answer, copy_machines, disconnect_store, wait_for_ownership};
+use super::{STREAM_COUNT, assert_no_answer, disconnect_store, snapshot_machines, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::store_binding::{connect_faulty_store, copy_bucket};
 use crate::{build_name, check_streams, create_streams};
@@ -24,7 +24,7 @@ async fn outdate_two_snapshots(launcher: &mut Launcher) -> ([Machine; 3], [Machi
     sleep(Duration::from_secs(10)).await;
     let coordinator = originals[0].node.get_cluster_status().await.coordinator.unwrap();
     drop(originals.remove(coordinator as usize % 3));
-    let snapshots = copy_machines(&machines);
+    let snapshots = snapshot_machines(&machines);
     create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
     sleep(Duration::from_secs(20)).await;
     (machines, snapshots)
@@ -43,7 +43,7 @@ fn supersede_snapshots_of_which_only_a_majority_lacks_a_position() {
         for _ in 0..2 {
             assert_superseded(&launcher.start_nodes(&snapshots)[0]).await;
         }
-        check_streams(&launcher.start_nodes(&copy_machines(&machines))[0], 2 * STREAM_COUNT).await;
+        check_streams(&launcher.start_nodes(&snapshot_machines(&machines))[0], 2 * STREAM_COUNT).await;
     });
 }
 
@@ -103,12 +103,12 @@ fn refuse_requests_until_outdated_majority_of_one_group_has_its_latest_disks() {
     run_test(async |mut launcher| {
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, processes) = grow_cluster(&mut launcher, 5).await;
-        let mut disks: Vec<_> = machines.iter().map(copy_to_new_machine).collect();
+        let mut disks: Vec<_> = machines.iter().map(snapshot_to_new_machine).collect();
         create_streams(&processes[&1], 40..40 + STREAM_COUNT).await;
         sleep(Duration::from_secs(30)).await;
         drop(processes);
 
-        (0..3).for_each(|index| disks[index] = copy_to_new_machine(&machines[index]));
+        (0..3).for_each(|index| disks[index] = snapshot_to_new_machine(&machines[index]));
         let mut processes: Vec<_> =
             (1..).zip(&disks).map(|(id, disk)| launcher.start_node(id, disk).unwrap()).collect();
         assert_no_answer(&processes[0]).await;
@@ -126,11 +126,11 @@ fn own_bucket_after_power_loss_if_one_voter_is_outdated() {
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(10)).await;
-        let [backup, ..] = copy_machines(&machines);
+        let [backup, ..] = snapshot_machines(&machines);
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
         drop(processes);
-        let [_, second, third] = copy_machines(&machines);
+        let [_, second, third] = snapshot_machines(&machines);
         let processes = launcher.start_nodes(&[backup, second, third]);
         wait_for_ownership(&processes, Ownership::Waiting).await;
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -144,7 +144,7 @@ fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
         launcher.flush_interval = Duration::from_secs(3600);
         let (machines, mut processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(10)).await;
-        let mut disks = copy_machines(&machines);
+        let mut disks = snapshot_machines(&machines);
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
         disconnect_store(&mut launcher);
@@ -157,7 +157,7 @@ fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
         drop(processes);
         disks[0] = machines[0].clone();
         launcher.node_stores.clear();
-        let processes = launcher.start_nodes(&copy_machines(&disks));
+        let processes = launcher.start_nodes(&snapshot_machines(&disks));
         wait_for_ownership(&processes, Ownership::Waiting).await;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
@@ -171,7 +171,7 @@ fn route_requests_on_node_that_was_removed_before_claim() {
         let mut start_nodes = |machines: &[Machine]| -> Vec<_> {
             (1..).zip(machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect()
         };
-        let copies: Vec<_> = machines.iter().map(copy_to_new_machine).collect();
+        let copies: Vec<_> = machines.iter().map(snapshot_to_new_machine).collect();
         wait_for_ownership(&start_nodes(&copies), Ownership::Waiting).await;
         let processes = start_nodes(&machines);
         wait_for_ownership(&processes, Ownership::Superseded).await;
@@ -217,7 +217,7 @@ fn elect_no_leader_on_backups_after_start_on_empty_disks() {
         let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
         let (index, third_id) = find_shared_stream(&processes[&1], [4, 5]);
         processes.remove(&third_id);
-        let backups = [3, 4].map(|index| copy_to_new_machine(&machines[index]));
+        let backups = [3, 4].map(|index| snapshot_to_new_machine(&machines[index]));
         create_streams(&processes[&4], index..index + 1).await;
         sleep(Duration::from_secs(30)).await;
         processes.retain(|&id, _| id < 4);
@@ -234,7 +234,7 @@ fn elect_leaders_on_latest_disks_after_start_on_empty_disks() {
         let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
         let (index, _) = find_shared_stream(&processes[&1], [2, 3]);
         processes.retain(|id, _| ![2, 3].contains(id));
-        let latest = [1, 2].map(|index| copy_to_new_machine(&machines[index]));
+        let latest = [1, 2].map(|index| snapshot_to_new_machine(&machines[index]));
         start_after_empty_disks(&mut launcher, &mut processes, [2, 3], latest).await;
         assert_eq!(processes[&1].node.get_cluster_status().await.groups_available, 8);
         create_streams(&processes[&1], index..index + 1).await;
@@ -274,7 +274,7 @@ fn refuse_resume_beside_outdated_majority_while_store_is_slow() {
             let store = connect_faulty_store(&mut launcher);
             let (machines, mut processes) = launcher.create_cluster().await;
             sleep(Duration::from_secs(5)).await;
-            let backups = copy_machines(&machines);
+            let backups = snapshot_machines(&machines);
             create_streams(&processes[0], 0..STREAM_COUNT).await;
             sleep(Duration::from_secs(20)).await;
             processes.truncate(1);
@@ -304,7 +304,7 @@ fn own_bucket_that_has_positions_of_replaced_disks() {
         }
         drop(processes);
         copy_bucket(&first_pass, &launcher.object_store).await;
-        let processes = launcher.start_nodes(&copy_machines(&machines));
+        let processes = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&processes, Ownership::Waiting).await;
         check_streams(&processes[0], STREAM_COUNT).await;
     });

@@ -11,7 +11,7 @@ use tailwater_types::{GroupId, NodeId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::undetected::append_text;
-use super::{STREAM_COUNT, copy_machines, wait_for_ownership};
+use super::{STREAM_COUNT, snapshot_machines, wait_for_ownership};
 use crate::cluster::{Launcher, Process, run_test};
 use crate::create_streams;
 use crate::restore::copy_objects;
@@ -46,7 +46,7 @@ pub async fn start_copies_with_contact(
     launcher.lifecycle.gc_interval = Duration::from_millis(100);
     let links = (1..=3).flat_map(|source| (1..=3).map(move |destination| (source, destination)));
     launcher.add_faults(|faults| faults.cut_links.extend(links));
-    let copies = launcher.start_nodes(&copy_machines(&machines));
+    let copies = launcher.start_nodes(&snapshot_machines(&machines));
     if contact == Contact::Announcements {
         for index in (0..3).filter(|&index| Some(index as u32 + 1) != status.coordinator) {
             original_network.route_address(&copies[index]);
@@ -113,7 +113,7 @@ fn keep_address_of_running_node_beside_its_copy() {
     run_test(async |mut launcher| {
         let (machines, originals) = launcher.create_cluster().await;
         launcher.switch_to_new_network();
-        let copy = launcher.start_node_at(3, "copy", &copy_machines(&machines)[2]).unwrap();
+        let copy = launcher.start_node_at(3, "copy", &snapshot_machines(&machines)[2]).unwrap();
         copy.wait_for_router().await;
         launcher.network.route_address(&originals[0]);
         while !copy.task.is_finished() {

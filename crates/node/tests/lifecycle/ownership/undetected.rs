@@ -9,12 +9,13 @@ use tokio::time::{sleep, timeout};
 use super::memory_snapshots::{SHORT_GC_INTERVAL, resume_memory_snapshot};
 use super::reachable::{Contact, start_copies_with_contact};
 use super::{
-    STREAM_COUNT, copy_machines, create_cluster_without_heartbeats, create_tiered_cluster, wait_for_ownership,
+    STREAM_COUNT, create_cluster_without_heartbeats, create_tiered_cluster, snapshot_machines,
+    wait_for_ownership,
 };
 use crate::cluster::{Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
-use crate::identity::copy_to_new_machine;
+use crate::identity::snapshot_to_new_machine;
 use crate::restore::copy_objects;
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
@@ -36,7 +37,7 @@ fn refuse_appends_on_running_old_machines_without_bucket() {
         store.state.lock().is_down = true;
         launcher.switch_to_new_network();
         launcher.node_stores.clear();
-        let moved = launcher.start_nodes(&copy_machines(&machines));
+        let moved = launcher.start_nodes(&snapshot_machines(&machines));
         let end = append_text(&moved[0], "new").await.unwrap();
         assert_ne!(append_text(&originals[0], "old").await, Some(end), "an offset has two values");
     });
@@ -47,7 +48,7 @@ fn refuse_appends_on_running_old_machines_without_bucket() {
 fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_tiered_cluster(&mut launcher).await;
-        let snapshots = copy_machines(&machines);
+        let snapshots = snapshot_machines(&machines);
         let end = append_text(&originals[0], "new").await.unwrap();
         drop(originals);
         let copies = launcher.start_nodes(&snapshots);
@@ -103,7 +104,7 @@ fn keep_upload_that_no_heartbeat_follows_beside_memory_snapshot() {
 fn refuse_claim_beside_idle_release_0_1() {
     run_test(async |mut launcher| {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
-        let copies = launcher.start_nodes(&copy_machines(&machines));
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
         copies[0].node.claim_intact_bucket().await.unwrap();
         sleep(Duration::from_secs(30)).await;
@@ -116,7 +117,7 @@ fn refuse_claim_beside_idle_release_0_1() {
 fn serve_original_after_recovery_of_its_copy() {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
-        let copy = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        let copy = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
         recover_groups(&launcher, &copy).await;
         drop(copy);
@@ -165,7 +166,7 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
         // No position is published after the copy.
         store.state.lock().is_down = true;
         let copied_id = processes[0].node.get_config().node_id.0;
-        let copy = copy_to_new_machine(&machines[copied_id as usize - 1]);
+        let copy = snapshot_to_new_machine(&machines[copied_id as usize - 1]);
         let links = (1..=3).filter(|&id| id != leader_id).flat_map(|id| [(id, leader_id), (leader_id, id)]);
         launcher.add_faults(|faults| faults.cut_links.extend(links));
         timeout(Duration::from_secs(5), append_text(&leader, "old")).await.ok();
@@ -197,7 +198,7 @@ fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
         survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         create_streams(&survivor, 0..1).await;
         sleep(Duration::from_secs(20)).await;
-        let copy = copy_to_new_machine(&machines[0]);
+        let copy = snapshot_to_new_machine(&machines[0]);
         let end = append_text(&survivor, "new").await.unwrap();
         drop(survivor);
         let copy = launcher.start_node(1, &copy).unwrap();

@@ -160,8 +160,7 @@ fn keep_unconfirmed_operations_unless_printed_epoch_is_accepted() {
         processes.pop();
         create_streams(&processes[0], NEW_INDEXES).await;
         processes.clear();
-        machines[0].disk.lose_power(1);
-        machines[0].marker.clear_position();
+        machines[0].reboot(1);
         let survivor = start_and_recover(&mut launcher, 1, &machines[0]).await;
         let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
         let printed_epoch = survivor.node.force_recovery(&plan_id, false).await.unwrap();
