@@ -22,7 +22,8 @@ const MAX_CONCURRENT_CALLS: usize = 128;
 
 /// Delivers a request to [`crate::Node::handle_control_request`] of the node at an address.
 pub trait ControlTransport: Send + Sync {
-    /// Returns the response. The caller applies a timeout.
+    /// Returns the response. The caller applies a timeout. The error has the kind [`io::ErrorKind::InvalidData`]
+    /// if a process has answered, and one side has rejected the other's certificate, version or request.
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>>;
 
     /// Returns an address for each host that `address` names. The result also serves calls and connections while
@@ -171,8 +172,10 @@ impl LocalNode {
         request: &ControlRequest,
     ) -> io::Result<T> {
         let call = self.environment.control_transport.call(address, codec::encode(request).into());
-        let response = tokio::time::timeout(CALL_TIMEOUT, call).await??;
-        codec::decode(&response).map_err(io::Error::other)
+        let describe_timeout =
+            |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {CALL_TIMEOUT:?}"));
+        let response = tokio::time::timeout(CALL_TIMEOUT, call).await.map_err(describe_timeout)??;
+        codec::decode(&response).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 
     /// See [`ControlTransport::resolve_address`].

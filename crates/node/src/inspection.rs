@@ -13,8 +13,9 @@ use crate::{ClusterStatus, Impairment, LatencyStats, Node, NodeStats, StorageUsa
 impl Node {
     /// Describes the cluster. It needs no metadata group.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let reporter = self.get_running().map(|running| running.reporter.clone());
         match self.get_joined() {
-            Some(joined) => joined.status_collector.get_cluster_status().await,
+            Some(joined) => joined.status_collector.get_cluster_status(reporter.as_deref()).await,
             None => ClusterStatus { node_id: self.local.config.node_id.0, ..ClusterStatus::default() },
         }
     }

@@ -1,6 +1,7 @@
 //! TLS on the client port, and mutual TLS between nodes.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use tailwater_testkit::{ClusterOptions, wait_until};
 
@@ -144,4 +145,37 @@ fn keep_client_port_certificate_if_its_replacement_is_expired() {
     let arguments = ["cluster", "status", "--endpoint", cluster.get_node_url(0), "--ca-file", &ca_file];
     run_tailwater(&arguments, b"").expect_success();
     assert!(cluster.read_node_log(0).contains("the certificate is valid only from"));
+}
+
+/// Established connections outlast their certificate, so the cluster serves while each new connection fails.
+#[test]
+fn name_expired_peer_certificate_in_status() {
+    let keys = KeyDirectory::generate();
+    let cluster = start_cluster(keys.build_options(&["peer"]));
+    let streams = create_stream_per_group(&cluster);
+    let has_reloaded = |index| cluster.read_node_log(index).contains("reloaded credentials");
+    // A node ignores a certificate that expires before it is read.
+    let mut expiry_time = SystemTime::UNIX_EPOCH;
+    wait_until("every node has a short-lived certificate", || {
+        if SystemTime::now() > expiry_time {
+            expiry_time = SystemTime::now() + Duration::from_secs(8);
+            keys.issue_peer_certificate(expiry_time);
+        }
+        (0..3).all(has_reloaded)
+    });
+    wait_until("the certificate has expired", || SystemTime::now() > expiry_time + Duration::from_secs(1));
+
+    let status = cluster.get_cluster_status(0);
+    assert_eq!(status["nodes"][0]["is_reachable"], true, "{status}");
+    for index in [1, 2] {
+        let error = status["nodes"][index]["connection_error"].as_str().unwrap_or_default();
+        assert!(error.contains("certificate expired"), "{status}");
+    }
+    let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
+    let text = String::from_utf8(output.expect_success()).unwrap();
+    assert!(text.contains("certificate expired") && !text.contains("cluster recover"), "{text}");
+
+    keys.run_keys_command(&["renew"]);
+    wait_until("status has no remedy", || cluster.get_cluster_status(0)["remedies"] == serde_json::json!([]));
+    assert_streams_read_back(&streams, &[0]);
 }

@@ -1,6 +1,7 @@
 //! The state of the whole cluster, for operators.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,9 @@ pub struct NodeStatus {
     pub address: String,
     /// Its role in placement.
     pub state: NodeState,
+    /// Why the answering node got no report from it.
+    #[serde(default)]
+    pub connection_error: Option<String>,
     /// Whether it answered. If not, the following fields are zero.
     pub is_reachable: bool,
     /// Whether it passes `/readyz`.
@@ -169,15 +173,46 @@ fn get_node_state(member: &Member, is_used: bool) -> NodeState {
     }
 }
 
-/// A missing report says nothing about a group, so only its voters' own statements count.
-fn is_known_leaderless(group: GroupId, map: &ClusterMap, reports: &BTreeMap<NodeId, NodeReport>) -> bool {
+/// Returns whether a process has answered the call that failed with `error`, as with a TLS alert or another version.
+/// Its replicas may be serving over established connections.
+fn is_rejection(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// What the members have answered.
+#[derive(Default)]
+struct PollResults {
+    reports: BTreeMap<NodeId, NodeReport>,
+    errors: BTreeMap<NodeId, io::Error>,
+    unsettled_group_count: Option<usize>,
+}
+
+impl PollResults {
+    fn is_rejected_by(&self, node: NodeId) -> bool {
+        self.errors.get(&node).is_some_and(is_rejection)
+    }
+
+    fn describe_rejections(&self) -> Option<String> {
+        let nodes = self.errors.keys().filter(|node| self.is_rejected_by(**node));
+        let ids: Vec<_> = nodes.map(|node| node.0).collect();
+        (!ids.is_empty()).then(|| {
+            format!(
+                "The addresses of the nodes {ids:?} answer, but the handshake fails, so their groups may be serving. \
+                 Correct the cause that each connection error names."
+            )
+        })
+    }
+}
+
+/// Returns whether a voter of `group` knows a live leader, or `None` if no voter has reported on it.
+fn has_live_leader(group: GroupId, map: &ClusterMap, reports: &BTreeMap<NodeId, NodeReport>) -> Option<bool> {
     let placement = map.get_group(group);
     let voters = placement.voters.iter().filter(|node| placement.is_lasting_voter(**node));
     // A node that has not recovered yet has no map version, and a report from an older map may omit the group.
     let reports =
         voters.filter_map(|node| reports.get(node)).filter(|report| report.map_version >= placement.version);
-    let statements = reports.map(|report| report.leaderless_groups.binary_search(&group).is_ok());
-    statements.reduce(|first, second| first && second).unwrap_or(false)
+    let statements = reports.map(|report| report.leaderless_groups.binary_search(&group).is_err());
+    statements.reduce(|first, second| first || second)
 }
 
 /// Omits those of `groups` that have an intact sole voter. After a forced recovery, the map names further voters.
@@ -224,42 +259,69 @@ impl StatusCollector {
     /// Describes the cluster from the last periodic reports, if this node is the coordinator.
     pub(crate) fn build_cached_status(&self) -> Option<ClusterStatus> {
         let reports = self.cluster.collect_cached_reports()?;
-        Some(self.summarize_reports(&self.cluster.get_map(), &reports, self.cluster.count_unsettled_groups()))
+        let unsettled_group_count = self.cluster.count_unsettled_groups();
+        Some(self.summarize_reports(&PollResults { reports, unsettled_group_count, errors: BTreeMap::new() }))
     }
 
-    /// Describes the cluster. It needs no metadata group.
-    pub(crate) async fn get_cluster_status(&self) -> ClusterStatus {
-        let node_id = self.node.config.node_id.0;
-        let descriptor = &self.cluster.descriptor;
+    /// Describes the cluster. It needs no metadata group. `reporter` is absent before recovery.
+    pub(crate) async fn get_cluster_status(&self, reporter: Option<&Reporter>) -> ClusterStatus {
         let nodes: Vec<_> = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
-        let coordinator = self.cluster.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODES);
-        let request = ControlRequest::GetCachedStatus(descriptor.cluster_id);
-        if let Some(address) = coordinator.and_then(|node| self.node.addresses.find_address(node))
-            && let Ok(Some(status)) = self.node.call_node(&address, &request).await
+        if nodes.len() > MAX_POLLED_NODES
+            && let Some(status) = self.fetch_cached_status(reporter).await
         {
-            return ClusterStatus { node_id, ..status };
+            return status;
         }
+        self.summarize_reports(&self.poll_nodes(nodes, reporter).await)
+    }
+
+    /// Returns the coordinator's status with the connection errors of the nodes that do not report to it.
+    /// Returns `None` if one of those rejects the call, because the coordinator's remedies assume that they are down.
+    async fn fetch_cached_status(&self, reporter: Option<&Reporter>) -> Option<ClusterStatus> {
+        let address = self.node.addresses.find_address(self.cluster.find_coordinator()?)?;
+        let request = ControlRequest::GetCachedStatus(self.cluster.descriptor.cluster_id);
+        let mut status = self.node.call_node::<Option<ClusterStatus>>(&address, &request).await.ok()??;
+        let silent_nodes = status.nodes.iter().filter(|node| !node.is_reachable).map(|node| NodeId(node.id));
+        let errors = self.poll_nodes(silent_nodes.collect(), reporter).await.errors;
+        for node in &mut status.nodes {
+            node.connection_error = errors.get(&NodeId(node.id)).map(ToString::to_string);
+        }
+        status.node_id = self.node.config.node_id.0;
+        (!errors.values().any(is_rejection)).then_some(status)
+    }
+
+    /// This node's own report needs no connection.
+    async fn poll_nodes(&self, mut nodes: Vec<NodeId>, reporter: Option<&Reporter>) -> PollResults {
+        let (config, cluster_id) = (&self.node.config, self.cluster.descriptor.cluster_id);
+        nodes.retain(|node| *node != config.node_id);
         let addresses: Vec<_> =
             nodes.iter().map(|&node| self.node.addresses.find_address(node).unwrap_or_default()).collect();
-        let results = self.node.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport).await;
-        let (mut reports, mut unsettled_group_count) = (BTreeMap::new(), None);
-        for (node, result) in nodes.into_iter().zip(results) {
-            if let Some(answer) =
-                result.ok().filter(|answer| answer.identity == Some((descriptor.cluster_id, node)))
-            {
-                unsettled_group_count = unsettled_group_count.or(answer.unsettled_group_count);
-                reports.insert(node, answer.report);
+        let (own_answer, answers) = futures::join!(
+            StatusReport::collect_report(config, Some(&self.cluster), reporter),
+            self.node.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport),
+        );
+        let mut results = PollResults::default();
+        for (node, answer) in nodes.into_iter().zip(answers).chain([(config.node_id, Ok(own_answer))]) {
+            let check_identity = |answer: StatusReport| match answer.identity {
+                Some(identity) if identity == (cluster_id, node) => Ok(answer),
+                Some((cluster_id, node)) => Err(io::Error::other(format!(
+                    "node {node} of cluster {cluster_id} answers at its address"
+                ))),
+                None => Err(io::Error::other("a node without a cluster answers at its address")),
+            };
+            match answer.and_then(check_identity) {
+                Ok(answer) => {
+                    results.unsettled_group_count =
+                        results.unsettled_group_count.or(answer.unsettled_group_count);
+                    results.reports.insert(node, answer.report);
+                }
+                Err(error) => drop(results.errors.insert(node, error)),
             }
         }
-        self.summarize_reports(&self.cluster.get_map(), &reports, unsettled_group_count)
+        results
     }
 
-    fn summarize_reports(
-        &self,
-        map: &ClusterMap,
-        reports: &BTreeMap<NodeId, NodeReport>,
-        groups_to_move: Option<usize>,
-    ) -> ClusterStatus {
+    fn summarize_reports(&self, results: &PollResults) -> ClusterStatus {
+        let (map, reports) = (&*self.cluster.get_map(), &results.reports);
         let mut claims: Vec<_> = reports
             .iter()
             .flat_map(|(&node, report)| report.groups.iter().map(move |group| (node, group)))
@@ -278,20 +340,30 @@ impl StatusCollector {
         };
         let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) =
             (0..metadata_group.0).filter(|&id| !leaders.contains_key(&GroupId(id))).partition(|&id| {
-                waiting_groups.contains_key(&GroupId(id)) || is_known_leaderless(GroupId(id), map, reports)
+                waiting_groups.contains_key(&GroupId(id))
+                    || has_live_leader(GroupId(id), map, reports) == Some(false)
             });
         let stream_groups = &map.groups[..metadata_group.0 as usize];
-        let nodes = self.describe_nodes(map, reports);
+        let nodes = self.describe_nodes(map, results);
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
         let groups = unavailable_ids.iter().chain(&unknown_ids).map(|&id| GroupId(id));
         let groups = groups.chain(coordinator.is_none().then_some(metadata_group));
+        // Commands that can lose data are advised only for groups and nodes that show no sign of serving.
+        let groups = groups.filter(|&group| {
+            (waiting_groups.contains_key(&group) || has_live_leader(group, map, reports) != Some(true))
+                && !map.get_group(group).list_nodes().into_iter().any(|node| results.is_rejected_by(node))
+        });
         let leaderless_groups = describe_leaderless_groups(groups, map, reports);
-        let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes, &leaderless_groups) };
+        let mut assessed_nodes = nodes.clone();
+        assessed_nodes.retain(|node| !results.is_rejected_by(NodeId(node.id)));
+        let mut remedies =
+            if is_available { Vec::new() } else { list_remedies(&assessed_nodes, &leaderless_groups) };
         remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
         // A superseded cluster has no leaders either, and its ownership names the remedy.
         if remedies.is_empty() && !self.ownership.is_superseded_by_heartbeat() {
-            remedies.extend(describe_lost_majority(&nodes, &leaderless_groups));
+            remedies.extend(describe_lost_majority(&assessed_nodes, &leaderless_groups));
         }
+        remedies.extend(results.describe_rejections());
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         let rollback_observer = if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {
             Some("the coordinator".into())
@@ -340,7 +412,7 @@ impl StatusCollector {
                 .count(),
             groups_zone_dependent: map.count_zone_dependent_groups(),
             groups_moving: stream_groups.iter().filter(|placement| placement.is_moving()).count(),
-            groups_to_move,
+            groups_to_move: results.unsettled_group_count,
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             bucket_ownership: self.ownership.get_bucket_ownership(),
@@ -357,10 +429,10 @@ impl StatusCollector {
         }
     }
 
-    fn describe_nodes(&self, map: &ClusterMap, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<NodeStatus> {
+    fn describe_nodes(&self, map: &ClusterMap, results: &PollResults) -> Vec<NodeStatus> {
         let used_nodes = map.list_used_nodes();
         let describe_node = |(node, member): (NodeId, &Member)| {
-            let report = reports.get(&node);
+            let report = results.reports.get(&node);
             let usage = report.map(|report| report.usage).unwrap_or_default();
             let led_groups = report.iter().flat_map(|report| &report.groups);
             let led_groups = led_groups.filter(|report| report.group != map.get_metadata_group());
@@ -369,6 +441,7 @@ impl StatusCollector {
                 zone: member.zone.clone(),
                 address: self.node.addresses.find_address(node).unwrap_or_default(),
                 state: get_node_state(member, used_nodes.contains(&node)),
+                connection_error: results.errors.get(&node).map(ToString::to_string),
                 is_reachable: report.is_some(),
                 is_ready: usage.is_ready,
                 leader_count: led_groups.clone().count(),

@@ -191,3 +191,15 @@ fn become_unready_as_isolated_sole_coordinator_without_stream_replicas() {
         );
     });
 }
+
+#[test]
+fn advise_no_recovery_while_only_control_calls_fail() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        launcher.add_faults(|faults| faults.hung_control_nodes.extend([1, 2, 3]));
+        let status = processes[0].node.get_cluster_status().await;
+        let errors: Vec<_> = status.nodes.iter().map(|node| node.connection_error.as_deref()).collect();
+        assert_eq!(errors, [None, Some("no answer within 2s"), Some("no answer within 2s")]);
+        assert_eq!((status.groups_unavailable, status.remedies), (0, Vec::new()));
+    });
+}

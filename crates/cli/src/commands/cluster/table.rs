@@ -49,6 +49,14 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
         lines.push(format!("Warning: {restriction}"));
     }
     lines.extend(format_restore_errors(status));
+    lines.extend(status.nodes.iter().filter_map(|node| {
+        Some(format!(
+            "Cannot reach node {} at {}: {}",
+            node.id,
+            node.address,
+            node.connection_error.as_ref()?
+        ))
+    }));
     lines.extend(status.remedies.iter().cloned());
     lines.push(String::new());
     let rows: Vec<_> =

@@ -1,5 +1,9 @@
 //! The files of `tailwater keys generate`.
 
+use std::fs;
+use std::time::SystemTime;
+
+use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 use tailwater_testkit::ClusterOptions;
 use tempfile::TempDir;
 
@@ -37,6 +41,19 @@ impl KeyDirectory {
             }
         }
         options
+    }
+
+    /// Replaces `peer.pem` by a certificate of the same key that is valid until `expiry_time`.
+    pub fn issue_peer_certificate(&self, expiry_time: SystemTime) {
+        let read_key = |name| KeyPair::from_pem(&fs::read_to_string(self.get_path(name)).unwrap()).unwrap();
+        let mut authority = CertificateParams::default();
+        authority.distinguished_name.push(DnType::CommonName, "Tailwater cluster authority");
+        let mut parameters = CertificateParams::new([tailwater_tls::PEER_NAME.into()]).unwrap();
+        parameters.not_after = expiry_time.into();
+        let issuer = Issuer::new(authority, read_key("ca-key.pem"));
+        let certificate = parameters.signed_by(&read_key("peer-key.pem"), &issuer).unwrap();
+        fs::write(self.get_path("new.pem"), certificate.pem()).unwrap();
+        fs::rename(self.get_path("new.pem"), self.get_path("peer.pem")).unwrap();
     }
 
     /// Runs `tailwater token` with `arguments`, which are separated by spaces.
