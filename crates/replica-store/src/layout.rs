@@ -10,7 +10,7 @@ use crate::StoreError;
 use crate::fragment::FragmentSummary;
 
 /// The version of everything in this module, and of the hot files.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+pub(crate) const FORMAT_VERSION: u32 = 6;
 
 /// One copy of a group's rows or of its fragments on this node. Unique across groups; never reused.
 pub(crate) type KeyspaceId = u32;

@@ -184,7 +184,9 @@ impl Group {
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Unavailability::GroupOverloaded)));
         }
         // Otherwise a predecessor in a later stream with this name could release the append.
-        if let Some(stream_id) = context.machines.find_incarnation(self.id, &command) {
+        if !matches!(command.condition, Some(IncarnationCondition::AtBarrier(..)))
+            && let Some(stream_id) = context.machines.find_incarnation(self.id, &command)
+        {
             command.condition = Some(IncarnationCondition::Equals(stream_id));
         }
         let is_busy = !requester.is_low_rate && command.operation.get_byte_count() <= SMALL_BODY_BYTES;

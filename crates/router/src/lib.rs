@@ -32,8 +32,8 @@ pub use hints::{RouteHint, format_route_key};
 pub use page_check::check_page;
 pub use page_queue::PageQueue;
 pub use procedures::{
-    AppendResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing, MAX_LISTING_COUNT,
-    PendingTaskRunner, ProcedureError,
+    AppendResult, BarrierResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing,
+    MAX_LISTING_COUNT, PendingTaskRunner, ProcedureError,
 };
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, Outcome, ProducerFence, ProducerPosition, ProducerTuple, StreamError, StreamId,
-    StreamOffset, TailEvent,
+    Acknowledgement, Append, BarrierIndex, Outcome, ProducerFence, ProducerIdentity, ProducerPosition,
+    ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
 };
 
 use crate::buffer::BufferId;
@@ -46,12 +46,13 @@ impl Transition<'_> {
         row: &mut Option<StreamRow>,
         spilled_producer: Option<&mut Option<Producer>>,
         append: &Append<impl AppendData>,
+        barrier_index: Option<BarrierIndex>,
     ) -> WriteResult {
         let stream = match self.find_visible_stream(row) {
             Ok(stream) => stream,
             Err(rejection) => return WriteResult::Outcome(Outcome::Rejected(rejection)),
         };
-        let result = self.append_to_stream(stream, spilled_producer, append);
+        let result = self.append_to_stream(stream, spilled_producer, append, barrier_index);
         if append.close.is_some() {
             self.update_timer(stream);
         }
@@ -79,12 +80,45 @@ impl Transition<'_> {
         Ok(Outcome::Appended(build_acknowledgement(stream, None)))
     }
 
+    /// Applies [`tailwater_types::Operation::ProducerKeepAlive`].
+    pub fn apply_producer_keep_alive(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&Option<Producer>>,
+        identity: &ProducerIdentity,
+        barrier_index: Option<BarrierIndex>,
+    ) -> Result<Outcome, StreamError> {
+        let stream = self.find_visible_stream(row)?;
+        let position = match stream.find_producer(spilled_producer, &identity.id) {
+            Some(producer) if producer.epoch > identity.epoch => {
+                return Err(StreamError::StaleEpoch { current_epoch: producer.epoch, original_end: None });
+            }
+            Some(producer) if producer.epoch == identity.epoch && producer.get_next_sequence() > 0 => {
+                Some(ProducerPosition { epoch: producer.epoch, sequence: producer.sequence })
+            }
+            _ => None,
+        };
+        let keep_alive = Append {
+            media_type: None,
+            data: Bytes::new(),
+            producer: None,
+            stream_sequence: None,
+            close: None,
+        };
+        if let Err(outcome) = validate_append(stream, None, &keep_alive, barrier_index) {
+            return Ok(outcome);
+        }
+        self.store_append(stream, &keep_alive);
+        Ok(Outcome::Appended(build_acknowledgement(stream, position)))
+    }
+
     #[inline]
     fn append_to_stream(
         &mut self,
         stream: &mut StreamRow,
         spilled_producer: Option<&mut Option<Producer>>,
         append: &Append<impl AppendData>,
+        barrier_index: Option<BarrierIndex>,
     ) -> WriteResult {
         let inline_index =
             append.producer.as_ref().and_then(|tuple| stream.find_inline_producer(tuple.id.as_bytes()));
@@ -94,7 +128,7 @@ impl Transition<'_> {
         };
         self.buffers
             .prefetch_buffers(stream.last_buffer, producer.map_or(0, |producer| producer.last_buffer));
-        // Retries come before closure: an append that was stored is never reported as refused.
+        // Retries come before closure and barriers: an append that was stored is never reported as refused.
         if let (Some(tuple), Some(producer)) = (&append.producer, producer)
             && producer.has_passed_tuple(tuple)
         {
@@ -105,7 +139,7 @@ impl Transition<'_> {
             }
             return result;
         }
-        if let Err(outcome) = validate_append(stream, producer, append) {
+        if let Err(outcome) = validate_append(stream, producer, append, barrier_index) {
             // A repeated closure succeeds without a change.
             if matches!(outcome, Outcome::Appended(_)) {
                 self.renew_ttl(stream);
@@ -247,7 +281,10 @@ fn find_or_add_producer<'a>(
     }
 }
 
-fn build_acknowledgement(stream: &StreamRow, producer: Option<ProducerPosition>) -> Acknowledgement {
+pub(crate) fn build_acknowledgement(
+    stream: &StreamRow,
+    producer: Option<ProducerPosition>,
+) -> Acknowledgement {
     let end = stream.build_token(stream.tail_offset);
     Acknowledgement { end, close_reason: stream.lifecycle.close_reason, producer }
 }
@@ -258,6 +295,7 @@ fn validate_append(
     stream: &StreamRow,
     producer: Option<&Producer>,
     append: &Append<impl AppendData>,
+    barrier_index: Option<BarrierIndex>,
 ) -> Result<(), Outcome> {
     let reject = |rejection| Err(Outcome::Rejected(rejection));
     if let Some(reason) = stream.lifecycle.close_reason {
@@ -265,6 +303,9 @@ fn validate_append(
             return Err(Outcome::Appended(build_acknowledgement(stream, None)));
         }
         return reject(StreamError::Closed { end: stream.build_token(stream.tail_offset), reason });
+    }
+    if let Some(index) = barrier_index {
+        stream.check_barrier_index(index).map_err(Outcome::Rejected)?;
     }
     if append.media_type.as_ref().is_some_and(|media_type| !stream.content_type.has_media_type(media_type)) {
         return reject(StreamError::MediaTypeMismatch);

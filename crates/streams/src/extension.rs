@@ -1,17 +1,18 @@
-//! The state that only forks, their sources and streams with a writer timeout have, and their timers.
+//! The state that only forks, their sources and streams with a writer timeout or a barrier have, and their timers.
 //!
 //! A stream has at most one row in the timer index. Appends do not move it: when it is due,
 //! [`tailwater_types::Operation::CheckTimer`] either acts or moves it to the current deadline.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, Outcome, StreamError, StreamOffset,
-    TailEvent, UnixMillis, Visibility,
+    BarrierIndex, Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, Outcome, StreamError,
+    StreamOffset, TailEvent, UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
 use crate::keys;
 use crate::rows::StreamRow;
+use crate::suffixed_option::Suffixed;
 use crate::transition::Transition;
 
 /// A soft-deleted stream keeps its bytes this long after the deletion or the last read of a copy in progress.
@@ -28,43 +29,28 @@ pub(crate) struct Origin {
     pub is_created_closed: bool,
     /// Whether a second request has joined the copy. Its pin can be in flight after completion.
     pub is_joined: bool,
-    /// How the publishing request named `fork_offset`, if it counted messages. Stored by [`StoredOrigin`].
+    /// How the publishing request named `fork_offset`, if it counted messages. Stored as a suffix.
     #[serde(skip)]
     pub message_position: Option<MessagePosition>,
 }
 
-/// The encoding of [`Extension::origin`]. Earlier rows have an `Option`, which is encoded like the first two variants.
-#[derive(Serialize, Deserialize)]
-enum StoredOrigin<T> {
-    Absent,
-    WithoutPosition(T),
-    WithPosition(T, MessagePosition),
-}
+impl Suffixed for Origin {
+    type Suffix = MessagePosition;
 
-fn serialize_origin<S: Serializer>(origin: &Option<Origin>, serializer: S) -> Result<S::Ok, S::Error> {
-    let stored_origin =
-        origin.as_ref().map_or(StoredOrigin::Absent, |origin| match origin.message_position {
-            None => StoredOrigin::WithoutPosition(origin),
-            Some(position) => StoredOrigin::WithPosition(origin, position),
-        });
-    stored_origin.serialize(serializer)
-}
+    fn get_suffix(&self) -> Option<MessagePosition> {
+        self.message_position
+    }
 
-fn deserialize_origin<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Origin>, D::Error> {
-    Ok(match StoredOrigin::deserialize(deserializer)? {
-        StoredOrigin::Absent => None,
-        StoredOrigin::WithoutPosition(origin) => Some(origin),
-        StoredOrigin::WithPosition(origin, position) => {
-            Some(Origin { message_position: Some(position), ..origin })
-        }
-    })
+    fn set_suffix(&mut self, position: MessagePosition) {
+        self.message_position = Some(position);
+    }
 }
 
 /// Boxed in the stream row, so that other streams pay one pointer and one branch for it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Extension {
     pub visibility: Visibility,
-    #[serde(serialize_with = "serialize_origin", deserialize_with = "deserialize_origin")]
+    #[serde(with = "crate::suffixed_option")]
     pub origin: Option<Origin>,
     pub lineage: Lineage,
     /// Number of pin rows. Invariant: positive while the stream is soft-deleted.
@@ -73,6 +59,21 @@ pub(crate) struct Extension {
     pub writer_timeout_seconds: Option<u32>,
     /// The time in the key of the stream's timer index row. At most the timer's deadline.
     pub indexed_timer: Option<UnixMillis>,
+    /// Stored as a suffix.
+    #[serde(skip)]
+    pub barrier_index: BarrierIndex,
+}
+
+impl Suffixed for Box<Extension> {
+    type Suffix = BarrierIndex;
+
+    fn get_suffix(&self) -> Option<BarrierIndex> {
+        Some(self.barrier_index).filter(|index| index.0 > 0)
+    }
+
+    fn set_suffix(&mut self, index: BarrierIndex) {
+        self.barrier_index = index;
+    }
 }
 
 impl Extension {

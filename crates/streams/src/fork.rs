@@ -42,7 +42,7 @@ fn describe_progress(stream: &StreamRow) -> Result<Outcome, StreamError> {
             fork_id: stream.stream_id,
             remaining: stream.tail_offset..origin.fork_offset,
         })),
-        Visibility::Visible => Ok(Outcome::Exists(stream.get_info())),
+        Visibility::Visible => Ok(stream.build_confirmation()),
         Visibility::SoftDeleted => Err(StreamError::HeldByForks),
     }
 }

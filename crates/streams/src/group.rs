@@ -153,8 +153,10 @@ impl Group {
             Some(_) => return None,
             None => stream.find_inline_producer(tuple.id.as_bytes()).map(|index| &stream.producers[index]),
         };
+        let barrier_index = command.condition.and_then(IncarnationCondition::get_barrier_index);
         match producer {
             _ if stream.lifecycle.close_reason.is_some() => None,
+            _ if barrier_index.is_some_and(|index| index != stream.get_barrier_index()) => None,
             Some(producer) if producer.epoch > tuple.epoch => None,
             Some(producer) if producer.epoch == tuple.epoch => Some(producer.get_next_sequence()),
             _ => Some(0),
@@ -367,8 +369,9 @@ impl Group {
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
         self.apply_once(cache, index, time, session.as_ref().zip(slots.sessions), |group, cache| {
             group.enforce_condition(cache, &slots, name, time, condition).unwrap_or_else(|| {
+                let barrier_index = condition.and_then(IncarnationCondition::get_barrier_index);
                 group.change_stream(cache, &slots, name, time, |change, row, producer| {
-                    change.apply_append(row, producer, append)
+                    change.apply_append(row, producer, append, barrier_index)
                 })
             })
         });
@@ -446,12 +449,13 @@ impl Group {
         cache: &mut RowCache,
         slots: &CommandSlots,
         time: GroupTime,
-        StreamCommand { name, operation, .. }: &StreamCommand,
+        StreamCommand { name, operation, condition, .. }: &StreamCommand,
     ) -> Applied<WriteResult> {
+        let barrier_index = condition.and_then(IncarnationCondition::get_barrier_index);
         match operation {
             Operation::Append(append) => {
                 self.change_stream(cache, slots, name, time, |change, row, producer| {
-                    change.apply_append(row, producer, append)
+                    change.apply_append(row, producer, append, barrier_index)
                 })
             }
             Operation::Create(create) => self.change_stream(cache, slots, name, time, |change, row, _| {
@@ -468,12 +472,20 @@ impl Group {
             }),
             Operation::Conditional(precondition, mutation) => {
                 self.change_stream(cache, slots, name, time, |change, row, producer| {
-                    change.apply_conditional_operation(row, producer, precondition, mutation)
+                    change.apply_conditional_operation(row, producer, precondition, mutation, barrier_index)
                 })
             }
             Operation::FenceProducer(fence) => {
                 self.change_stream(cache, slots, name, time, |change, row, producer| {
                     change.fence_producer(row, producer, fence).into()
+                })
+            }
+            Operation::Barrier(index) => self.change_stream(cache, slots, name, time, |change, row, _| {
+                change.apply_barrier(row, *index).into()
+            }),
+            Operation::ProducerKeepAlive(identity) => {
+                self.change_stream(cache, slots, name, time, |change, row, producer| {
+                    change.apply_producer_keep_alive(row, producer.as_deref(), identity, barrier_index).into()
                 })
             }
             Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),
@@ -554,8 +566,8 @@ impl Group {
     fn find_command_slots(&self, cache: &mut RowCache, command: &StreamCommand) -> CommandSlots {
         let mut slots =
             self.find_slots(cache, &command.name, command.operation.get_producer(), command.session.as_ref());
-        if let Operation::FenceProducer(fence) = &command.operation {
-            slots.producer = self.find_producer_slot(cache, slots.stream, &fence.id);
+        if let Some((producer_id, _)) = command.operation.get_producer_epoch() {
+            slots.producer = self.find_producer_slot(cache, slots.stream, producer_id);
         }
         slots
     }

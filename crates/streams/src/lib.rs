@@ -11,6 +11,7 @@
 
 mod append;
 mod arena;
+mod barrier;
 mod buffer;
 mod cache;
 mod changes;
@@ -38,6 +39,7 @@ mod restore;
 mod rows;
 mod segment_index;
 mod sessions;
+mod suffixed_option;
 mod time;
 mod transition;
 

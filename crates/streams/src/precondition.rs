@@ -1,6 +1,8 @@
 //! Conditional operations. The check and the change are one log entry, so nothing comes between them.
 
-use tailwater_types::{Mutation, Outcome, Precondition, ProducerTuple, StreamError, StreamVersion};
+use tailwater_types::{
+    BarrierIndex, Mutation, Outcome, Precondition, ProducerTuple, StreamError, StreamVersion,
+};
 
 use crate::command::WriteResult;
 use crate::rows::{Producer, StreamRow};
@@ -14,6 +16,7 @@ impl Transition<'_> {
         spilled_producer: Option<&mut Option<Producer>>,
         precondition: &Precondition,
         mutation: &Mutation,
+        barrier_index: Option<BarrierIndex>,
     ) -> WriteResult {
         self.remove_if_expired(row, None);
         let is_allowed = match row.as_ref().filter(|stream| stream.check_visibility().is_ok()) {
@@ -21,7 +24,10 @@ impl Transition<'_> {
             None => !matches!(mutation, Mutation::Create(_)) || precondition.accepts_version(None),
             Some(stream) => {
                 // A stored append has changed the version itself, and its retry gets the original offset.
-                let is_retry = |tuple| is_past_tuple(stream, spilled_producer.as_deref(), tuple);
+                let is_retry = |tuple: &ProducerTuple| {
+                    let producer = stream.find_producer(spilled_producer.as_deref(), &tuple.id);
+                    producer.is_some_and(|producer| producer.has_passed_tuple(tuple))
+                };
                 precondition.accepts_version(Some(get_version(stream)))
                     || matches!(mutation, Mutation::Append(append) if append.producer.as_ref().is_some_and(is_retry))
             }
@@ -31,7 +37,7 @@ impl Transition<'_> {
         }
         match mutation {
             Mutation::Create(create) => self.apply_create(row, create).into(),
-            Mutation::Append(append) => self.apply_append(row, spilled_producer, append),
+            Mutation::Append(append) => self.apply_append(row, spilled_producer, append, barrier_index),
             Mutation::Delete => self.apply_delete(row).into(),
         }
     }
@@ -40,17 +46,4 @@ impl Transition<'_> {
 fn get_version(stream: &StreamRow) -> StreamVersion {
     let is_closed = stream.lifecycle.close_reason.is_some();
     StreamVersion { stream_id: stream.stream_id, tail_offset: stream.tail_offset, is_closed }
-}
-
-/// Returns whether `tuple` is stored or fenced, so that its append changes nothing.
-fn is_past_tuple(
-    stream: &StreamRow,
-    spilled_producer: Option<&Option<Producer>>,
-    tuple: &ProducerTuple,
-) -> bool {
-    let producer = match spilled_producer {
-        Some(row) => row.as_ref(),
-        None => stream.find_inline_producer(tuple.id.as_bytes()).map(|index| &stream.producers[index]),
-    };
-    producer.is_some_and(|producer| producer.has_passed_tuple(tuple))
 }

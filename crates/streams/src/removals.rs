@@ -102,7 +102,8 @@ impl GroupHeader {
             Some(_) => NameState::OCCUPIED_TOKEN,
             None => StreamId(row.map_or(last_used_id, |stream| stream.stream_id.0 - 1)),
         };
-        NameState { stream_id, creation_token, open_segment: self.open_segment }
+        let barrier_index = stream_id.and(row).map(StreamRow::get_barrier_index);
+        NameState { stream_id, creation_token, open_segment: self.open_segment, barrier_index }
     }
 
     /// Fails unless a write with `condition` may be applied to `row`, the row of `name`.
@@ -116,9 +117,10 @@ impl GroupHeader {
         let visible_id =
             row.filter(|stream| stream.check_visibility().is_ok()).map(|stream| stream.stream_id);
         match (condition, visible_id) {
-            (IncarnationCondition::Equals(expected_id), Some(stream_id)) if stream_id != expected_id => {
-                Err(StreamError::IncarnationMismatch)
-            }
+            (
+                IncarnationCondition::Equals(expected_id) | IncarnationCondition::AtBarrier(expected_id, _),
+                Some(stream_id),
+            ) if stream_id != expected_id => Err(StreamError::IncarnationMismatch),
             (IncarnationCondition::NotRemovedAfter(index), Some(stream_id))
                 if self.may_have_removal(|history| history.has_removal_after(name, index)) =>
             {

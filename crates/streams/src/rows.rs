@@ -133,6 +133,7 @@ pub(crate) struct StreamRow {
     /// Also set by the last sequence page of an ended epoch.
     pub has_extent_pages: bool,
     pub producers: SmallVec<[Producer; 1]>,
+    #[serde(with = "crate::suffixed_option")]
     pub extension: Option<Box<Extension>>,
     /// The newest run buffer. Local to the replica.
     #[serde(skip)]
@@ -195,6 +196,18 @@ impl StreamRow {
 
     pub fn find_inline_producer(&self, producer_id: &[u8]) -> Option<usize> {
         self.producers.iter().position(|producer| *producer.id == *producer_id)
+    }
+
+    /// `spilled_producer` is the row of `producer_id`, if that producer cannot be in this row.
+    pub fn find_producer<'a>(
+        &'a self,
+        spilled_producer: Option<&'a Option<Producer>>,
+        producer_id: &str,
+    ) -> Option<&'a Producer> {
+        match spilled_producer {
+            Some(row) => row.as_ref(),
+            None => self.find_inline_producer(producer_id.as_bytes()).map(|index| &self.producers[index]),
+        }
     }
 
     /// Returns whether the state of `producer_id`, if any, is in a row of its own.

@@ -25,9 +25,10 @@ pub(crate) fn get_bucket_index(session_id: u64) -> u8 {
 /// Returns the size of the parts of `outcome` that have a variable length. Equal on every replica.
 fn count_outcome_bytes(outcome: &Outcome) -> usize {
     match outcome {
-        Outcome::Created(info) | Outcome::Exists(info) | Outcome::Trimmed(info) => {
-            info.content_type.len() + size_of_val(info.lineage.get_ancestors())
-        }
+        Outcome::Created(info)
+        | Outcome::Exists(info)
+        | Outcome::ExistsAfterBarrier(info, _)
+        | Outcome::Trimmed(info) => info.content_type.len() + size_of_val(info.lineage.get_ancestors()),
         Outcome::Fork(ForkOutcome::Removed(release)) => {
             release.source.name.as_str().len() + release.fork.name.as_str().len()
         }

@@ -241,5 +241,5 @@ fn confirm_configuration(stream: &StreamRow, create: &Create) -> Result<Outcome,
         && stream.get_writer_timeout() == create.writer_timeout_seconds
         && stream.get_origin().is_none()
         && stream.lifecycle.close_reason.is_some() == create.close.is_some();
-    if is_equal { Ok(Outcome::Exists(stream.get_info())) } else { Err(StreamError::ConfigurationMismatch) }
+    if is_equal { Ok(stream.build_confirmation()) } else { Err(StreamError::ConfigurationMismatch) }
 }

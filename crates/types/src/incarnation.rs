@@ -17,7 +17,22 @@ pub enum IncarnationCondition {
     /// `Stream-Creation-Token`: no stream with this name and a higher ID was removed. So at most one attempt
     /// creates a stream. Fails with [`crate::StreamError::StaleCreationToken`].
     CreationToken(StreamId),
+    /// `Stream-Incarnation` with `Stream-Barrier-Index`: like [`Self::Equals`], and an append that is not yet
+    /// stored fails with [`crate::StreamError::StaleBarrierIndex`] after a later [`crate::Operation::Barrier`].
+    AtBarrier(StreamId, BarrierIndex),
 }
+
+impl IncarnationCondition {
+    /// Returns the index of [`Self::AtBarrier`].
+    #[inline]
+    pub fn get_barrier_index(self) -> Option<BarrierIndex> {
+        if let Self::AtBarrier(_, index) = self { Some(index) } else { None }
+    }
+}
+
+/// The number of barriers that an incarnation has had. See `journal/append-barrier.md`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BarrierIndex(pub u64);
 
 /// The values from which a client builds its [`IncarnationCondition`]s for one name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +44,8 @@ pub struct NameState {
     pub creation_token: StreamId,
     /// The group's open segment. Each later removal has its tombstone in this segment or a later one.
     pub open_segment: SegmentId,
+    /// Present if `stream_id` is.
+    pub barrier_index: Option<BarrierIndex>,
 }
 
 impl NameState {

@@ -5,8 +5,8 @@ use bytestring::ByteString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, Mutation, OffsetToken,
-    Precondition, ShortString, StreamName, UnixMillis,
+    BarrierIndex, CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, Mutation,
+    OffsetToken, Precondition, ShortString, StreamName, UnixMillis,
 };
 
 /// An idempotent producer's identity for one append.
@@ -70,6 +70,15 @@ pub struct ProducerFence {
     pub epoch: u64,
 }
 
+/// A producer that restarts its stream's timers without an append.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerIdentity {
+    /// `Producer-Id`.
+    pub id: ShortString,
+    /// `Producer-Epoch`.
+    pub epoch: u64,
+}
+
 /// A change to one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -89,6 +98,12 @@ pub enum Operation {
     Conditional(Box<Precondition>, Box<Mutation>),
     /// See [`ProducerFence`].
     FenceProducer(ProducerFence),
+    /// Raises the stream's barrier index to this value, which may exceed it by one at most. A repetition
+    /// therefore changes nothing. See [`IncarnationCondition::AtBarrier`].
+    Barrier(BarrierIndex),
+    /// A keep-alive that fails if the producer is fenced. Its acknowledgement has the producer's position if
+    /// the epoch has an append.
+    ProducerKeepAlive(ProducerIdentity),
 }
 
 impl Operation {
@@ -107,7 +122,12 @@ impl Operation {
                 Mutation::Create(Create { data, .. }) | Mutation::Append(Append { data, .. }) => data.len(),
                 Mutation::Delete => 0,
             },
-            Self::Delete | Self::Trim(_) | Self::CheckTimer | Self::FenceProducer(_) => 0,
+            Self::Delete
+            | Self::Trim(_)
+            | Self::CheckTimer
+            | Self::FenceProducer(_)
+            | Self::Barrier(_)
+            | Self::ProducerKeepAlive(_) => 0,
         }
     }
 
@@ -144,7 +164,8 @@ impl Operation {
                 _ => 0,
             },
             Self::FenceProducer(fence) => fence.id.len(),
-            Self::Delete | Self::Trim(_) | Self::CheckTimer => 0,
+            Self::ProducerKeepAlive(identity) => identity.id.len(),
+            Self::Delete | Self::Trim(_) | Self::CheckTimer | Self::Barrier(_) => 0,
         };
         name.as_str().len() + metadata_bytes + self.get_byte_count()
     }
@@ -164,6 +185,16 @@ impl Operation {
             Self::Fork(step) if matches!(**step, ForkStep::Begin(_)) => true,
             Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
             _ => self.get_byte_count() > 0,
+        }
+    }
+
+    /// Returns the producer ID and epoch of an operation that has them without a sequence number.
+    #[inline]
+    pub fn get_producer_epoch(&self) -> Option<(&str, u64)> {
+        match self {
+            Self::FenceProducer(ProducerFence { id, epoch })
+            | Self::ProducerKeepAlive(ProducerIdentity { id, epoch }) => Some((id, *epoch)),
+            _ => None,
         }
     }
 

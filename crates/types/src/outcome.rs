@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, ForkOutcome, OffsetToken, StreamId, StreamInfo};
+use crate::{BarrierIndex, CloseReason, ForkOutcome, OffsetToken, StreamId, StreamInfo};
 
 /// A producer's state after an accepted or duplicate append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,11 @@ pub enum Outcome {
     Fork(ForkOutcome),
     /// The stream's timer, if any, was enforced or moved.
     TimerChecked,
+    /// Like [`Self::Exists`], for a stream whose barrier index is not zero. Stored sessions contain
+    /// outcomes, so [`StreamInfo`] cannot gain a field.
+    ExistsAfterBarrier(StreamInfo, BarrierIndex),
+    /// The stream's tail and barrier index after a [`crate::Operation::Barrier`].
+    BarrierApplied(Acknowledgement, BarrierIndex),
 }
 
 /// Why an operation or a read was refused, decided on up-to-date state.
@@ -103,4 +108,8 @@ pub enum StreamError {
     PossiblyRecreated(StreamId),
     /// [`crate::IncarnationCondition::CreationToken`] may not hold.
     StaleCreationToken,
+    /// A barrier has excluded this attempt of the append. The value is the current index.
+    StaleBarrierIndex(BarrierIndex),
+    /// The append's barrier index is above the current one, which is the value, or the barrier would skip an index.
+    BarrierIndexTooHigh(BarrierIndex),
 }

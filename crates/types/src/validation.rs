@@ -81,8 +81,8 @@ fn is_request_valid(request: &Request) -> bool {
 fn is_operation_valid(operation: &Operation) -> bool {
     let is_producer_valid =
         |id: &str, number: u64| id.len() <= MAX_HEADER_VALUE_BYTES && number <= MAX_PRODUCER_NUMBER;
-    if let Operation::FenceProducer(fence) = operation {
-        return is_producer_valid(&fence.id, fence.epoch);
+    if let Some((id, epoch)) = operation.get_producer_epoch() {
+        return is_producer_valid(id, epoch);
     }
     let is_tuple_valid =
         |tuple: &ProducerTuple| is_producer_valid(&tuple.id, tuple.epoch.max(tuple.sequence));

@@ -9,29 +9,29 @@ use crate::support::{
 
 type Headers<'a> = &'a [(&'a str, &'a str)];
 
-const CLOSED: (&str, &str) = ("stream-closed", "true");
-const INCARNATION: &str = "stream-incarnation";
+pub const CLOSED: (&str, &str) = ("stream-closed", "true");
+pub const INCARNATION: &str = "stream-incarnation";
 const CREATION_TOKEN: &str = "stream-creation-token";
 
 /// Returns the value of `header` in the lookup of the stream at `url`.
-fn look_up_header(url: &str, header: &str) -> Option<String> {
+pub fn look_up_header(url: &str, header: &str) -> Option<String> {
     let response = send_with_retries("HEAD", &format!("{url}?incarnation=true"), &[], b"");
     assert_eq!(response.status, 204);
     response.get_header(header).map(str::to_owned)
 }
 
 /// Returns the new incarnation.
-fn create_stream(url: &str, headers: Headers<'_>, body: &[u8]) -> String {
+pub fn create_stream(url: &str, headers: Headers<'_>, body: &[u8]) -> String {
     let response = send_with_retries("PUT", url, headers, body);
     assert_eq!(response.status, 201, "{}", response.get_text());
     response.get_header(INCARNATION).unwrap().to_owned()
 }
 
-fn delete_stream(url: &str) {
+pub fn delete_stream(url: &str) {
     assert_eq!(send_with_retries("DELETE", url, &[], b"").status, 204);
 }
 
-fn send_tuple(
+pub fn send_tuple(
     url: &str,
     [id, epoch, sequence]: [&str; 3],
     headers: Headers<'_>,

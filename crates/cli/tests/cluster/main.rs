@@ -3,6 +3,7 @@
 mod access;
 mod bad_requests;
 mod bad_startup;
+mod barriers;
 mod batches;
 mod catch_up;
 mod commands;

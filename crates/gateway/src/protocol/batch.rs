@@ -33,6 +33,7 @@ struct ItemLine<'a> {
     producer_epoch: Option<&'a RawValue>,
     producer_seq: Option<&'a RawValue>,
     stream_incarnation: Option<&'a RawValue>,
+    stream_barrier_index: Option<&'a RawValue>,
     stream_seq: Option<Text<'a>>,
     stream_closed: Option<&'a RawValue>,
     stream_keep_alive: Option<&'a RawValue>,
@@ -88,6 +89,7 @@ impl ItemLine<'_> {
             ("producer-epoch", get_scalar(self.producer_epoch)),
             ("producer-seq", get_scalar(self.producer_seq)),
             ("stream-incarnation", get_scalar(self.stream_incarnation)),
+            ("stream-barrier-index", get_scalar(self.stream_barrier_index)),
             ("stream-seq", get_text(&self.stream_seq)),
             ("stream-closed", get_scalar(self.stream_closed)),
             ("stream-keep-alive", get_scalar(self.stream_keep_alive)),
@@ -131,7 +133,7 @@ impl HeaderSink for ResultSink<'_> {
     fn add_bytes(&mut self, header: Header, value: &[u8]) {
         use Header::*;
         if let NextOffset | Closed | CloseReason | ProducerEpoch | ProducerSequence | ExpectedSequence
-        | ReceivedSequence | RetryAfter | RetryAfterMillis = header
+        | ReceivedSequence | BarrierIndex | RetryAfter | RetryAfterMillis = header
         {
             self.0.extend_from_slice(b",\"");
             self.0.extend_from_slice(Header::NAMES[header as usize].as_bytes());

@@ -3,7 +3,8 @@
 use tailwater_router::{ForkRequest, MAX_LISTING_COUNT};
 use tailwater_types::limits::MAX_NAME_BYTES;
 use tailwater_types::{
-    ByteString, Create, CreationToken, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId, StreamName,
+    BarrierIndex, ByteString, Create, CreationToken, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId,
+    StreamName,
 };
 
 use super::problem::{ErrorCode, Problem};
@@ -23,6 +24,7 @@ pub enum ExtendedRequest {
     Trim { name: StreamName, stream_id: Option<StreamId>, end: ReadStart },
     Purge { name: StreamName, stream_id: Option<StreamId> },
     Fence { name: StreamName, stream_id: Option<StreamId>, fence: ProducerFence },
+    Barrier { name: StreamName, stream_id: StreamId, index: BarrierIndex },
     DescribeName(StreamName),
     Inspect(StreamName),
     List { prefix: ByteString, after: Option<StreamName>, limit: usize, includes_deleted: bool },

@@ -49,6 +49,7 @@ define_error_codes! {
     OffsetBeyondTail = 400 "offset_beyond_tail",
     OffsetInsideMessage = 400 "offset_inside_message",
     EpochMustStartAtZero = 400 "epoch_must_start_at_zero",
+    BarrierIndexTooHigh = 400 "barrier_index_too_high",
     TokenMissing = 401 "token_missing",
     TokenInvalid = 401 "token_invalid",
     TokenExpired = 401 "token_expired",
@@ -65,6 +66,7 @@ define_error_codes! {
     StreamClosed = 409 "stream_closed",
     StreamSequenceRegression = 409 "stream_seq_regression",
     SequenceGap = 409 "producer_seq_gap",
+    StaleBarrierIndex = 409 "stale_barrier_index",
     HeldByForks = 409 "held_by_forks",
     SoftDeleted = 410 "stream_soft_deleted",
     StreamRecreated = 410 "stream_recreated",
@@ -249,6 +251,20 @@ impl From<StreamError> for Problem {
                 Code::StaleCreationToken,
                 "a stream with this name may have been removed since Stream-Creation-Token was issued",
             ),
+            StreamError::StaleBarrierIndex(index) => Self::new(
+                Code::StaleBarrierIndex,
+                format!("Stream-Barrier-Index is below the current {}", index.0),
+            )
+            .update_head(|head| head.barrier_index = Some(index)),
+            StreamError::BarrierIndexTooHigh(index) => {
+                let detail = format!(
+                    "Stream-Barrier-Index must be at most {}, and Stream-Barrier at most {}",
+                    index.0,
+                    index.0.saturating_add(1)
+                );
+                Self::new(Code::BarrierIndexTooHigh, detail)
+                    .update_head(|head| head.barrier_index = Some(index))
+            }
             StreamError::SessionExpired | StreamError::PossiblyRecreated(_) => RouteError::Unknown.into(),
         }
     }

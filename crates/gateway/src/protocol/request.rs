@@ -8,7 +8,7 @@ use tailwater_access::{Action, Denial};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{
     Append, ByteString, ClusterId, Create, CreationToken, IncarnationCondition, MediaType, OffsetToken,
-    Precondition, ReadStart, StreamName,
+    Precondition, ProducerIdentity, ReadStart, StreamName,
 };
 use tokio::time::Instant;
 
@@ -76,6 +76,8 @@ pub struct AppendHead {
     pub name: StreamName,
     pub append: Append,
     pub conditions: WriteConditions,
+    /// The producer that a keep-alive names.
+    pub idle_producer: Option<Box<ProducerIdentity>>,
     pub trace: Option<std::rc::Rc<crate::service::timing::TraceOptions>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
@@ -131,7 +133,16 @@ impl StreamRequest {
     pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         let conditions = &head.headers.conditions;
         let parse_precondition = || conditions.parse_precondition(head.cluster_id);
+        if matches!(head.method, "PUT" | "DELETE") {
+            head.headers.reject_barrier_headers()?;
+        }
         match head.method {
+            "POST" if head.headers.is_barrier() => {
+                conditions.require_absence()?;
+                let (name, (stream_id, index)) =
+                    (parse_name(head.encoded_name)?, head.headers.parse_barrier()?);
+                Ok(Self::Extended(Box::new(ExtendedRequest::Barrier { name, stream_id, index })))
+            }
             "POST" if head.headers.is_fence() => {
                 conditions.require_absence()?;
                 Ok(Self::Extended(Box::new(ExtendedRequest::Fence {
@@ -172,7 +183,12 @@ impl StreamRequest {
     pub fn uses_body(&self) -> bool {
         match self {
             Self::Extended(request) => {
-                matches!(**request, ExtendedRequest::Fork { .. } | ExtendedRequest::Fence { .. })
+                matches!(
+                    **request,
+                    ExtendedRequest::Fork { .. }
+                        | ExtendedRequest::Fence { .. }
+                        | ExtendedRequest::Barrier { .. }
+                )
             }
             _ => matches!(self, Self::Create { .. } | Self::Append(_)),
         }
@@ -188,10 +204,11 @@ impl AppendHead {
             Ok(content_type) => (content_type.map(MediaType::parse), None),
             Err(problem) => (None, Some(problem)),
         };
+        let idle_producer = headers.parse_idle_producer()?;
         let append = Append {
             media_type,
             data: Bytes::new(),
-            producer: headers.parse_producer()?,
+            producer: if idle_producer.is_some() { None } else { headers.parse_producer()? },
             stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
             close: headers.parse_close()?,
         };
@@ -199,9 +216,10 @@ impl AppendHead {
             name: parse_name()?,
             append,
             conditions: WriteConditions {
-                incarnation: headers.parse_incarnation()?.map(IncarnationCondition::Equals),
+                incarnation: headers.parse_append_condition()?,
                 precondition: None,
             },
+            idle_producer,
             trace: None,
             allows_body: true,
             is_keep_alive: headers.is_keep_alive(),
@@ -215,7 +233,7 @@ impl AppendHead {
         let Self { name, mut append, allows_body, is_body_converted, content_type_problem, .. } = self;
         let has_body = !body.is_empty() || is_body_converted;
         if self.is_keep_alive && (has_body || !append.is_keep_alive()) {
-            let requirement = "cannot be combined with a body, Producer-Id, Stream-Seq or Stream-Closed";
+            let requirement = "cannot be combined with a body, Producer-Seq, Stream-Seq or Stream-Closed";
             return Err(reject_header("Stream-Keep-Alive", requirement));
         }
         if !has_body {

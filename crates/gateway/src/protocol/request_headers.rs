@@ -3,7 +3,8 @@
 use chrono::DateTime;
 use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER};
 use tailwater_types::{
-    CloseReason, CreationToken, Expiry, ProducerFence, ProducerTuple, SegmentId, StreamId, UnixMillis,
+    BarrierIndex, CloseReason, CreationToken, Expiry, IncarnationCondition, ProducerFence, ProducerIdentity,
+    ProducerTuple, SegmentId, StreamId, UnixMillis,
 };
 
 use super::entity_tag::ConditionalHeaders;
@@ -37,6 +38,8 @@ pub struct RequestHeaders<'a> {
     producer_sequence: Option<&'a [u8]>,
     producer_fence: Option<&'a [u8]>,
     incarnation: Option<&'a [u8]>,
+    barrier: Option<&'a [u8]>,
+    barrier_index: Option<&'a [u8]>,
     source_incarnation: Option<&'a [u8]>,
     creation_token: Option<&'a [u8]>,
 }
@@ -51,6 +54,8 @@ impl<'a> RequestHeaders<'a> {
             "producer-seq" => (&mut self.producer_sequence, false),
             "producer-fence" => (&mut self.producer_fence, false),
             "stream-incarnation" => (&mut self.incarnation, false),
+            "stream-barrier" => (&mut self.barrier, false),
+            "stream-barrier-index" => (&mut self.barrier_index, false),
             "stream-source-incarnation" => (&mut self.source_incarnation, false),
             "stream-creation-token" => (&mut self.creation_token, false),
             "stream-seq" => (&mut self.stream_sequence, false),
@@ -145,6 +150,49 @@ impl<'a> RequestHeaders<'a> {
         parse_stream_id("Stream-Incarnation", self.incarnation)
     }
 
+    /// Returns the condition of an append, a closure or a keep-alive.
+    pub fn parse_append_condition(&self) -> Result<Option<IncarnationCondition>, Problem> {
+        match (self.parse_incarnation()?, parse_barrier_index("Stream-Barrier-Index", self.barrier_index)?) {
+            (stream_id, None) => Ok(stream_id.map(IncarnationCondition::Equals)),
+            (Some(stream_id), Some(index)) => Ok(Some(IncarnationCondition::AtBarrier(stream_id, index))),
+            (None, Some(_)) => Err(reject_header("Stream-Barrier-Index", "requires Stream-Incarnation")),
+        }
+    }
+
+    pub fn is_barrier(&self) -> bool {
+        self.barrier.is_some()
+    }
+
+    pub fn parse_barrier(&self) -> Result<(StreamId, BarrierIndex), Problem> {
+        let other_header = self.find_append_header().or(self.producer_fence).or(self.barrier_index);
+        match (self.parse_incarnation()?, parse_barrier_index("Stream-Barrier", self.barrier)?, other_header)
+        {
+            (Some(stream_id), Some(index), None) => Ok((stream_id, index)),
+            _ => Err(reject_header(
+                "Stream-Barrier",
+                "requires Stream-Incarnation, and cannot be combined with Stream-Barrier-Index, Producer-Fence, \
+                 Producer-Seq, Stream-Seq, Stream-Closed or Stream-Keep-Alive",
+            )),
+        }
+    }
+
+    /// Refuses `Stream-Barrier` and `Stream-Barrier-Index` on a write that would ignore them.
+    pub fn reject_barrier_headers(&self) -> Result<(), Problem> {
+        match (self.barrier, self.barrier_index) {
+            (None, None) => Ok(()),
+            (Some(_), _) => Err(reject_header("Stream-Barrier", "is supported only on a POST to a stream")),
+            (None, Some(_)) => Err(reject_header(
+                "Stream-Barrier-Index",
+                "is supported only on an append, a closure, a keep-alive or a batch item",
+            )),
+        }
+    }
+
+    /// Returns the value of a header that only an append, a closure or a keep-alive uses.
+    fn find_append_header(&self) -> Option<&'a [u8]> {
+        self.producer_sequence.or(self.stream_sequence).or(self.closed).or(self.keep_alive)
+    }
+
     /// Refuses `Stream-Incarnation` on a request that would ignore it.
     pub fn reject_incarnation(&self, requirement: &str) -> Result<(), Problem> {
         self.incarnation.map_or(Ok(()), |_| Err(reject_header("Stream-Incarnation", requirement)))
@@ -173,9 +221,8 @@ impl<'a> RequestHeaders<'a> {
     }
 
     pub fn parse_fence(&self) -> Result<ProducerFence, Problem> {
-        let append_header =
-            self.producer_sequence.or(self.stream_sequence).or(self.closed).or(self.keep_alive);
-        match (self.producer_id, self.producer_epoch, append_header) {
+        self.reject_barrier_headers()?;
+        match (self.producer_id, self.producer_epoch, self.find_append_header()) {
             (Some(id), Some(epoch), None) => Ok(ProducerFence {
                 epoch: parse_number("Producer-Epoch", epoch, MAX_PRODUCER_NUMBER)?,
                 id: parse_text("Producer-Id", id)?.into(),
@@ -185,6 +232,17 @@ impl<'a> RequestHeaders<'a> {
                 "requires Producer-Id and Producer-Epoch, and cannot be combined with Producer-Seq, \
                  Stream-Seq, Stream-Closed or Stream-Keep-Alive",
             )),
+        }
+    }
+
+    /// Returns the producer of a keep-alive that has one without `Producer-Seq`.
+    pub fn parse_idle_producer(&self) -> Result<Option<Box<ProducerIdentity>>, Problem> {
+        match (self.producer_id, self.producer_epoch, self.producer_sequence) {
+            (Some(id), Some(epoch), None) if self.is_keep_alive() => Ok(Some(Box::new(ProducerIdentity {
+                epoch: parse_number("Producer-Epoch", epoch, MAX_PRODUCER_NUMBER)?,
+                id: parse_text("Producer-Id", id)?.into(),
+            }))),
+            _ => Ok(None),
         }
     }
 
@@ -240,6 +298,10 @@ pub fn parse_canonical_number(name: &str, value: &[u8], maximum: u64) -> Result<
 
 fn parse_stream_id(name: &str, value: Option<&[u8]>) -> Result<Option<StreamId>, Problem> {
     value.map(|value| parse_number(name, value, MAX_TOKEN_NUMBER).map(StreamId)).transpose()
+}
+
+fn parse_barrier_index(name: &str, value: Option<&[u8]>) -> Result<Option<BarrierIndex>, Problem> {
+    value.map(|value| parse_number(name, value, MAX_PRODUCER_NUMBER).map(BarrierIndex)).transpose()
 }
 
 fn parse_number(name: &str, value: &[u8], maximum: u64) -> Result<u64, Problem> {

@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
 use tailwater_types::{
-    ByteString, CloseReason, ClusterId, Expiry, NameState, OffsetToken, StreamId, StreamInfo, StreamOffset,
+    BarrierIndex, ByteString, CloseReason, ClusterId, Expiry, NameState, OffsetToken, StreamId, StreamInfo,
+    StreamOffset,
 };
 
 use super::problem::ErrorCode;
@@ -33,6 +34,7 @@ define_headers! {
     AllowMethods = "access-control-allow-methods",
     AllowOrigin = "access-control-allow-origin",
     Authenticate = "www-authenticate",
+    BarrierIndex = "stream-barrier-index",
     CacheControl = "cache-control",
     CloseReason = "stream-close-reason",
     Closed = "stream-closed",
@@ -86,7 +88,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
-         If-Match, traceparent, tracestate, baggage, *",
+         Stream-Barrier, Stream-Barrier-Index, If-Match, traceparent, tracestate, baggage, *",
     ),
 ];
 
@@ -128,6 +130,7 @@ pub struct ResponseHead {
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
     pub stream_id: Option<StreamId>,
+    pub barrier_index: Option<BarrierIndex>,
     pub name_state: Option<Box<NameState>>,
     /// Lets a client tell whether other endpoints belong to its cluster.
     pub cluster_id: Option<ClusterId>,
@@ -241,6 +244,7 @@ impl ResponseHead {
         write_token(sink, Header::NextOffset, self.next_offset);
         write_token(sink, Header::StartOffset, self.start_offset);
         write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
+        write_number(sink, Header::BarrierIndex, self.barrier_index.map(|index| index.0));
         if let Some(state) = &self.name_state {
             sink.add_bytes(
                 Header::CreationToken,

@@ -98,7 +98,8 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
         }
         // The forks that it deletes can have any name.
         ExtendedRequest::Purge { name: _, stream_id: _ } => grant.authorize_prefix("", Action::Delete),
-        ExtendedRequest::Fence { name, stream_id: _, fence: _ } => {
+        ExtendedRequest::Fence { name, stream_id: _, fence: _ }
+        | ExtendedRequest::Barrier { name, stream_id: _, index: _ } => {
             grant.authorize_action(name.as_str(), Action::Write)
         }
         // Every write needs the incarnation, and so does a fork of this stream.

@@ -25,8 +25,8 @@ pub(super) fn find_renewed_stream(route: &Route) -> Option<(&StreamName, bool)> 
         StreamRequest::Extended(request) => match &**request {
             ExtendedRequest::Fork { request, .. } => Some((&request.source, false)),
             ExtendedRequest::Trim { name, .. } => Some((name, false)),
-            // A producer appends only after its fence.
-            ExtendedRequest::Fence { name, .. } => Some((name, true)),
+            // A producer appends only after its fence or barrier.
+            ExtendedRequest::Fence { name, .. } | ExtendedRequest::Barrier { name, .. } => Some((name, true)),
             _ => None,
         },
         StreamRequest::Delete(..) | StreamRequest::Head(..) | StreamRequest::Preflight => None,

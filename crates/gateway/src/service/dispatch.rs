@@ -349,6 +349,7 @@ fn parse_route<'a>(
     let Some(encoded_name) = find_encoded_name(path) else {
         if method == "POST" {
             head.headers.conditions.require_absence()?;
+            head.headers.reject_barrier_headers()?;
         }
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
             head.headers.reject_incarnation("is not supported on a batch; add it to each item")?;

@@ -65,12 +65,19 @@ impl StreamService {
                 AppendResult::from_outcome(write.await.0?)?;
                 Ok(ResponseHead::new(204).into())
             }
+            ExtendedRequest::Barrier { .. } if !body.is_empty() => {
+                Err(reject_header("Stream-Barrier", "cannot be combined with a body"))
+            }
+            ExtendedRequest::Barrier { name, stream_id, index } => {
+                Ok(self.submit_barrier(name, stream_id, index).await?.into())
+            }
             ExtendedRequest::DescribeName(name) => {
                 let state = self.router.describe_name(&name).await?;
                 let (name_state, cache_policy) = (Some(Box::new(state)), Some(CachePolicy::NoStore));
                 let cluster_id = Some(self.config.cluster_id);
                 Ok(ResponseHead {
                     stream_id: state.stream_id,
+                    barrier_index: state.barrier_index,
                     name_state,
                     cluster_id,
                     cache_policy,

@@ -6,11 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use tailwater_router::{
-    AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError, RouteError,
+    AppendResult, BarrierResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError,
+    RouteError,
 };
 use tailwater_types::{
-    Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamError,
-    StreamId, StreamName,
+    BarrierIndex, Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome,
+    StreamError, StreamId, StreamName,
 };
 
 use super::bulk_write::convert_body;
@@ -19,6 +20,7 @@ use super::timing::TraceOptions;
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, WriteConditions};
+use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::ResponseHead;
 
 /// A valid append with its body.
@@ -33,8 +35,16 @@ pub(super) struct CompleteAppend {
 impl CompleteAppend {
     pub fn new(mut head: AppendHead, body: Bytes) -> Result<Self, Problem> {
         let (conditions, trace) = (std::mem::take(&mut head.conditions), head.trace.take());
+        let idle_producer = head.idle_producer.take();
         let (name, append) = head.attach_body(body)?;
-        let operation = Mutation::Append(append).into_operation(conditions.precondition);
+        let operation = match (idle_producer, conditions.precondition) {
+            (None, precondition) => Mutation::Append(append).into_operation(precondition),
+            (Some(identity), None) => Operation::ProducerKeepAlive(*identity),
+            (Some(_), Some(_)) => {
+                let requirement = "with Producer-Id cannot be combined with If-Match or If-None-Match";
+                return Err(reject_header("Stream-Keep-Alive", requirement));
+            }
+        };
         Ok(Self { name, operation, condition: conditions.incarnation, trace })
     }
 }
@@ -49,11 +59,17 @@ impl StreamService {
     ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
         let byte_count = operation.get_byte_count();
         let sequence = operation.get_producer().map(|producer| producer.sequence);
+        let is_producer_keep_alive = matches!(operation, Operation::ProducerKeepAlive(_));
         let start_time = std::time::Instant::now();
         self.router.submit_write_with_timeout(name, operation, condition, class, timeout).map(
             move |(outcome, timing)| {
                 let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
-                self.describe_append(outcome?, byte_count, sequence, server_timing)
+                let mut head = self.describe_append(outcome?, byte_count, sequence, server_timing)?;
+                if is_producer_keep_alive {
+                    head.expected_sequence =
+                        Some(head.producer_sequence.map_or(0, |last| last.saturating_add(1)));
+                }
+                Ok(head)
             },
         )
     }
@@ -88,6 +104,28 @@ impl StreamService {
             producer_epoch: acknowledgement.producer.map(|producer| producer.epoch),
             producer_sequence: acknowledgement.producer.map(|producer| producer.sequence),
             ..ResponseHead::new(status)
+        })
+    }
+
+    pub(super) async fn submit_barrier(
+        &self,
+        name: StreamName,
+        stream_id: StreamId,
+        index: BarrierIndex,
+    ) -> Result<ResponseHead, Problem> {
+        let condition = Some(IncarnationCondition::Equals(stream_id));
+        let write = self.router.submit_conditional_write(
+            name,
+            Operation::Barrier(index),
+            condition,
+            ClientClass::Busy,
+        );
+        let BarrierResult { tail, index } = BarrierResult::from_outcome(write.await.0?)?;
+        Ok(ResponseHead {
+            next_offset: Some(tail.end),
+            close_reason: tail.close_reason,
+            barrier_index: Some(index),
+            ..ResponseHead::new(204)
         })
     }
 
@@ -167,10 +205,10 @@ impl StreamService {
 }
 
 pub(super) fn respond_to_creation(outcome: Outcome, location: Option<String>) -> Result<Response, Problem> {
-    match CreateResult::from_outcome(outcome)? {
-        CreateResult::Created(info) => {
-            Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into())
-        }
-        CreateResult::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
-    }
+    let (status, location, info, barrier_index) = match CreateResult::from_outcome(outcome)? {
+        CreateResult::Created(info) => (201, location, info, BarrierIndex(0)),
+        CreateResult::Exists(info, barrier_index) => (200, None, info, barrier_index),
+    };
+    Ok(ResponseHead { location, barrier_index: Some(barrier_index), ..ResponseHead::from_info(status, info) }
+        .into())
 }

@@ -84,9 +84,13 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
         },
         Operation::CheckTimer => json!({ "operation": "timeout" }),
         Operation::FenceProducer(fence) => json!({ "operation": "fence", "producer": fence }),
+        Operation::Barrier(index) => json!({ "operation": "barrier", "barrier_index": index }),
+        Operation::ProducerKeepAlive(identity) => json!({ "operation": "keep_alive", "producer": identity }),
     };
     let client_condition = match command.condition {
-        Some(IncarnationCondition::Equals(id)) => Some(("incarnation", id)),
+        Some(IncarnationCondition::Equals(id) | IncarnationCondition::AtBarrier(id, _)) => {
+            Some(("incarnation", id))
+        }
         Some(IncarnationCondition::CreationToken(id) | IncarnationCondition::ShortHistoryToken(id)) => {
             Some(("creation_token", id))
         }

@@ -83,3 +83,27 @@ fn confirm_small_gap_while_large_gaps_are_refused() {
     assert_eq!(cluster.find_reply(request_ids[1]), Some(&Reply::Refused(Unavailability::GroupOverloaded)));
     assert_gap(&cluster, request_ids[2]);
 }
+
+#[test]
+fn keep_the_barrier_index_of_a_parked_append() {
+    let mut cluster = TestCluster::create();
+    let stream_id = cluster.read_stream(1, false).info.stream_id;
+    let build_attempt = |sequence, index| {
+        let Request::Write(command) = build_append(sequence, 1) else { unreachable!() };
+        let condition = Some(IncarnationCondition::AtBarrier(stream_id, BarrierIndex(index)));
+        Request::Write(StreamCommand { condition, ..command })
+    };
+    let is_stale = |reply: Option<&Reply>| {
+        let rejection = Outcome::Rejected(StreamError::StaleBarrierIndex(BarrierIndex(1)));
+        matches!(reply, Some(Reply::Applied { outcome, .. }) if *outcome == rejection)
+    };
+    let parked_id = cluster.send_request(1, 1, build_attempt(1, 0));
+    cluster.call_node(1, build_write(Operation::Barrier(BarrierIndex(1))));
+    let late_id = cluster.send_request(1, 1, build_attempt(2, 0));
+    cluster.advance_time(Duration::from_millis(100));
+    assert!(is_stale(cluster.find_reply(late_id)), "a stale append waits for its predecessor");
+
+    assert!(is_appended(Some(&cluster.call_node(1, build_attempt(0, 1)))));
+    cluster.advance_time(Duration::from_millis(100));
+    assert!(is_stale(cluster.find_reply(parked_id)), "{:?}", cluster.find_reply(parked_id));
+}

@@ -297,7 +297,8 @@ impl Attempt<'_> {
             };
         }
         // If another request has published the fork, perhaps with a later offset, only `Begin` can confirm it.
-        Ok(Some(outcome).filter(|outcome| !matches!(outcome, Outcome::Exists(_))))
+        Ok(Some(outcome)
+            .filter(|outcome| !matches!(outcome, Outcome::Exists(_) | Outcome::ExistsAfterBarrier(..))))
     }
 
     async fn copy_page(

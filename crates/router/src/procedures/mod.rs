@@ -18,7 +18,7 @@ pub use self::listing::{Listing, MAX_LISTING_COUNT};
 pub(crate) use self::messages::SavedScans;
 pub use self::pending_tasks::PendingTaskRunner;
 use self::results::FromAnswer;
-pub use self::results::{AppendResult, CreateResult, DeleteResult, FromOutcome};
+pub use self::results::{AppendResult, BarrierResult, CreateResult, DeleteResult, FromOutcome};
 use crate::{ClientClass, RouteError, RouterHandle};
 
 /// Why a procedure did not finish.

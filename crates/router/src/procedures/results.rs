@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use tailwater_types::{
-    Acknowledgement, Answer, ForkOutcome, Incarnation, NameState, Outcome, PinRelease, RemovalSearch,
-    SourceState, StreamInfo, StreamName, StreamReport,
+    Acknowledgement, Answer, BarrierIndex, ForkOutcome, Incarnation, NameState, Outcome, PinRelease,
+    RemovalSearch, SourceState, StreamInfo, StreamName, StreamReport,
 };
 
 use super::Result;
@@ -16,7 +16,7 @@ pub enum CreateResult {
     /// The stream is new.
     Created(StreamInfo),
     /// The stream already exists with the same configuration.
-    Exists(StreamInfo),
+    Exists(StreamInfo, BarrierIndex),
 }
 
 /// The result of an append.
@@ -26,6 +26,15 @@ pub enum AppendResult {
     Stored(Acknowledgement),
     /// An earlier request with the same producer tuple stored it.
     Duplicate(Acknowledgement),
+}
+
+/// The result of a barrier.
+#[derive(Debug, PartialEq, Eq)]
+pub struct BarrierResult {
+    /// The stream's tail and closure.
+    pub tail: Acknowledgement,
+    /// The stream's barrier index.
+    pub index: BarrierIndex,
 }
 
 /// The result of a deletion.
@@ -96,7 +105,11 @@ macro_rules! implement_from_answer {
 implement_from_outcome! {
     CreateResult {
         Outcome::Created(info) => Self::Created(info),
-        Outcome::Exists(info) => Self::Exists(info),
+        Outcome::Exists(info) => Self::Exists(info, BarrierIndex(0)),
+        Outcome::ExistsAfterBarrier(info, index) => Self::Exists(info, index),
+    }
+    BarrierResult {
+        Outcome::BarrierApplied(tail, index) => Self { tail, index },
     }
     AppendResult {
         Outcome::Appended(acknowledgement) => Self::Stored(acknowledgement),

@@ -254,7 +254,9 @@ impl Model {
             Operation::Fork(_)
             | Operation::CheckTimer
             | Operation::Conditional(..)
-            | Operation::FenceProducer(_) => {
+            | Operation::FenceProducer(_)
+            | Operation::Barrier(_)
+            | Operation::ProducerKeepAlive(_) => {
                 unreachable!("the model has no forks or timers")
             }
             Operation::Delete => {
