@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::send_request;
+use crate::fetch_json;
 
 /// The objects of one cluster.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -34,8 +34,7 @@ impl BucketCensus {
 
     /// Counts the objects of the `tailwater object-store` at `url`. Returns `None` if it does not answer.
     pub fn fetch_from_store(url: &str) -> Option<Self> {
-        let response = send_request("GET", &format!("{url}/_keys"), &[], &[]).ok()?;
-        let keys: Vec<String> = serde_json::from_slice(&response.body).ok()?;
+        let keys: Vec<String> = fetch_json(url, "/_keys")?;
         Some(Self::count_keys(keys.iter().map(String::as_str)))
     }
 }

@@ -12,7 +12,7 @@ use tailwater_storage::MappedMarker;
 use tempfile::TempDir;
 
 use crate::process::Process;
-use crate::{HttpResponse, PortRange, send_request, wait_until};
+use crate::{PortRange, are_groups_available, fetch_json, fetch_metric, fetch_text, wait_until};
 
 const LOG_TAIL_LINE_COUNT: usize = 40;
 
@@ -269,40 +269,30 @@ impl TestCluster {
     /// Waits until every running node is ready and sees a leader for every group. None may be paused.
     pub fn wait_until_ready(&self) {
         for node in self.nodes.iter().filter(|node| node.pid.is_some()) {
-            wait_until("a node is ready", || fetch_path(node, "/readyz").is_some());
-            wait_until("every group is available", || {
-                let status: Option<Value> = fetch_json(node, "/v1/cluster/status");
-                status.is_some_and(|status| status["groups_available"] == status["groups_total"])
-            });
+            wait_until("a node is ready", || fetch_text(&node.url, "/readyz").is_some());
+            wait_until("every group is available", || are_groups_available(&node.url));
         }
     }
 
     /// Returns a node's answer to `/v1/cluster/status`.
     pub fn get_cluster_status(&self, index: usize) -> Value {
-        fetch_json(&self.nodes[index], "/v1/cluster/status").expect("cannot get the cluster status")
+        fetch_json(self.get_node_url(index), "/v1/cluster/status").expect("cannot get the cluster status")
     }
 
     /// Returns the sum of all series of the metric `name` on a node. Panics if there is none.
     pub fn get_metric(&self, index: usize, name: &str) -> f64 {
-        let text = fetch_path(&self.nodes[index], "/metrics").expect("cannot get metrics").get_text();
-        let values = text.lines().filter_map(|line| {
-            let series = line.strip_prefix(name).filter(|series| series.starts_with([' ', '{']))?;
-            series.rsplit(' ').next()?.parse::<f64>().ok()
-        });
-        values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("no metric {name} in:\n{text}"))
+        fetch_metric(self.get_node_url(index), name)
+            .unwrap_or_else(|| panic!("node index {index} reports no metric {name}"))
     }
 
     /// Replaces the object store's faults with the JSON object `faults`. `{}` clears them.
     pub fn set_store_faults(&self, faults: &str) {
-        let (url, headers) =
-            (format!("{}/_faults", self.object_store.url), [("content-type", "application/json")]);
-        let response = send_request("PUT", &url, &headers, faults.as_bytes()).expect("cannot set faults");
-        assert!(response.status < 300, "faults {faults} were refused: {}", response.get_text());
+        crate::set_store_faults(self.get_store_url(), faults).expect("cannot set faults");
     }
 
     /// Returns the object store's counters.
     pub fn get_store_stats(&self) -> StoreStats {
-        fetch_json(&self.object_store, "/_stats").expect("cannot get the object store's stats")
+        fetch_json(self.get_store_url(), "/_stats").expect("cannot get the object store's stats")
     }
 
     /// Counts the object store's objects by kind.
@@ -341,17 +331,6 @@ fn restart_process(process: &mut Process, supervisor: &Supervisor, health_path: 
     process.restart(Pid::from_child(&supervisor.0));
     wait_until("the restarted process accepts requests", || {
         process.assert_running();
-        fetch_path(process, health_path).is_some()
+        fetch_text(&process.url, health_path).is_some()
     });
-}
-
-/// Returns the response if its status is 200.
-fn fetch_path(process: &Process, path: &str) -> Option<HttpResponse> {
-    send_request("GET", &format!("{}{path}", process.url), &[], &[])
-        .ok()
-        .filter(|response| response.status == 200)
-}
-
-fn fetch_json<T: for<'a> Deserialize<'a>>(process: &Process, path: &str) -> Option<T> {
-    Some(serde_json::from_slice(&fetch_path(process, path)?.body).expect("unexpected JSON response"))
 }

@@ -16,6 +16,7 @@ mod census;
 mod cluster;
 mod http;
 mod ports;
+mod probes;
 mod process;
 
 use std::time::{Duration, Instant};
@@ -24,6 +25,7 @@ pub use census::BucketCensus;
 pub use cluster::{ClusterOptions, StoreStats, TestCluster};
 pub use http::{HttpResponse, send_request};
 pub use ports::PortRange;
+pub use probes::{are_groups_available, fetch_json, fetch_metric, fetch_text, set_store_faults};
 pub use tailwater_faulty_store::{FaultyStore, StoreState, take_fault};
 
 /// Only detects a hang; it is not a statement about speed.

@@ -5,8 +5,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::ensure;
+use tailwater_testkit::fetch_text;
 
-use super::cluster::{Cluster, fetch_text};
+use super::cluster::Cluster;
 use super::disk::snapshot_directory;
 
 const OTHER_PREFIX: &str = "mistyped";

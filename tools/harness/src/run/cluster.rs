@@ -10,7 +10,9 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tailwater_storage::MappedMarker;
-use tailwater_testkit::{BucketCensus, PortRange, send_request};
+use tailwater_testkit::{
+    BucketCensus, PortRange, are_groups_available, fetch_json, fetch_metric, fetch_text,
+};
 use tokio::runtime::Handle;
 
 use super::network::{Host, Network};
@@ -284,13 +286,10 @@ impl Cluster {
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         for node in 0..self.nodes.len() {
             let is_ready = |cluster: &Self| {
-                let has_leaders = |status: Value| {
-                    status["initialized"] == true && status["groups_available"] == status["groups_total"]
-                };
                 cluster.nodes[node].is_none()
                     || ((cluster.drained_node == Some(node)
                         || fetch_text(&cluster.get_url(node), "/readyz").is_some())
-                        && cluster.get_status(node).is_some_and(has_leaders))
+                        && are_groups_available(&cluster.get_url(node)))
             };
             self.wait_until("every node is ready", is_ready)
                 .with_context(|| format!("node {node} reports {}", json!(self.get_status(node))))?;
@@ -312,16 +311,12 @@ impl Cluster {
     }
 
     pub fn get_status(&self, node: usize) -> Option<Value> {
-        serde_json::from_str(&fetch_text(&self.get_url(node), "/v1/cluster/status")?).ok()
+        fetch_json(&self.get_url(node), "/v1/cluster/status")
     }
 
     /// Returns the sum of the series of `tailwater_{name}` on a node.
     pub fn get_metric(&self, node: usize, name: &str) -> Option<u64> {
-        let (text, name) = (fetch_text(&self.get_url(node), "/metrics")?, format!("tailwater_{name}"));
-        let series = text.lines().filter_map(|line| line.strip_prefix(&name)?.strip_prefix([' ', '{']));
-        series
-            .map(|line| line.rsplit(' ').next()?.parse::<u64>().ok())
-            .reduce(|sum, value| Some(sum? + value?))?
+        fetch_metric(&self.get_url(node), &format!("tailwater_{name}")).map(|value| value as u64)
     }
 
     pub fn sum_metric(&self, name: &str) -> Option<u64> {
@@ -336,7 +331,7 @@ impl Cluster {
     }
 
     pub fn get_store_stats(&self) -> Option<Value> {
-        serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats")?).ok()
+        fetch_json(&self.get_store_url(), "/_stats")
     }
 
     pub fn count_objects(&self) -> Option<BucketCensus> {
@@ -344,10 +339,7 @@ impl Cluster {
     }
 
     pub fn set_store_faults(&self, faults: &Value) -> anyhow::Result<()> {
-        let url = format!("{}/_faults", self.get_store_url());
-        let response = send_request("PUT", &url, &[], faults.to_string().as_bytes())?;
-        ensure!(response.status < 300, "the object store refused {faults}: {}", response.get_text());
-        Ok(())
+        tailwater_testkit::set_store_faults(&self.get_store_url(), &faults.to_string())
     }
 }
 
@@ -358,9 +350,4 @@ impl Drop for Cluster {
             self.remove_marker(node);
         }
     }
-}
-
-pub fn fetch_text(base_url: &str, path: &str) -> Option<String> {
-    let response = send_request("GET", &format!("{base_url}{path}"), &[], &[]).ok()?;
-    (response.status == 200).then(|| response.get_text())
 }

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use self::fault::{FAULTY_NODE, Fault, STEP_INTERVAL};
 use self::sync_delay::SyncDelay;
 use self::table::{Sample, print_header, print_row};
-use super::cluster::{Cluster, ClusterConfig, fetch_text};
+use super::cluster::{Cluster, ClusterConfig};
 use super::network::Host;
 use super::process::Process;
 
@@ -236,7 +236,7 @@ fn print_tables(options: &LatencyOptions, report: &Report, samples: &[Sample]) {
 fn save_logs(cluster: &Cluster, log_directory: &Path) -> std::io::Result<()> {
     fs::create_dir_all(log_directory)?;
     for (node, url) in cluster.list_urls().iter().enumerate() {
-        let metrics = fetch_text(url, "/metrics").unwrap_or_default();
+        let metrics = tailwater_testkit::fetch_text(url, "/metrics").unwrap_or_default();
         fs::write(log_directory.join(format!("node-{node}.metrics")), metrics)?;
     }
     for entry in fs::read_dir(&cluster.config.directory)?.flatten().filter(|entry| entry.path().is_file()) {
