@@ -27,7 +27,7 @@ export class HeavyClient {
   /** Closes all connections, and returns the counted outcomes. */
   stop() {
     this.isRunning = false;
-    [this.#agent, ...this.#connections].forEach((connection) => connection.destroy());
+    for (const connection of [this.#agent, ...this.#connections]) connection.destroy();
     return this.#outcomes;
   }
 
@@ -56,7 +56,8 @@ export class HeavyClient {
 
   async createStream(name, contentType, bodies = []) {
     for (const [method, body] of [["PUT"], ...bodies.map((body) => ["POST", body])]) {
-      while ((await this.sendRequest(method, name, { "content-type": contentType }, body)) === 503) await sleep(200);
+      while ((await this.sendRequest(method, name, { "content-type": contentType }, body)) === 503)
+        await sleep(200);
     }
   }
 
@@ -95,16 +96,33 @@ export class HeavyClient {
     };
     const [HEADERS, SETTINGS, END_HEADERS] = [1, 4, 4];
     // HPACK for :method POST, :scheme http, :authority and :path. `node:http2` is too slow for so many requests.
-    const block = Buffer.from(`\x83\x86\x01\x09localhost\x04${String.fromCharCode(path.length)}${path}`, "latin1");
-    const heads = Array.from({ length: count }, (_, index) => buildFrame(HEADERS, END_HEADERS, 2 * index + 1, block));
-    const socket = net.connect(this.#url.port, this.#url.hostname).on("error", () => this.countOutcome("aborted"));
-    socket.write(Buffer.concat([Buffer.from("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), buildFrame(SETTINGS, 0, 0, []), ...heads]));
+    const block = Buffer.from(
+      `\x83\x86\x01\x09localhost\x04${String.fromCharCode(path.length)}${path}`,
+      "latin1",
+    );
+    const heads = Array.from({ length: count }, (_, index) =>
+      buildFrame(HEADERS, END_HEADERS, 2 * index + 1, block),
+    );
+    const socket = net
+      .connect(this.#url.port, this.#url.hostname)
+      .on("error", () => this.countOutcome("aborted"));
+    socket.write(
+      Buffer.concat([
+        Buffer.from("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"),
+        buildFrame(SETTINGS, 0, 0, []),
+        ...heads,
+      ]),
+    );
     this.#connections.push(socket.resume());
   }
 
   /** Opens a TLS connection, leaves it open, and counts its key exchange group. */
   openTlsConnection() {
-    const socket = tls.connect({ host: this.#url.hostname, port: this.#url.port, secureContext: this.#secureContext });
+    const socket = tls.connect({
+      host: this.#url.hostname,
+      port: this.#url.port,
+      secureContext: this.#secureContext,
+    });
     socket.on("secureConnect", () => this.countOutcome(socket.getEphemeralKeyInfo().name));
     this.#connections.push(socket.on("error", () => this.countOutcome("aborted")));
   }

@@ -5,14 +5,14 @@
 // chat's delivery latency and the nodes' highest resident size; see journal/cost-model.md. Needs Linux and Node.js 20.
 //
 //   BENCHMARK_GENERATOR  the tailwater executable of the chat client (default: PROGRAM)
-//   BENCHMARK_PORT       the first of twenty free loopback ports (default 15437)
 //   TMPDIR               the parent of the data directories; it must be on a disk for fsync to count
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { DevCluster } from "../../tests/official-client/dev-cluster.js";
 import { HeavyClient } from "./client.mjs";
 import { scenarios } from "./scenarios.mjs";
 
@@ -23,23 +23,21 @@ const SETTLE_SECONDS = 3;
 
 const [program, ...names] = process.argv.slice(2);
 const generator = process.env.BENCHMARK_GENERATOR ?? program;
-const port = Number(process.env.BENCHMARK_PORT ?? 15437);
 
-async function startCluster(directory, { usesTls, groupCount = 192 }) {
+async function startCluster(context, { usesTls, groupCount = 192 }) {
+  const directory = mkdtempSync(`${tmpdir()}/heavy-clients-`);
+  context.after(() => rmSync(directory, { recursive: true }));
   const settings = ["node.threads=2", `node.memory_budget=${BUDGET_MIB}MiB`];
   const environment = { ...process.env };
   if (usesTls) {
     execFileSync(program, ["keys", "generate", "--directory", `${directory}/keys`], { stdio: "ignore" });
-    settings.push(`http.tls_certificate=${directory}/keys/http.pem`, `http.tls_key=${directory}/keys/http-key.pem`);
+    settings.push(
+      `http.tls_certificate=${directory}/keys/http.pem`,
+      `http.tls_key=${directory}/keys/http-key.pem`,
+    );
     environment.TAILWATER_CA_FILE = `${directory}/keys/ca.pem`;
   }
-  const options = ["--port", port, "--groups", groupCount, "--data-dir", directory, ...settings.flatMap((s) => ["--set", s])];
-  const supervisor = spawn(program, ["dev", ...options], { env: environment, stdio: "ignore" });
-  while (!existsSync(`${directory}/cluster.json`)) {
-    if (supervisor.exitCode !== null) throw new Error(`tailwater dev failed; its logs are in ${directory}`);
-    await sleep(100);
-  }
-  const { nodes } = JSON.parse(readFileSync(`${directory}/cluster.json`));
+  const { nodes } = await DevCluster.start(context, { groupCount, settings, program, environment });
   /** Returns the report of `tailwater bench`. */
   const runGenerator = async (name, generatorOptions) => {
     const path = `${directory}/${name}.json`;
@@ -48,12 +46,13 @@ async function startCluster(directory, { usesTls, groupCount = 192 }) {
     await once(spawn(generator, ["bench", ...common, ...generatorOptions.split(" ")], spawnOptions), "exit");
     return JSON.parse(readFileSync(path));
   };
-  return { supervisor, nodes, runGenerator, authority: usesTls && readFileSync(environment.TAILWATER_CA_FILE) };
+  return { nodes, runGenerator, authority: usesTls && readFileSync(environment.TAILWATER_CA_FILE) };
 }
 
 /** Returns the highest value of a field of /proc/PID/status among `nodes`, in percent of the budget. */
 function readMemoryPercent(nodes, field) {
-  const readKibibytes = ({ pid }) => readFileSync(`/proc/${pid}/status`, "utf8").match(`${field}:\\s+(\\d+)`)[1];
+  const readKibibytes = ({ pid }) =>
+    readFileSync(`/proc/${pid}/status`, "utf8").match(`${field}:\\s+(\\d+)`)[1];
   return Math.round((100 * Math.max(...nodes.map(readKibibytes))) / 1024 / BUDGET_MIB);
 }
 
@@ -76,17 +75,17 @@ async function measureScenario(scenario, { nodes, runGenerator, authority }) {
 }
 
 if (!program || names.some((name) => !(name in scenarios))) {
-  console.error(`usage: run.mjs PROGRAM [SCENARIO...]; the scenarios are ${Object.keys(scenarios).join(", ")}`);
+  console.error(
+    `usage: run.mjs PROGRAM [SCENARIO...]; the scenarios are ${Object.keys(scenarios).join(", ")}`,
+  );
   process.exit(2);
 }
 for (const name of names.length > 0 ? names : Object.keys(scenarios)) {
-  const directory = mkdtempSync(`${tmpdir()}/heavy-clients-`);
-  const cluster = await startCluster(directory, scenarios[name]);
+  const cleanups = [];
   try {
+    const cluster = await startCluster({ after: (cleanup) => cleanups.push(cleanup) }, scenarios[name]);
     console.log(`${name}: ${await measureScenario(scenarios[name], cluster)}`);
   } finally {
-    cluster.supervisor.kill();
-    await once(cluster.supervisor, "exit");
-    rmSync(directory, { recursive: true });
+    for (const cleanup of cleanups.reverse()) await cleanup();
   }
 }

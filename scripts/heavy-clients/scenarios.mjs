@@ -30,22 +30,30 @@ export const scenarios = {
       await client.sendRequest("POST", "message", { "stream-closed": "true" });
     },
     run: (client) =>
-      mapIndexes(300, async () => client.countOutcome(await client.sendRequest("GET", "message?offset=-1&live=sse"))),
+      mapIndexes(300, async () =>
+        client.countOutcome(await client.sendRequest("GET", "message?offset=-1&live=sse")),
+      ),
   },
   "large-message-live": {
     prepare: (client) => client.createStream("message", JSON_TYPE),
     async run(client) {
-      const responses = await mapIndexes(300, () => client.openResponse("GET", "message?offset=now&live=sse"));
+      const responses = await mapIndexes(300, () =>
+        client.openResponse("GET", "message?offset=now&live=sse"),
+      );
       await sleep(2000);
       const headers = { "content-type": JSON_TYPE, "stream-closed": "true" };
       await client.sendRequest("POST", "message", headers, buildMessage(MIB));
-      await mapIndexes(300, async (index) => client.countOutcome(await client.drainResponse(responses[index])));
+      await mapIndexes(300, async (index) =>
+        client.countOutcome(await client.drainResponse(responses[index])),
+      );
     },
   },
   "stalled-resumes": {
     prepare: createLargeStream,
     run: (client) =>
-      client.openStalledRequests(10_000, (index) => ({ ":path": `/v1/stream/large?offset=${index * 6000}&live=sse` })),
+      client.openStalledRequests(10_000, (index) => ({
+        ":path": `/v1/stream/large?offset=${index * 6000}&live=sse`,
+      })),
   },
   "awaited-bodies": {
     run: (client) => mapIndexes(100, () => client.openBodilessPosts(10_000, "/v1/stream/s")),
@@ -73,7 +81,9 @@ export const scenarios = {
   forks: {
     prepare: createLargeStream,
     run: (client) =>
-      client.repeatRequests(8, () => client.sendRequest("PUT", randomUUID(), { "stream-forked-from": "/v1/stream/large" })),
+      client.repeatRequests(8, () =>
+        client.sendRequest("PUT", randomUUID(), { "stream-forked-from": "/v1/stream/large" }),
+      ),
   },
   "large-appends": defineWriters(1, TEXT, buildText(8 * MIB)),
   "many-large-appends": defineWriters(16, TEXT, buildText(8 * MIB)),
@@ -81,7 +91,8 @@ export const scenarios = {
   "large-batches": {
     prepare: (client) => mapIndexes(1000, (index) => client.createStream(`s${index}`, TEXT)),
     async run(client) {
-      const buildItem = (index) => `{"stream":"s${index}","length":8000,"content-type":"${TEXT}"}\n${buildText(8000)}`;
+      const buildItem = (index) =>
+        `{"stream":"s${index}","length":8000,"content-type":"${TEXT}"}\n${buildText(8000)}`;
       const body = Buffer.from((await mapIndexes(1000, buildItem)).join(""));
       await client.repeatRequests(4, () => client.sendRequest("POST", "/v1/batch", {}, body));
     },

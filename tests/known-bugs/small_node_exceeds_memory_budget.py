@@ -1,8 +1,6 @@
 """In an overload, a node with less than 256 MiB for each worker exceeds node.memory_budget."""
 
-from pathlib import Path
-
-from cluster_harness import Cluster, Verdict, poll_until, run_test
+from cluster_harness import Cluster, Verdict, poll_until, read_peak_memory_bytes, run_test
 
 NODES = [1, 2, 3]
 BUDGET_MIB = 96
@@ -10,15 +8,9 @@ BUDGET_MIB = 96
 MAX_LOAD_SECONDS = 60
 
 
-def read_peak_mib(pid: int) -> int:
-    """Returns 0 for a process that has exited."""
-    status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) >> 10 if "VmHWM:" in status else 0
-
-
 def test_overload(cluster: Cluster) -> Verdict:
     def read_max_peak_mib() -> int:
-        return max(read_peak_mib(process.pid) for process in cluster.processes.values())
+        return max(read_peak_memory_bytes(process.pid) or 0 for process in cluster.processes.values()) >> 20
 
     cluster.settings |= {"node.memory_budget": f"{BUDGET_MIB}MiB", "node.threads": 1}
     cluster.create_cluster(NODES, group_count=48)

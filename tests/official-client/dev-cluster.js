@@ -1,4 +1,4 @@
-// Runs `tailwater dev` for one test.
+// Runs `tailwater dev` for every test and benchmark that is written in JavaScript.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -48,7 +48,10 @@ export async function reservePorts() {
 /** Three nodes. By default, they upload bytes after a second and then drop their local copy. */
 export class DevCluster {
   /** Starts a cluster that stops when the test of `context` ends. */
-  static async start(context, { groupCount = 24, settings = TIERING_SETTINGS } = {}) {
+  static async start(
+    context,
+    { groupCount = 24, settings = TIERING_SETTINGS, program = PROGRAM, environment = process.env } = {},
+  ) {
     const directory = await mkdtemp(join(tmpdir(), "tailwater-"));
     const { port, lock } = await reservePorts();
     const options = [
@@ -60,8 +63,9 @@ export class DevCluster {
       directory,
       "--exit-with-stdin",
     ];
-    const child = spawn(PROGRAM, ["dev", ...options, ...settings.flatMap((setting) => ["--set", setting])], {
+    const child = spawn(program, ["dev", ...options, ...settings.flatMap((setting) => ["--set", setting])], {
       detached: true,
+      env: environment,
       stdio: ["pipe", "ignore", "inherit"],
     });
     const closure = once(child, "close");

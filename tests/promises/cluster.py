@@ -1,7 +1,6 @@
 """Server processes on loopback, and their faults. Every method blocks."""
 
 import contextlib
-import http.client
 import json
 import os
 import random
@@ -10,17 +9,29 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
-import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 from checks import LONG_POLL_SECONDS
 
+sys.path.append(str(Path(__file__).parents[1]))
+from launcher import (
+    WAIT_TIMEOUT_SECONDS,
+    Launcher,
+    fetch_body,
+    fetch_healthy_status,
+    read_peak_memory_bytes,
+    wait_until,
+)
+
+# The other modules import these from the launcher through this one.
+__all__ = ["WAIT_TIMEOUT_SECONDS", "fetch_body"]
+
 MEMORY_BUDGET_BYTES = 512 << 20
 ERASURE_DEADLINE_SECONDS = 30
-WAIT_TIMEOUT_SECONDS = 120
 SETTINGS = [
     "node.threads=2",
     f"node.memory_budget={MEMORY_BUDGET_BYTES >> 20}MiB",
@@ -32,9 +43,6 @@ SETTINGS = [
     "tiering.gc_interval=2s",
     "tiering.gc_grace=0s",
     f"streams.erasure_deadline={ERASURE_DEADLINE_SECONDS}s",
-    "object_store.url=s3://promises",
-    "object_store.access_key_id=promises",
-    "object_store.secret_access_key=promises",
 ]
 STORE_FAULTS: list[dict[str, Any]] = [
     {"error_rate": 0.1, "ambiguous_error_rate": 0.1, "corrupt_read_rate": 0.05, "latency_p50_ms": 10},
@@ -45,18 +53,6 @@ STORE_FAULTS: list[dict[str, Any]] = [
 ]
 
 
-def fetch_body(url: str, method: str = "GET", body: bytes | None = None) -> bytes | None:
-    """Returns `None` unless the response is a success."""
-    request = urllib.request.Request(url, body, {"content-type": "application/octet-stream"}, method=method)
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with (
-        contextlib.suppress(OSError, http.client.HTTPException),
-        opener.open(request, timeout=30) as response,
-    ):
-        return bytes(response.read())
-    return None
-
-
 def find_free_addresses() -> Iterator[str]:
     """Stays below the ephemeral range, so that no client takes the port of a stopped node."""
     for port in range(random.SystemRandom().randrange(10_000, 19_000), 20_000):
@@ -65,12 +61,11 @@ def find_free_addresses() -> Iterator[str]:
             yield f"127.0.0.1:{port}"
 
 
-class Cluster:
+class Cluster(Launcher):
     def __init__(self, program: str, directory: Path, settings: list[str], seed: int) -> None:
-        self.program, self.directory, self.settings = program, directory, settings
-        self.random = random.Random(seed)
         self.free_addresses = find_free_addresses()
-        self.store_address = next(self.free_addresses)
+        super().__init__(program, directory, next(self.free_addresses))
+        self.settings, self.random = settings, random.Random(seed)
         self.addresses: dict[int, tuple[str, str]] = {}
         """The client and peer address of each member."""
         self.endpoints: list[str] = []
@@ -107,34 +102,22 @@ class Cluster:
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}"
 
-    def start_process(self, name: int | str, *arguments: str) -> None:
-        with (self.directory / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen([self.program, *arguments], stdout=log, stderr=log)
-
     def start_store(self) -> None:
-        options = [f"--listen={self.store_address}", f"--data-dir={self.directory / 'objects'}"]
-        self.start_process("store", "object-store", *options)
+        self.processes["store"] = self.spawn_store()
         self.set_store_faults({})
 
     def start_node(self, node: int) -> None:
         settings = [
-            f"node.id={node}",
-            f"node.data_dir={self.get_data_directory(node)}",
             f"http.listen={self.addresses[node][0]}",
             f"peer.listen={self.addresses[node][1]}",
             f"peer.share_connections={self.random.choice(['true', 'false'])}",
             f"cluster.seeds={','.join(peer for _, peer in self.addresses.values())}",
-            f"object_store.endpoint=http://{self.store_address}",
         ]
-        self.start_process(node, "server", *(f"--set={item}" for item in SETTINGS + settings + self.settings))
+        self.processes[node] = self.spawn_node(node, SETTINGS + settings + self.settings)
 
     def record_peak_memory(self, name: int | str) -> None:
-        with contextlib.suppress(OSError):
-            match = re.search(
-                r"VmHWM:\s+(\d+) kB", Path(f"/proc/{self.processes[name].pid}/status").read_text()
-            )
-            if match and isinstance(name, int):
-                self.peak_memory_sizes.append((name, int(match[1]) << 10))
+        if isinstance(name, int) and (peak_bytes := read_peak_memory_bytes(self.processes[name].pid)):
+            self.peak_memory_sizes.append((name, peak_bytes))
 
     def kill_process(self, name: int | str) -> None:
         self.record_peak_memory(name)
@@ -147,16 +130,13 @@ class Cluster:
         process.wait()
 
     def wait_until(self, description: str, is_satisfied: Callable[[], object]) -> None:
-        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-        while True:
+        def check_condition() -> object:
             for name, process in self.processes.items():
                 if name != "bench" and process.poll() is not None:
                     raise RuntimeError(f"process {name} exited with {process.returncode}")
-            if is_satisfied():
-                return
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"timeout of {WAIT_TIMEOUT_SECONDS} s while waiting until {description}")
-            time.sleep(0.2)
+            return is_satisfied()
+
+        wait_until(check_condition, description)
 
     def run_cluster_command(self, *arguments: str) -> None:
         def is_accepted() -> bool:
@@ -167,15 +147,8 @@ class Cluster:
 
     def wait_until_replicated(self) -> None:
         """The next fault may then destroy a disk without leaving the fault model."""
-
-        def is_replicated() -> bool:
-            if any(fetch_body(f"{endpoint}/readyz") is None for endpoint in self.endpoints):
-                return False
-            status = json.loads(fetch_body(f"{self.endpoints[0]}/v1/cluster/status") or "{}")
-            is_available = status.get("groups_available", -1) == status.get("groups_total")
-            return bool(is_available and status["groups_under_replicated"] == 0)
-
-        self.wait_until("every node is ready and every group has all its replicas", is_replicated)
+        description = "every node is ready and every group has all its replicas"
+        self.wait_until(description, lambda: fetch_healthy_status(self.endpoints))
 
     def set_store_faults(self, faults: dict[str, Any]) -> None:
         url, body = f"http://{self.store_address}/_faults", json.dumps(faults).encode()
@@ -273,7 +246,8 @@ class Cluster:
     def start_load(self, options: str) -> None:
         common_options = "--workload=zipf --streams=500 --duration=30s --readers=none --threads=2"
         endpoint_option = f"--endpoint={','.join(self.endpoints)}"
-        self.start_process("bench", "bench", endpoint_option, *common_options.split(), *options.split())
+        command = [self.program, "bench", endpoint_option, *common_options.split(), *options.split()]
+        self.processes["bench"] = self.spawn_process(command, "bench")
 
     def inject_quorum_loss(self) -> None:
         """Outlasts the 20 s for which a node retries a request."""

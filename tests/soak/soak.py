@@ -12,12 +12,16 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+
+sys.path.append(str(Path(__file__).parents[1]))
+from launcher import run_dev_cluster
 
 MIB = 1 << 20
 MEMORY_BUDGET_MIB = 256
@@ -54,18 +58,15 @@ def start_cluster(
     program: str, group_count: int, port: int, settings: list[str], data_directory: Path | None = None
 ) -> Iterator[tuple[dict[str, Any], list[subprocess.Popen[Any]]]]:
     """Yields the `cluster.json` of `tailwater dev`, and the list of processes to terminate afterwards."""
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        directory = data_directory or Path(temporary_directory)
-        options = [f"--data-dir={directory}", f"--groups={group_count}", f"--port={port}"]
-        options += [f"--set={setting}" for setting in settings]
-        processes = [subprocess.Popen([program, "dev", *options], stdout=subprocess.DEVNULL)]
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_dev_cluster(
+            program, data_directory or Path(directory), group_count, settings, port=port
+        ) as cluster,
+    ):
+        processes: list[subprocess.Popen[Any]] = []
         try:
-            cluster_path = directory / "cluster.json"
-            while not cluster_path.exists():
-                if processes[0].poll() is not None:
-                    raise SystemExit("tailwater dev exited before the cluster was ready")
-                time.sleep(0.2)
-            yield json.loads(cluster_path.read_text()), processes
+            yield cluster, processes
         finally:
             for process in reversed(processes):
                 process.terminate()

@@ -1,12 +1,9 @@
 """A `tailwater dev` cluster, and a proxy that cuts connections."""
 
 import asyncio
-import json
 import math
 import os
-import socket
 import subprocess
-import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -14,13 +11,12 @@ from urllib.parse import urlsplit
 import aiohttp
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from launcher import run_dev_cluster
 from yarl import URL
 
 from tailwater import AsyncClient
 
 PROGRAM = os.environ.get("TEST_PROGRAM", Path(__file__).parents[3] / "target/debug/tailwater")
-# The range and the locking convention of tests/official-client/dev-cluster.js.
-FIRST_PORTS = range(31_000, 32_000, 20)
 ALL_OPERATIONS = "read,write,close,delete,admin,routes"
 
 
@@ -28,36 +24,11 @@ def run_program(*arguments):
     return subprocess.check_output([PROGRAM, *arguments], text=True).strip()
 
 
-def reserve_ports():
-    for port in FIRST_PORTS:
-        with suppress(OSError):
-            return port, socket.create_server(("127.0.0.1", port + FIRST_PORTS.step - 1))
-    raise AssertionError(f"no free port range in {FIRST_PORTS}")
-
-
 @contextmanager
 def run_cluster(directory, *settings, options=()):
     """Yields the nodes, each with `url` and `pid`."""
-    port, lock = reserve_ports()
-    command = [
-        PROGRAM,
-        "dev",
-        f"--port={port}",
-        "--groups=16",
-        f"--data-dir={directory}",
-        "--exit-with-stdin",
-        *options,
-    ]
-    command += [f"--set={setting}" for setting in ("node.threads=2", *settings)]
-    with lock, subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True) as process:
-        try:
-            while not (directory / "cluster.json").exists():
-                assert process.poll() is None, "tailwater dev exited"
-                time.sleep(0.02)
-            yield json.loads((directory / "cluster.json").read_text())["nodes"]
-        finally:
-            process.terminate()
-            process.wait()
+    with run_dev_cluster(PROGRAM, directory, 16, ["node.threads=2", *settings], options) as cluster:
+        yield cluster["nodes"]
 
 
 @contextmanager
