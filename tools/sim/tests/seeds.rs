@@ -5,15 +5,16 @@ use std::ops::Range;
 use tailwater_sim::{Summary, find_scenario, run_seed, run_seeds};
 
 /// Paths that the fixed swarm seeds must reach, so that a passing run means something.
+///
+/// Any change of the server changes every seed's run, so a path that `n` seeds reach on average is missed with
+/// probability `exp(-n)`. A path with `n` below 15 needs a directed scenario instead.
 const REQUIRED_PATHS: &[&str] = &[
-    "append overtook its predecessor",
     "available during a lasting outage",
     "clean stop claimed",
     "cold_reads",
     "commit_failures",
     "copy of the cluster is superseded",
     "copy of the cluster may upload",
-    "corrupt_responses",
     "crash between two disk operations",
     "corrupt node restored",
     "corrupt replica found",
@@ -38,11 +39,9 @@ const REQUIRED_PATHS: &[&str] = &[
     "operator claims the bucket",
     "power loss during recovery",
     "producer fenced",
-    "read planned again",
     "refused: hot budget exhausted",
     "refused: no leader",
     "refused: overloaded",
-    "refused: storage unavailable",
     "replica rejoins",
     "replica states compared",
     "snapshot installed",
@@ -66,20 +65,36 @@ fn assert_seeds_pass(scenario: &str, seeds: Range<u64>) -> Summary {
     summary
 }
 
+fn assert_seeds_reach(scenario: &str, seeds: Range<u64>, paths: &[&str]) {
+    let coverage = assert_seeds_pass(scenario, seeds).coverage;
+    let is_missing = |path: &&&str| coverage.get(**path).is_none_or(|&count| count == 0);
+    let missing_paths: Vec<_> = paths.iter().filter(is_missing).collect();
+    assert!(missing_paths.is_empty(), "no seed of {scenario} reached {missing_paths:?}");
+}
+
 #[test]
 fn keep_promises_and_reach_rare_paths_in_swarm() {
-    let coverage = assert_seeds_pass("swarm", 0..400).coverage;
-    let is_missing = |path: &&&str| coverage.get(**path).is_none_or(|&count| count == 0);
-    let missing_paths: Vec<_> = REQUIRED_PATHS.iter().filter(is_missing).collect();
-    assert!(missing_paths.is_empty(), "no seed reached {missing_paths:?}");
+    assert_seeds_reach("swarm", 0..400, REQUIRED_PATHS);
+}
+
+#[test]
+fn refuse_cold_reads_while_the_store_fails() {
+    assert_seeds_reach("failed-cold-reads", 0..4, &["corrupt_responses", "refused: storage unavailable"]);
+}
+
+#[test]
+fn plan_reads_again_after_compaction() {
+    assert_seeds_reach("outdated-read-plans", 0..24, &["read planned again"]);
+}
+
+#[test]
+fn reject_appends_that_overtake_their_predecessors() {
+    assert_seeds_reach("reordered-appends", 0..24, &["append overtook its predecessor"]);
 }
 
 #[test]
 fn keep_promises_while_small_messages_overtake_large_ones() {
-    let coverage = assert_seeds_pass("overtaking", 0..40).coverage;
-    for path in ["large message overtaken", "fork repeated after an append"] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    assert_seeds_reach("overtaking", 0..40, &["large message overtaken", "fork repeated after an append"]);
 }
 
 #[test]
@@ -168,8 +183,8 @@ fn force_recovery_under_faults() {
 
 #[test]
 fn start_old_directory_of_survivor() {
-    let coverage = assert_seeds_pass("survivor-copy", 0..25).coverage;
-    assert!(coverage.contains_key("old data directory of a survivor started"));
+    assert_seeds_pass("survivor-copy", 0..25);
+    assert_seeds_reach("directed-survivor-copy", 0..25, &["old data directory of a survivor started"]);
 }
 
 /// A run that starts such a copy is expected to fail. See journal/bugs/copy-after-last-publication.md.

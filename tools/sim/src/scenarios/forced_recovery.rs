@@ -34,6 +34,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Extends the faults before and after the recovery, so that a moved survivor publishes a position during them.
 const SURVIVOR_RETURN_DELAY: Duration = Duration::from_secs(30);
 
+/// How the survivor moves to a copy of its disk. Except with `Random`, no other node has a second disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SurvivorCopy {
+    /// Like `Detectable`, in half of the seeds.
+    Random,
+    /// It moves unless the faults end before the recovery does, and returns once it has published a position.
+    Detectable,
+    /// Like `Detectable`, but without the random faults, which delay the recovery or the publication in most seeds.
+    Directed,
+    /// Like `Detectable`, but it may return before it has published a position.
+    Undetectable,
+}
+
 /// What clients have seen of one incarnation.
 struct Observed {
     name: StreamName,
@@ -163,7 +176,8 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
 }
 
 /// Takes away a majority, or a minority while the others reboot. Then recovers, and lets them return.
-async fn lose_quorum(cluster: &Rc<Cluster>, history: &History, copies_survivor: bool) {
+async fn lose_quorum(cluster: &Rc<Cluster>, history: &History, survivor_copy: SurvivorCopy) {
+    let copies_survivor = survivor_copy != SurvivorCopy::Random;
     let survivor = Some(cluster.draw_leader()).filter(|leader| !leader.may_lack_data());
     // A node with a second disk is among the lost ones, so an older disk can return after the recovery.
     let (mut lost_machines, mut others): (Vec<_>, Vec<_>) =
@@ -248,31 +262,34 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
     }
 }
 
-/// With `copies_survivor`, the survivor always moves to a copy of its disk, and no other node has a second disk.
-pub(super) async fn run_forced_recovery(copies_survivor: bool, allows_undetectable_copies: bool) {
+pub(super) async fn run_forced_recovery(survivor_copy: SurvivorCopy) {
     let mut settings = Settings::draw_swarm();
     settings.replica_count = settings.replica_count.max(3);
     settings.node_count = settings.node_count.max(3);
-    if copies_survivor {
-        settings.fault_duration += SURVIVOR_RETURN_DELAY;
-    }
+    settings.fault_duration += match survivor_copy {
+        SurvivorCopy::Random => Duration::ZERO,
+        SurvivorCopy::Detectable | SurvivorCopy::Undetectable => SURVIVOR_RETURN_DELAY,
+        SurvivorCopy::Directed => RECOVERY_TIMEOUT,
+    };
     // The lost voters must not delete an object that the survivor refers to.
     settings.node.lifecycle = Default::default();
     settings.node.lifecycle.compaction_interval = draw_duration(200, 3000);
     let (cluster, history) = (Cluster::bootstrap(settings).await, Rc::new(History::default()));
-    cluster.allows_undetectable_copies.set(allows_undetectable_copies);
+    cluster.allows_undetectable_copies.set(survivor_copy == SurvivorCopy::Undetectable);
     for _ in 0..draw_range(2..6) {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
     let keeps_disks = move |name: &str| {
         let mut words = ["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"]
             .into_iter()
-            .chain(copies_survivor.then_some("duplicate"));
+            .chain((survivor_copy != SurvivorCopy::Random).then_some("duplicate"));
         !words.any(|word| name.contains(word))
     };
-    cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
+    if survivor_copy != SurvivorCopy::Directed {
+        cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
+    }
     sleep(draw_duration(500, 5000)).await;
-    lose_quorum(&cluster, &history, copies_survivor).await;
+    lose_quorum(&cluster, &history, survivor_copy).await;
     cluster.end_faults().await;
     // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
     run_operator(&cluster, &history, &[]).await;

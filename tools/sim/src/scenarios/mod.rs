@@ -10,6 +10,7 @@ mod leader_change;
 mod lifecycle;
 mod membership;
 mod peer_traffic;
+mod rare_paths;
 mod slow_nodes;
 mod store_stall;
 mod swarm;
@@ -18,6 +19,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+
+use self::forced_recovery::SurvivorCopy;
 
 /// A way to turn a seed into a run.
 #[derive(Debug)]
@@ -56,18 +59,25 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario {
         name: "forced-recovery",
-        run: || forced_recovery::run_forced_recovery(false, false).boxed_local(),
+        run: || forced_recovery::run_forced_recovery(SurvivorCopy::Random).boxed_local(),
     },
     Scenario {
         name: "survivor-copy",
-        run: || forced_recovery::run_forced_recovery(true, false).boxed_local(),
+        run: || forced_recovery::run_forced_recovery(SurvivorCopy::Detectable).boxed_local(),
+    },
+    Scenario {
+        name: "directed-survivor-copy",
+        run: || forced_recovery::run_forced_recovery(SurvivorCopy::Directed).boxed_local(),
     },
     Scenario {
         name: "undetectable-copy",
-        run: || forced_recovery::run_forced_recovery(true, true).boxed_local(),
+        run: || forced_recovery::run_forced_recovery(SurvivorCopy::Undetectable).boxed_local(),
     },
     Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
+    Scenario { name: "failed-cold-reads", run: || rare_paths::run_failed_cold_reads().boxed_local() },
+    Scenario { name: "outdated-read-plans", run: || rare_paths::run_outdated_read_plans().boxed_local() },
+    Scenario { name: "reordered-appends", run: || rare_paths::run_reordered_appends().boxed_local() },
 ];
 
 /// Returns the scenario called `name`.
