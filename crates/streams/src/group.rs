@@ -342,7 +342,8 @@ impl Group {
         };
         cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
         let session = command.session.as_ref().zip(slots.sessions);
-        Ok(self.apply_once(cache, position.index, time, session, |group, cache| {
+        let tuple = command.operation.get_producer();
+        Ok(self.apply_once(cache, position.index, time, session, tuple, |group, cache| {
             group.enforce_condition(cache, &slots, &command.name, time, command.condition).unwrap_or_else(
                 || {
                     let applied = group.apply_operation(cache, &slots, time, command);
@@ -367,7 +368,8 @@ impl Group {
         self.buffers.prefetch_arena_end(2 * append.data.len());
         let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
-        self.apply_once(cache, index, time, session.as_ref().zip(slots.sessions), |group, cache| {
+        let session = session.as_ref().zip(slots.sessions);
+        self.apply_once(cache, index, time, session, append.producer.as_ref(), |group, cache| {
             group.enforce_condition(cache, &slots, name, time, condition).unwrap_or_else(|| {
                 let barrier_index = condition.and_then(IncarnationCondition::get_barrier_index);
                 group.change_stream(cache, &slots, name, time, |change, row, producer| {
@@ -380,6 +382,9 @@ impl Group {
     }
 
     /// Calls `apply`, unless the row of `session` has the request's outcome.
+    ///
+    /// With a producer `tuple`, only the attempt that stores the append is recorded. A rejected one may be stored
+    /// later, after its predecessor.
     #[inline]
     fn apply_once(
         &mut self,
@@ -387,6 +392,7 @@ impl Group {
         index: LogIndex,
         time: GroupTime,
         session: Option<(&SessionTag, Slot)>,
+        tuple: Option<&ProducerTuple>,
         apply: impl FnOnce(&mut Self, &mut RowCache) -> Applied<WriteResult>,
     ) -> Applied<WriteResult> {
         if let Some((tag, slot)) = session {
@@ -396,7 +402,9 @@ impl Group {
             }
         }
         let applied = apply(self, cache);
-        if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result) {
+        if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result)
+            && (tuple.is_none() || matches!(outcome, Outcome::Appended(_)))
+        {
             let saved_outcome = match outcome {
                 // Nothing erases an idle session, so it must not name deleted streams.
                 Outcome::Fork(ForkOutcome::Removed(_)) if self.header.uses_version_3_rules() => {
@@ -582,8 +590,7 @@ impl Group {
     ) -> CommandSlots {
         let stream = self.find_stream_slot(cache, name);
         let producer = tuple.and_then(|tuple| self.find_producer_slot(cache, stream, &tuple.id));
-        // A producer tuple deduplicates by itself, and its answer may not be known at apply.
-        let sessions = session.filter(|_| tuple.is_none()).map(|tag| {
+        let sessions = session.map(|tag| {
             cache.find_or_load(self.owner, keys::SESSION_TAG, &[sessions::get_bucket_index(tag.session_id)])
         });
         CommandSlots { stream, producer, sessions }

@@ -1,4 +1,4 @@
-//! Gateway sessions, which deduplicate a router's retries of operations without a producer tuple.
+//! Gateway sessions, which answer a router's retry with the outcome of the attempt that took effect.
 //!
 //! A group has a fixed number of bucket rows, each with a bounded number of sessions. Eviction depends
 //! only on the log. It can turn a retry into [`StreamError::SessionExpired`], never into a second

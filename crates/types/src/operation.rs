@@ -233,7 +233,7 @@ pub struct SessionTag {
 pub struct StreamCommand {
     /// The stream.
     pub name: StreamName,
-    /// Present unless the operation has a producer tuple.
+    /// A router always adds one. Releases before 0.3 logged none with a producer tuple.
     pub session: Option<SessionTag>,
     /// A router adds one to every operation with a producer tuple.
     pub condition: Option<IncarnationCondition>,

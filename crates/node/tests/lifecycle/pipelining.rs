@@ -166,7 +166,8 @@ fn keep_repeated_attempt_out_of_next_incarnation() {
         sleep(Duration::from_millis(50)).await;
         recreate_stream(leader).await;
         launcher.clear_faults();
-        assert_eq!(write.await, Err(RouteError::Unknown));
+        let Ok(Outcome::Appended(acknowledgement)) = write.await else { panic!("the append was stored") };
+        assert_eq!(acknowledgement.end.stream_id, report.info.stream_id);
         check_streams(leader, 1).await;
 
         // A new request reaches the current incarnation, although its router has not seen the removal.

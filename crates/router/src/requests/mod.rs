@@ -268,9 +268,9 @@ impl Requests {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
         self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
-        let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
+        let session = Some(self.begin_session_request(group));
         // A producer tuple deduplicates attempts only within one incarnation.
-        let has_implicit_condition = session.is_none() && condition.is_none();
+        let has_implicit_condition = operation.get_producer().is_some() && condition.is_none();
         let known_index = self.routes[group.0 as usize].known_index;
         let condition = condition
             .or(has_implicit_condition.then_some(IncarnationCondition::NotRemovedAfter(known_index)));

@@ -61,11 +61,12 @@ impl Entry {
     /// attempt may have been stored before a fence or a deletion, or be stored once a gap is filled.
     /// Even a closure proves nothing, because it may be that of a later stream with the same name.
     fn is_rejection_final(&self, rejection: &StreamError) -> bool {
-        let has_session = matches!(self.request, Request::Write(StreamCommand { session: Some(_), .. }));
+        let is_recorded =
+            matches!(&self.request, Request::Write(command) if command.operation.get_producer().is_none());
         match rejection {
             _ if !self.is_ambiguous => true,
             StreamError::SessionExpired => false,
-            _ => has_session,
+            _ => is_recorded,
         }
     }
 }

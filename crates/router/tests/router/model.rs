@@ -127,8 +127,8 @@ impl Cluster {
         let Operation::Append(append) = command.operation else { panic!("the model has only appends") };
         let key = match (command.session, append.producer) {
             (Some(session), None) => (true, session.sequence),
-            (None, Some(producer)) => (false, producer.sequence),
-            identity => panic!("expected either a session or a producer: {identity:?}"),
+            (Some(_), Some(producer)) => (false, producer.sequence),
+            identity => panic!("expected a session: {identity:?}"),
         };
         if !self.receipts.contains_key(&key) {
             let end_offset = self.append_bytes(command.name.as_str().parse().unwrap(), append.data);

@@ -218,7 +218,10 @@ impl Model {
         {
             self.streams.get_mut(&command.name).unwrap().renew_ttl(time);
         }
-        self.outcomes.extend(command.session.map(|tag| ((tag.session_id, tag.sequence), outcome.clone())));
+        let is_recorded =
+            command.operation.get_producer().is_none() || matches!(outcome, Outcome::Appended(_));
+        let session = command.session.filter(|_| is_recorded);
+        self.outcomes.extend(session.map(|tag| ((tag.session_id, tag.sequence), outcome.clone())));
         outcome
     }
 

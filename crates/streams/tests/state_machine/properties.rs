@@ -113,8 +113,9 @@ impl Generator {
                 let operation = self.generate_operation(&name);
                 let (session_id, low_water) = (self.random.random_range(0..5), sequence.saturating_sub(30));
                 let tag = SessionTag { session_id, sequence, low_water, known_index: LogIndex::ZERO };
-                let (session, condition) =
-                    (operation.get_producer().is_none().then_some(tag), self.condition);
+                // Releases before 0.3 logged no session with a producer tuple.
+                let has_session = operation.get_producer().is_none() || session_id > 0;
+                let (session, condition) = (has_session.then_some(tag), self.condition);
                 Command::Stream(StreamCommand { name: parse_name(&name), session, condition, operation })
             }
         }

@@ -60,7 +60,8 @@ impl Producer {
             self.pending_appends.clear();
             (self.next_tuple.epoch, self.next_tuple.sequence) = (self.next_tuple.epoch + 1, 0);
         }
-        for _ in self.pending_appends.len()..draw_range(1..=max_window) {
+        let retry_count = self.pending_appends.len();
+        for _ in retry_count..draw_range(1..=max_window) {
             let producer = Some(self.next_tuple.clone());
             let data = self.client.create_record(&self.stream, producer.clone());
             self.pending_appends.push(build_append(data, producer, None));
@@ -71,6 +72,13 @@ impl Producer {
             join_all(appends.iter().map(|append| self.client.submit_write(&self.stream, append.clone())))
                 .await;
         for (index, (append, result)) in appends.into_iter().zip(results).enumerate() {
+            verify!(
+                IDEMPOTENCE,
+                index < retry_count || !matches!(result, Ok(Outcome::Duplicate(_))),
+                "{}: the first request with {:?} was answered as a duplicate",
+                self.stream.name,
+                append.get_producer()
+            );
             match result {
                 Ok(Outcome::Appended(_) | Outcome::Duplicate(_)) => {
                     self.acknowledged_epoch = self.next_tuple.epoch;
