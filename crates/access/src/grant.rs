@@ -117,6 +117,8 @@ pub struct Grant {
     pub scopes: Vec<Scope>,
     /// The first Unix time, in milliseconds, at which the token is refused.
     pub expiry_time_ms: u64,
+    /// A hash of the `sub` claim, or of the token if it has none. Absent on a node that has no keys.
+    pub subject_hash: Option<u64>,
 }
 
 impl Grant {
@@ -125,7 +127,7 @@ impl Grant {
         let actions =
             vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin, Action::Routes];
         let scope = Scope { selector: Selector::Prefix(String::new()), actions };
-        Self { scopes: vec![scope], expiry_time_ms: u64::MAX }
+        Self { scopes: vec![scope], expiry_time_ms: u64::MAX, subject_hash: None }
     }
 
     /// Authorizes `action` on the stream `name`.
@@ -164,7 +166,8 @@ mod tests {
     fn match_names_prefixes_and_actions() {
         let scopes =
             r#"[{"stream":"a/1","operations":["read"]},{"prefix":"b/","operations":["write","read"]}]"#;
-        let grant = Grant { scopes: serde_json::from_str(scopes).unwrap(), expiry_time_ms: 0 };
+        let grant =
+            Grant { scopes: serde_json::from_str(scopes).unwrap(), expiry_time_ms: 0, subject_hash: None };
         for (name, action, is_allowed) in [
             ("a/1", Action::Read, true),
             ("a/1", Action::Write, false),

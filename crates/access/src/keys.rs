@@ -46,6 +46,8 @@ pub enum KeyError {
 struct Claims {
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     iss: Option<String>,
+    #[serde(default, skip_serializing)]
+    sub: Value,
     exp: serde_json::Number,
     tailwater: Vec<Scope>,
 }
@@ -108,7 +110,12 @@ impl KeySet {
     pub fn sign_token(&self, scopes: Vec<Scope>, expiry_seconds: u64) -> Result<String, KeyError> {
         let signing_key = self.keys.iter().find_map(|key| Some((key.id.clone(), key.encoding_key.as_ref()?)));
         let (kid, secret) = signing_key.ok_or(KeyError::NoSecret)?;
-        let claims = Claims { iss: self.issuer.clone(), exp: expiry_seconds.into(), tailwater: scopes };
+        let claims = Claims {
+            iss: self.issuer.clone(),
+            sub: Value::Null,
+            exp: expiry_seconds.into(),
+            tailwater: scopes,
+        };
         Ok(jsonwebtoken::encode(&Header { kid, ..Header::default() }, &claims, secret)
             .expect("an HS256 secret signs any claims"))
     }
@@ -130,7 +137,9 @@ impl KeySet {
                 Ok(data) => {
                     // The cast saturates: a negative time has expired.
                     let expiry_time_ms = (data.claims.exp.as_f64().unwrap_or(0.0) * 1e3) as u64;
-                    return Ok(Grant { scopes: data.claims.tailwater, expiry_time_ms });
+                    let subject = data.claims.sub.as_str().map_or(token, str::as_bytes);
+                    let subject_hash = Some(xxhash_rust::xxh3::xxh3_64(subject));
+                    return Ok(Grant { scopes: data.claims.tailwater, expiry_time_ms, subject_hash });
                 }
                 Err(error) => error,
             };

@@ -1,16 +1,19 @@
 //! A connection's access to the resources of its worker.
 
 use std::cell::OnceCell;
+use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_budget::Budget;
+use tailwater_types::ClientId;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tokio::time::Instant;
 
 use crate::backlog::Backlog;
 use crate::budgets::FIRST_READ_BYTES;
+use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
 use crate::{ClientBudgets, GatewayMetrics};
 
@@ -28,6 +31,7 @@ pub struct WorkerResources {
 /// One connection, which is the unit of fairness.
 pub struct Client {
     pub worker: Rc<WorkerResources>,
+    connection_id: ClientId,
     start_time: Instant,
     page_budget: OnceCell<Budget>,
     cold_page_budget: OnceCell<Budget>,
@@ -39,12 +43,18 @@ impl Client {
     pub fn new(worker: Rc<WorkerResources>) -> Self {
         Self {
             worker,
+            connection_id: ClientId(RandomState::new().hash_one(0)),
             start_time: Instant::now(),
             page_budget: OnceCell::new(),
             cold_page_budget: OnceCell::new(),
             first_read_budget: OnceCell::new(),
             upload_token: OnceCell::new(),
         }
+    }
+
+    /// Returns whose share of the read queues `query` uses.
+    pub fn get_client_id(&self, query: &ReadQuery) -> ClientId {
+        query.subject_id.unwrap_or(self.connection_id)
     }
 
     pub fn get_budgets(&self) -> &ClientBudgets {

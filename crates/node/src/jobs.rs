@@ -126,7 +126,7 @@ fn start_row_loads(node: &LocalNode, shared: &Arc<Shared>, worker: usize, loads:
             shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::wrap_io_error("load rows")(error))),
         ),
     };
-    node.environment.executor.spawn(Priority::Foreground, Box::new(load_rows));
+    node.environment.executor.spawn(Priority::RowLoad, Box::new(load_rows));
 }
 
 /// Runs all received jobs concurrently, until one fails.
@@ -153,7 +153,13 @@ impl ReadJob {
     ) -> Result<(), NodeError> {
         let (group, result) = match self {
             Self::Read(group, read, ticket) => {
-                let result = reader.read_stored_bytes(group, read).await;
+                let report_cold_page = || {
+                    let (destination, notice) = ticket.build_cold_page_notice();
+                    workers.send_message(destination, notice);
+                };
+                let result = reader
+                    .read_stored_bytes(group, read, ticket.get_request_context(), report_cold_page)
+                    .await;
                 (group, JobResult::Read(ticket, check_read_result(monitor, group, result)?))
             }
             Self::FindReceipt(group, query, ticket) => {

@@ -70,6 +70,7 @@ impl DiskMonitor {
             StoredReadError::CorruptFragment if !is_corrupt => StoredReadFailure::Replan,
             StoredReadError::Corrupt | StoredReadError::CorruptFragment => StoredReadFailure::Corrupt,
             StoredReadError::Overloaded => StoredReadFailure::Overloaded,
+            StoredReadError::ColdReadsOverloaded => StoredReadFailure::ColdReadsOverloaded,
             StoredReadError::Unavailable => StoredReadFailure::Unavailable,
         };
         if is_corrupt {

@@ -48,7 +48,7 @@ pub struct ShardConfig {
     /// Memory for applied bytes and rows that no checkpoint has saved. The shard asks for a
     /// checkpoint at a quarter of it, and refuses appends above it.
     pub unsaved_budget_bytes: usize,
-    /// Memory for reads from disk or object storage that are in progress.
+    /// Memory for queries and receipt lookups in progress. It also scales the limits on the pages of stored reads.
     pub read_budget_bytes: usize,
     /// Replaces [`tailwater_raft::DEFAULT_MAX_APPEND_BYTES`].
     pub max_raft_append_bytes: Option<usize>,

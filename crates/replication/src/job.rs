@@ -1,7 +1,7 @@
 //! Blocking work that a shard asks its owner to do.
 
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
-use tailwater_types::{GroupId, LogIndex, NodeId, StreamId};
+use tailwater_types::{GroupId, LogIndex, Message, NodeId, Reply, RequestContext, StreamId};
 
 use crate::output::Requester;
 use crate::reads::PendingRead;
@@ -83,8 +83,10 @@ pub enum ProposalResult {
 pub enum StoredReadFailure {
     /// The bytes have moved or the stream has changed since the read was planned.
     Replan,
-    /// A limit of the node on cold reads is reached.
+    /// Too many local reads or receipt searches are waiting.
     Overloaded,
+    /// Too many reads wait for the object store.
+    ColdReadsOverloaded,
     /// The storage cannot be read now.
     Unavailable,
     /// The stored bytes failed verification.
@@ -97,7 +99,21 @@ pub struct ReadTicket {
     pub(crate) group: GroupId,
     pub(crate) stream_id: StreamId,
     pub(crate) read: PendingRead,
-    pub(crate) reserved_bytes: usize,
+    pub(crate) page_bytes: usize,
+    /// The part of the page that the plan holds.
+    pub(crate) suffix_bytes: usize,
+}
+
+impl ReadTicket {
+    /// Returns the read's context at the start of its job.
+    pub fn get_request_context(&self) -> RequestContext {
+        self.read.request_context
+    }
+
+    /// Returns the [`Reply::ColdPage`] for this read, and its destination.
+    pub fn build_cold_page_notice(&self) -> (NodeId, Message) {
+        self.read.requester.build_message(Reply::ColdPage { page_bytes: self.page_bytes as u32 })
+    }
 }
 
 /// Identifies a receipt lookup in progress.

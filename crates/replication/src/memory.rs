@@ -33,7 +33,7 @@ pub(crate) struct MemoryPressure {
     is_apply_paused: bool,
     /// The estimated size of the entries that wait for row loads or for slow followers.
     unapplied_bytes: usize,
-    /// Memory of the stored reads in progress.
+    /// Memory of the queries and receipt lookups in progress.
     stored_read_bytes: usize,
     /// The part of `stored_read_bytes` that receipt lookups hold.
     receipt_lookup_bytes: usize,
@@ -50,10 +50,6 @@ impl MemoryPressure {
 
     pub(crate) fn is_backlogged(&self) -> bool {
         self.is_backlogged
-    }
-
-    pub(crate) fn has_stored_reads(&self) -> bool {
-        self.stored_read_bytes > 0
     }
 
     pub(crate) fn is_apply_paused(&self) -> bool {
@@ -86,7 +82,11 @@ impl Context {
         true
     }
 
-    /// One read is always admitted, whatever its size.
+    pub(crate) fn has_stored_reads(&self) -> bool {
+        self.memory.stored_read_bytes > 0 || self.stored_requests.get_job_count() > 0
+    }
+
+    /// One query is always admitted, whatever its size.
     pub(crate) fn reserve_read_bytes(&mut self, byte_count: usize) -> bool {
         let is_admitted = self.memory.stored_read_bytes < self.config.read_budget_bytes.max(1);
         if is_admitted {
@@ -95,7 +95,7 @@ impl Context {
         is_admitted
     }
 
-    /// Like [`Self::reserve_read_bytes`], but leaves half of the budget to reads.
+    /// Like [`Self::reserve_read_bytes`], but leaves half of the budget to queries.
     pub(crate) fn reserve_receipt_bytes(&mut self, byte_count: usize) -> bool {
         let is_admitted = self.memory.receipt_lookup_bytes < (self.config.read_budget_bytes / 2).max(1)
             && self.reserve_read_bytes(byte_count);

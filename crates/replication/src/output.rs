@@ -19,6 +19,14 @@ pub(crate) struct Requester {
     pub(crate) is_low_rate: bool,
 }
 
+impl Requester {
+    /// Returns the message with `reply`, and its destination.
+    pub(crate) fn build_message(self, reply: Reply) -> (NodeId, Message) {
+        let Self { node, worker, request_id, .. } = self;
+        (node, Message::Reply { worker, request_id, reply: Box::new(reply) })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Output {
     /// Raft messages, until the flush that records the state that they depend on.
@@ -82,8 +90,7 @@ impl Context {
     }
 
     pub(crate) fn send_reply(&mut self, requester: Requester, reply: Reply) {
-        let Requester { node, worker, request_id, .. } = requester;
-        self.output.messages.push((node, Message::Reply { worker, request_id, reply: Box::new(reply) }));
+        self.output.messages.push(requester.build_message(reply));
     }
 
     pub(crate) fn request_checkpoint(&mut self) {

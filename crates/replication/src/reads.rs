@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tailwater_streams::{Command, ReadPlan, RowMiss};
-use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
+use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
+use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
-    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, StreamOffset, TailEvent, Unavailability,
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamOffset,
+    TailEvent, Unavailability,
 };
 
 use crate::group::{Context, Group};
@@ -18,14 +19,14 @@ const MAX_PENDING_READ_COUNT: usize = 16_384;
 const MAX_REPLAN_COUNT: u32 = 8;
 /// Each further replan waits this much longer, for a checkpoint with the current manifest.
 const REPLAN_DELAY_STEP: Duration = Duration::from_millis(100);
-/// How long one attempt waits for memory. It ends before the router would abandon it and send a duplicate.
-const MAX_BUDGET_WAIT: Duration = Duration::from_millis(1500);
-const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// The plans of stored reads hold at most the read budget divided by this. Further pages end before their suffix.
+const SUFFIX_BUDGET_DIVISOR: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct PendingRead {
-    requester: Requester,
+    pub(crate) requester: Requester,
     request: ReadRequest,
+    pub(crate) request_context: RequestContext,
     /// The round that confirms leadership.
     round: u64,
     /// The index that must be applied.
@@ -34,18 +35,7 @@ pub(crate) struct PendingRead {
     /// The value of [`crate::health::FailureDetector::get_link_reset_count`] when the read arrived.
     link_reset_count: u64,
     not_before: Duration,
-    arrival_time: Duration,
-}
-
-impl PendingRead {
-    /// Returns the read, delayed until its next check of the budgets, or refuses it. It holds no budget meanwhile.
-    fn wait_for_budget(self, context: &mut Context) -> Option<Self> {
-        if context.now >= self.arrival_time + MAX_BUDGET_WAIT {
-            context.send_reply(self.requester, Reply::Refused(Unavailability::ReadBudgetExhausted));
-            return None;
-        }
-        Some(Self { not_before: context.now + BUDGET_POLL_INTERVAL, ..self })
-    }
+    deadline: Duration,
 }
 
 /// In ascending order of round.
@@ -73,16 +63,23 @@ impl Context {
 }
 
 impl Group {
-    pub(crate) fn handle_read(&mut self, requester: Requester, request: ReadRequest, context: &mut Context) {
+    pub(crate) fn handle_read(
+        &mut self,
+        requester: Requester,
+        request: ReadRequest,
+        request_context: RequestContext,
+        context: &mut Context,
+    ) {
         let read = PendingRead {
             requester,
             request,
+            request_context,
             round: 0,
             index: LogIndex::ZERO,
             replan_count: 0,
             link_reset_count: context.health.get_link_reset_count(),
             not_before: Duration::ZERO,
-            arrival_time: context.now,
+            deadline: context.now + request_context.get_remaining_time(),
         };
         self.queue_read(read, context);
     }
@@ -146,25 +143,29 @@ impl Group {
                 context.stats.read_count += 1;
                 context.send_reply(read.requester, Reply::Read(result));
             }
-            Ok(ReadPlan::Stored(stored)) => {
-                let page_bytes = (stored.range.end - stored.range.start) as usize + stored.suffix.len();
-                let reserved_bytes = page_bytes + STORED_READ_OVERHEAD_BYTES;
-                let is_admitted =
-                    !context.stored_requests.has_older_waiting_read(read.arrival_time, context.now)
-                        && context.reserve_read_bytes(reserved_bytes);
-                context.stored_requests.record_admission(read.arrival_time, is_admitted, context.now);
-                if !is_admitted {
-                    return read.wait_for_budget(context);
-                }
-                context.stored_requests.begin_job(read.requester, self.id, context.now);
-                context.page_windows.begin_stored_read(node, reserved_bytes);
-                self.subscribe_reader(&read, stored.info.stream_id, context);
-                let ticket =
-                    ReadTicket { group: self.id, stream_id: stored.info.stream_id, read, reserved_bytes };
-                context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
-            }
+            Ok(ReadPlan::Stored(stored)) => self.start_stored_read(read, stored, context),
         }
         None
+    }
+
+    /// The job waits for the memory of its page, in the queue of its tier.
+    fn start_stored_read(&mut self, mut read: PendingRead, mut stored: StoredRead, context: &mut Context) {
+        let requests = &mut context.stored_requests;
+        if context.now >= read.deadline || requests.get_job_count() >= MAX_STORED_READ_COUNT {
+            return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
+        }
+        if requests.suffix_bytes > context.config.read_budget_bytes / SUFFIX_BUDGET_DIVISOR {
+            stored.suffix = Bytes::new();
+        }
+        let (stream_id, suffix_bytes) = (stored.info.stream_id, stored.suffix.len());
+        let page_bytes = (stored.range.end - stored.range.start) as usize + suffix_bytes;
+        requests.suffix_bytes += suffix_bytes;
+        requests.begin_job(read.requester, self.id, context.now);
+        context.page_windows.begin_stored_read(read.requester.node, page_bytes);
+        self.subscribe_reader(&read, stream_id, context);
+        read.request_context = read.request_context.limit_remaining_time(read.deadline - context.now);
+        let ticket = ReadTicket { group: self.id, stream_id, read, page_bytes, suffix_bytes };
+        context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
     }
 
     fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
@@ -188,11 +189,11 @@ impl Group {
 impl Shard {
     /// Completes a [`Job::ReadStored`].
     pub fn complete_stored_read(&mut self, ticket: ReadTicket, result: Result<ReadPage, StoredReadFailure>) {
-        let ReadTicket { group, stream_id, mut read, reserved_bytes } = ticket;
+        let ReadTicket { group, stream_id, mut read, page_bytes, suffix_bytes } = ticket;
         let context = &mut self.context;
-        context.release_read_bytes(reserved_bytes);
+        context.stored_requests.suffix_bytes -= suffix_bytes;
         context.stored_requests.end_job(read.requester);
-        context.page_windows.end_stored_read(read.requester.node, reserved_bytes);
+        context.page_windows.end_stored_read(read.requester.node, page_bytes);
         if result.is_err() && read.request.subscribes {
             // The router may never learn of its subscription.
             context.probe_subscription(read.requester, group, stream_id);
@@ -212,11 +213,9 @@ impl Shard {
                 context.stats.replanned_read_count += 1;
                 return group.queue_read(read, context);
             }
-            (Err(StoredReadFailure::Overloaded), Some(group)) => {
-                return read
-                    .wait_for_budget(context)
-                    .into_iter()
-                    .for_each(|read| group.queue_read(read, context));
+            (Err(StoredReadFailure::Overloaded), _) => Reply::Refused(Unavailability::Overloaded),
+            (Err(StoredReadFailure::ColdReadsOverloaded), _) => {
+                Reply::Refused(Unavailability::ColdReadsOverloaded)
             }
             (Err(_), Some(group)) if group.can_redirect_request(context) => group.build_not_leader_reply(),
             (Err(StoredReadFailure::Corrupt), Some(group)) => {

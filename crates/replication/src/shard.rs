@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use tailwater_raft::{Replica, requires_saved_state};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::{
-    GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Term,
-    Unavailability,
+    GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request,
+    RequestClass, RequestContext, Term, Unavailability,
 };
 
 use crate::checkpoint::CheckpointProgress;
@@ -110,12 +110,14 @@ impl Shard {
         }
         match message {
             Message::Raft { group, message } => self.receive_raft_message(from, group, message),
-            Message::Request { group, worker, request_id, is_low_rate, request } => {
+            Message::Request { group, worker, request_id, context, request } => {
+                let is_low_rate = context.work_class == RequestClass::LowRateWrite;
                 self.context.admission.count_low_rate_write(is_low_rate);
                 self.receive_request(
                     group,
                     Requester { node: from, worker, request_id, is_low_rate },
                     *request,
+                    context,
                 );
             }
             Message::Unsubscribe { group, worker, stream_id } => {
@@ -147,7 +149,13 @@ impl Shard {
         }
     }
 
-    fn receive_request(&mut self, id: GroupId, requester: Requester, request: Request) {
+    fn receive_request(
+        &mut self,
+        id: GroupId,
+        requester: Requester,
+        request: Request,
+        request_context: RequestContext,
+    ) {
         let Some(group) = self.groups.mark_ready(id) else {
             let target = self.pending_targets.get(&id);
             let voters = target.map_or_else(NodeList::new, |target| target.get_voters().clone());
@@ -166,7 +174,9 @@ impl Shard {
             }
             Request::Write(command) => self.admit_write(id, requester, command),
             Request::Query(query) => group.handle_query(requester, query, &mut self.context),
-            Request::Read(request) => group.handle_read(requester, request, &mut self.context),
+            Request::Read(request) => {
+                group.handle_read(requester, request, request_context, &mut self.context)
+            }
         }
     }
 

@@ -13,18 +13,14 @@ use crate::output::Requester;
 
 /// Well below a router's shortest timeout of an attempt.
 const EXTENSION_INTERVAL: Duration = Duration::from_millis(750);
-/// Exceeds the interval at which a read that waits for the budget checks it again.
-const WAITING_READ_RETENTION: Duration = Duration::from_millis(100);
-/// Reads that arrive within this time take the budget in any order.
-const MAX_OVERTAKING_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub(crate) struct StoredRequests {
     /// The group and the start of each running job.
     jobs: BTreeMap<Requester, (GroupId, Duration)>,
     next_extension_at: Duration,
-    /// The arrival of the oldest read that waits for the budget, and its last check.
-    oldest_waiting_read: Option<(Duration, Duration)>,
+    /// The unsaved bytes that the plans of running reads hold.
+    pub(crate) suffix_bytes: usize,
 }
 
 impl StoredRequests {
@@ -36,19 +32,8 @@ impl StoredRequests {
         self.jobs.remove(&requester);
     }
 
-    /// Returns whether a much older read waits for the budget. Otherwise readers that send their next read at once
-    /// would take all that is freed.
-    pub(crate) fn has_older_waiting_read(&mut self, arrival_time: Duration, now: Duration) -> bool {
-        self.oldest_waiting_read.take_if(|(_, checked_at)| now > *checked_at + WAITING_READ_RETENTION);
-        self.oldest_waiting_read
-            .is_some_and(|(oldest_time, _)| arrival_time > oldest_time + MAX_OVERTAKING_TIME)
-    }
-
-    /// Records the result of a read's check of the budget.
-    pub(crate) fn record_admission(&mut self, arrival_time: Duration, is_admitted: bool, now: Duration) {
-        if self.oldest_waiting_read.is_none_or(|(oldest_time, _)| arrival_time <= oldest_time) {
-            self.oldest_waiting_read = (!is_admitted).then_some((arrival_time, now));
-        }
+    pub(crate) fn get_job_count(&self) -> usize {
+        self.jobs.len()
     }
 }
 

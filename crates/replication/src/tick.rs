@@ -25,7 +25,7 @@ impl Shard {
         context.postponement_budget.handle_tick();
         context.admission.handle_tick();
         // The duration of a stored read proves nothing, because it may wait for the object store.
-        if context.memory.has_stored_reads() {
+        if context.has_stored_reads() {
             self.wal.probe_disk(now);
         }
         self.oldest_hot_read = (context.condition.oldest_hot_read_id)

@@ -118,7 +118,8 @@ impl Group {
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.output.start_job(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
-                    context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
+                    // `Overloaded` would reduce the router's credit for all writes to this node.
+                    context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
             }
         }
@@ -188,7 +189,9 @@ impl Shard {
                 let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
                 Reply::Refused(group.classify_corruption(self.context.now))
             }
-            Err(StoredReadFailure::Overloaded) => Reply::Refused(Unavailability::GroupOverloaded),
+            Err(StoredReadFailure::Overloaded | StoredReadFailure::ColdReadsOverloaded) => {
+                Reply::Refused(Unavailability::GroupOverloaded)
+            }
             Err(StoredReadFailure::Unavailable) => Reply::Refused(Unavailability::StorageUnavailable),
             Err(StoredReadFailure::Replan) => {
                 // The duplicate had no effect, so the router may send it again.

@@ -18,6 +18,9 @@ pub enum UnavailableCause {
     /// The bytes or the receipt are in storage that cannot be read now.
     #[error("the object store is unreachable")]
     StorageUnavailable,
+    /// The read would wait too long for its turn at the object store.
+    #[error("too many reads wait for the object store")]
+    ColdReadsOverloaded,
     /// Another copy of the cluster has superseded this one in the bucket.
     #[error("another copy of this cluster uses its bucket; see `tailwater cluster status`")]
     ClusterSuperseded,

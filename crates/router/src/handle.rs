@@ -9,10 +9,10 @@ use futures::FutureExt;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
     Answer, GroupId, IncarnationCondition, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest,
-    ReadResult, ReadStart, StreamError, StreamName, TailEvent,
+    ReadResult, ReadStart, RequestContext, StreamError, StreamName, TailEvent,
 };
 
-use crate::futures::{JoinFuture, ReplyFuture};
+use crate::futures::{JoinFuture, ReadFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
 use crate::tails::StreamKey;
@@ -180,9 +180,7 @@ impl RouterHandle {
         condition: Option<IncarnationCondition>,
         class: ClientClass,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        let slot =
-            self.update_router(|router| router.requests.submit_write(name, operation, condition, class));
-        ReplyFuture::new(self.clone(), slot)
+        self.submit_write_with_timeout(name, operation, condition, class, Duration::MAX)
     }
 
     /// Reads one page, which is shorter than `request.max_bytes` under memory pressure.
@@ -191,9 +189,21 @@ impl RouterHandle {
         &self,
         request: ReadRequest,
     ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<> {
+        self.submit_client_read(request, RequestContext::default(), || ())
+    }
+
+    /// Like [`Self::submit_read`], within `context`. A poll calls `handle_cold_page` once the leader has reported that
+    /// the page is in the object store.
+    pub fn submit_client_read<Handler: FnOnce() + Unpin>(
+        &self,
+        request: ReadRequest,
+        context: RequestContext,
+        handle_cold_page: Handler,
+    ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<Handler> {
         let request = ReadRequest { subscribes: false, ..request };
-        let slot = self.update_router(|router| router.requests.submit_read(request, Owner::Client(None)));
-        ReplyFuture::new(self.clone(), slot).map(|(result, _)| result)
+        let slot =
+            self.update_router(|router| router.requests.submit_read(request, context, Owner::Client(None)));
+        ReadFuture { reply: ReplyFuture::new(self.clone(), slot), handle_cold_page: Some(handle_cold_page) }
     }
 
     /// Returns the cluster's group count, or zero before the node has joined a cluster.
@@ -217,9 +227,19 @@ impl RouterHandle {
         name: StreamName,
         start: ReadStart,
     ) -> impl Future<Output = Result<Result<Tail, StreamError>, RouteError>> + Unpin + use<> {
+        self.open_client_tail(name, start, RequestContext::default())
+    }
+
+    /// Like [`Self::open_tail`], with `context` for the read that opens it.
+    pub fn open_client_tail(
+        &self,
+        name: StreamName,
+        start: ReadStart,
+        context: RequestContext,
+    ) -> impl Future<Output = Result<Result<Tail, StreamError>, RouteError>> + Unpin + use<> {
         JoinFuture::new(
             self.clone(),
-            self.update_router(|router| router.tails.begin_join(&mut router.requests, name, start)),
+            self.update_router(|router| router.tails.begin_join(&mut router.requests, name, start, context)),
         )
     }
 }

@@ -80,7 +80,9 @@ impl Router {
         requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
         match message {
             Message::Reply { request_id, reply, .. } => {
-                match (requests.abandoned_subscribes.remove(&request_id), *reply) {
+                let is_final = !matches!(*reply, Reply::Loading | Reply::ColdPage { .. });
+                match (is_final.then(|| requests.abandoned_subscribes.remove(&request_id)).flatten(), *reply)
+                {
                     (Some(group), Reply::Read(Ok(page))) => {
                         self.tails.unsubscribe_if_unused(
                             requests,
@@ -140,6 +142,7 @@ impl Router {
         self.is_flush_requested = false;
         self.tails.run_time_slice(&mut self.requests);
         self.requests.send_queued_writes();
+        self.requests.start_queued_reads();
         for (destination, message) in self.requests.outgoing.drain(..) {
             outbox.send(destination, message);
         }
@@ -150,6 +153,7 @@ impl Router {
         if !self.is_flush_requested
             && (!self.requests.outgoing.is_empty()
                 || self.requests.has_sendable_writes()
+                || self.requests.has_startable_reads()
                 || self.tails.has_deferred_work())
             && let Some(waker) = &self.node_waker
         {

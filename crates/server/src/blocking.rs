@@ -50,6 +50,7 @@ impl TaskQueue {
 
 /// One pool for each [`Priority`], whose threads last as long as the process. Callers bound the number of tasks that they queue.
 pub(crate) struct ThreadPools {
+    row_load: Arc<TaskQueue>,
     foreground: Arc<TaskQueue>,
     checkpoint: Arc<TaskQueue>,
     background: Arc<TaskQueue>,
@@ -59,19 +60,22 @@ pub(crate) struct ThreadPools {
 
 impl ThreadPools {
     pub fn start(worker_count: usize) -> io::Result<Self> {
+        let read_thread_count = (2 * worker_count).clamp(4, 32);
         Ok(Self {
-            foreground: start_pool("read", (2 * worker_count).clamp(4, 32), 0)?,
+            row_load: start_pool("row-load", read_thread_count, 0)?,
+            foreground: start_pool("read", read_thread_count, 0)?,
             checkpoint: start_pool("checkpoint", 1, CHECKPOINT_NICENESS)?,
             background: start_pool("background", (worker_count / 2).clamp(2, 8), BACKGROUND_NICENESS)?,
-            cold_read: start_pool("cold-read", worker_count.div_ceil(2).min(8), BACKGROUND_NICENESS)?,
+            // Decoding frees the budget of cold reads, so it must not yield to the planning of further ones.
+            cold_read: start_pool("cold-read", worker_count.div_ceil(2).min(8), 0)?,
             compaction: start_pool("compaction", 1, BACKGROUND_NICENESS)?,
         })
     }
 
     /// Makes each thread run `function` before its next task, instead of the function of an earlier call.
     pub fn run_on_each_thread(&self, function: fn()) {
-        let Self { foreground, checkpoint, background, compaction, cold_read } = self;
-        for pool in [foreground, checkpoint, background, compaction, cold_read] {
+        let Self { row_load, foreground, checkpoint, background, compaction, cold_read } = self;
+        for pool in [row_load, foreground, checkpoint, background, compaction, cold_read] {
             pool.tasks.lock().by_thread.fill(Some(function));
             pool.task_added.notify_all();
         }
@@ -81,6 +85,7 @@ impl ThreadPools {
 impl BlockingExecutor for ThreadPools {
     fn spawn(&self, priority: Priority, task: Task) {
         let pool = match priority {
+            Priority::RowLoad => &self.row_load,
             Priority::Foreground => &self.foreground,
             Priority::Checkpoint => &self.checkpoint,
             Priority::Background => &self.background,
@@ -126,8 +131,8 @@ mod tests {
 
     #[test]
     fn run_a_function_on_each_idle_thread() {
-        // With one worker, the pools have nine threads.
-        static BARRIER: Barrier = Barrier::new(9 + 1);
+        // With one worker, the pools have 13 threads.
+        static BARRIER: Barrier = Barrier::new(13 + 1);
         ThreadPools::start(1).unwrap().run_on_each_thread(|| _ = BARRIER.wait());
         let (sender, receiver) = std::sync::mpsc::channel();
         std::thread::spawn(move || sender.send(BARRIER.wait()));

@@ -127,7 +127,10 @@ async fn measure_reads(node: &TestNode, conversations: &[Conversation]) {
     for conversation in conversations.iter().cycle().take(READ_COUNT) {
         let (read, start) =
             (node.plan_named_read(GROUP, &conversation.name, StreamOffset::ZERO, 1 << 20), Instant::now());
-        node.reader.read_stored_bytes(GROUP, read).await.expect("the store has no faults");
+        node.reader
+            .read_stored_bytes(GROUP, read, Default::default(), || ())
+            .await
+            .expect("the store has no faults");
         durations.push(start.elapsed().as_millis());
     }
     durations.sort_unstable();

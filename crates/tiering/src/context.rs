@@ -53,10 +53,11 @@ pub struct TieringConfig {
     pub footer_cache_bytes: usize,
     /// Memory for cached, compressed blocks of objects, and for cached receipts.
     pub block_cache_bytes: usize,
-    /// The number of shards, each of which has its own `cold_read_bytes`.
+    /// The number of shards, each of which adds `local_read_bytes` and `cold_read_bytes` to the node's budgets.
     pub worker_count: usize,
-    /// Cold reads wait in their shard while it has charged them this much, of which scans get half. Keeping it
-    /// below the shard's budget for stored reads leaves capacity for local reads while the store is slow.
+    /// Memory for the pages that are being read from the local disk.
+    pub local_read_bytes: usize,
+    /// Memory for the pages that are being fetched from the object store, of which scans get half.
     pub cold_read_bytes: usize,
     /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
     pub scan_bytes_per_second: u64,
@@ -86,6 +87,7 @@ impl Default for TieringConfig {
             footer_cache_bytes: 16 << 20,
             block_cache_bytes: 32 << 20,
             worker_count: 1,
+            local_read_bytes: 16 << 20,
             cold_read_bytes: 64 << 20,
             scan_bytes_per_second: 128 << 20,
             hedges_gets: true,

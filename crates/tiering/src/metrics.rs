@@ -49,6 +49,7 @@ define_metrics! {
     cold_reads: "Reads and receipt lookups served with bytes from the object store.",
     receipt_searches: "Searches of a segment for the receipts of retried appends.",
     read_failures: "Reads and receipt lookups that were refused as unavailable or corrupt.",
+    shed_reads: "Reads and receipt lookups that were refused because their queue was too long.",
     gets: "GET requests sent.",
     hedged_gets: "GET requests that repeated a slow one.",
     shared_fetches: "Fetches that joined a running GET.",

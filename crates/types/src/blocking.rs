@@ -5,7 +5,9 @@ use futures::channel::oneshot;
 /// Selects the threads that run a blocking task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    /// A client is waiting: row loads and reads.
+    /// Row loads. Appends wait for them, so they share their threads with no other work.
+    RowLoad,
+    /// A client is waiting: reads from the local disk, and queries.
     Foreground,
     /// Checkpoints. They have their own thread, so that other background work cannot delay them.
     Checkpoint,
@@ -13,7 +15,7 @@ pub enum Priority {
     Background,
     /// Row-store compaction. It has its own thread, because one step can take many seconds.
     Compaction,
-    /// Decoding of fetched objects. It yields to requests, and never delays a row load.
+    /// Decoding of fetched objects. It has few threads, which bounds its share of the CPUs.
     ColdRead,
 }
 

@@ -31,6 +31,10 @@ define_id!(
     RunId(u64), "{:016x}"
 );
 define_id!(
+    /// The sender of a request: a hash of its token's subject, or else of its token, or without tokens its connection.
+    ClientId(u64), "{:016x}"
+);
+define_id!(
     /// A Raft group.
     GroupId(u32), "{}"
 );

@@ -27,3 +27,5 @@ pub const MAX_BATCH_ITEM_COUNT: usize = 1000;
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// Counts against the budgets for each read of checkpointed bytes, beyond its page: one decompressed block.
 pub const STORED_READ_OVERHEAD_BYTES: usize = 16 << 10;
+/// Most reads of checkpointed bytes that one shard has in progress, waiting ones included.
+pub const MAX_STORED_READ_COUNT: usize = 16_384;

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, BorrowedAppend, GroupId, LogIndex, NodeId, NodeList, Outcome, Query, RaftMessage, ReadRequest,
-    ReadResult, RunId, StreamCommand, StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
+    ReadResult, RequestContext, RunId, StreamCommand, StreamId, TailEvent, Term, UnixMillis, WorkerIndex,
+    WorkerSet,
 };
 
 /// A router's request to a group's leader.
@@ -44,8 +45,8 @@ pub enum Unavailability {
     GroupOverloaded,
     /// Another copy of the cluster has superseded this one in the bucket.
     ClusterSuperseded,
-    /// A read has waited in vain for memory. The router may send it again at once.
-    ReadBudgetExhausted,
+    /// The read would wait too long for its turn at the object store.
+    ColdReadsOverloaded,
 }
 
 /// What a leader tells a router with each applied write.
@@ -101,8 +102,13 @@ pub enum Reply {
     Answer(Box<Answer>),
     /// The append waits for its producer's previous one. Another reply follows.
     Parked,
-    /// The request waits for the object store, so its attempt should not be repeated yet. Another reply follows.
+    /// The request still waits for storage, so its attempt should not be repeated yet. Another reply follows.
     Loading,
+    /// The read's page is in the object store. Another reply follows.
+    ColdPage {
+        /// The greatest size that the page can have.
+        page_bytes: u32,
+    },
 }
 
 /// How well a node can lead. Leadership moves only to a fitter node, or to a fit preferred leader.
@@ -217,8 +223,8 @@ pub enum Message {
         worker: WorkerIndex,
         /// Identifies the attempt. Never reused by the worker, also across restarts.
         request_id: u64,
-        /// Whether this is a write of a client with few requests in progress.
-        is_low_rate: bool,
+        /// The deadline, the client and the class.
+        context: RequestContext,
         /// The content.
         request: Box<Request>,
     },

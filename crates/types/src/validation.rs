@@ -91,6 +91,7 @@ fn is_operation_valid(operation: &Operation) -> bool {
 
 fn is_reply_valid(reply: &Reply) -> bool {
     match reply {
+        Reply::ColdPage { page_bytes } => *page_bytes > 0,
         Reply::Read(Ok(page)) => page.offset.max(page.info.tail_offset).0 <= MAX_TOKEN_NUMBER,
         _ => true,
     }

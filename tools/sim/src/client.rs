@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailwater_router::{RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::{
     Append, Bytes, CloseReason, Create, Expiry, Operation, Outcome, ProducerTuple, ReadRequest, ReadResult,
-    ReadStart, codec,
+    ReadStart, RequestContext, codec,
 };
 use tokio::time::{Instant, timeout};
 
@@ -29,6 +29,7 @@ pub(crate) struct Client {
     pub process: Option<Rc<Process>>,
     /// A request is abandoned after this long.
     pub timeout: Option<Duration>,
+    pub read_context: RequestContext,
 }
 
 pub(crate) fn build_create(expiry: Expiry, data: Bytes) -> Operation {
@@ -46,7 +47,12 @@ pub(crate) fn build_append(
 
 impl Client {
     pub fn new(cluster: &Rc<Cluster>) -> Self {
-        Self { cluster: cluster.clone(), process: None, timeout: cluster.settings.client_timeout }
+        Self {
+            cluster: cluster.clone(),
+            process: None,
+            timeout: cluster.settings.client_timeout,
+            read_context: RequestContext::default(),
+        }
     }
 
     pub fn remove_timeout(self) -> Self {
@@ -108,8 +114,9 @@ impl Client {
         let renews_ttl = self.cluster.are_faults_active() && max_bytes > 0;
         let request =
             ReadRequest { name: stream.name.clone(), start, max_bytes, renews_ttl, subscribes: false };
-        let sent_request = request.clone();
-        let result = self.send_request(&process, async move { router.submit_read(sent_request).await }).await;
+        let (sent_request, context) = (request.clone(), self.read_context);
+        let read = async move { router.submit_client_read(sent_request, context, || ()).await };
+        let result = self.send_request(&process, read).await;
         let result = result.unwrap_or(Err(UNREACHABLE)).inspect_err(|error| check_error(*error));
         let summary = result.as_ref().map(|result| result.as_ref().map(|page| (&page.info, page.data.len())));
         tracing::debug!(name = %stream.name, via = %process.node_id, ?start, ?summary, "read");
@@ -153,6 +160,7 @@ pub(crate) fn check_error(error: RouteError) {
         RouteError::Unavailable(UnavailableCause::HotBudgetExhausted) => HOT_BUDGET_PATH,
         RouteError::Unavailable(UnavailableCause::Overloaded) => "refused: overloaded",
         RouteError::Unavailable(UnavailableCause::StorageUnavailable) => "refused: storage unavailable",
+        RouteError::Unavailable(UnavailableCause::ColdReadsOverloaded) => "refused: cold reads overloaded",
         RouteError::Unknown => "write with unknown outcome",
         RouteError::Corrupt => "refused: corrupt",
         _ => "refused: no leader",

@@ -149,6 +149,11 @@ fn stop_one_of_two_processes_with_the_same_node_id() {
 }
 
 #[test]
+fn serve_appends_and_other_readers_while_cold_reads_overload_a_slow_store() {
+    assert_seeds_pass("slow-store", 0..3);
+}
+
+#[test]
 fn drain_after_store_stall() {
     assert_seeds_pass("short-store-stall", 0..1);
 }

@@ -286,7 +286,9 @@ impl From<RouteError> for Problem {
             RouteError::Unavailable(UnavailableCause::NoLeader) => ErrorCode::NoLeader,
             RouteError::Unavailable(UnavailableCause::HotBudgetExhausted) => ErrorCode::HotBudgetExhausted,
             RouteError::Unavailable(UnavailableCause::Overloaded) => ErrorCode::Overloaded,
-            RouteError::Unavailable(UnavailableCause::StorageUnavailable) => ErrorCode::StorageUnavailable,
+            RouteError::Unavailable(
+                UnavailableCause::StorageUnavailable | UnavailableCause::ColdReadsOverloaded,
+            ) => ErrorCode::StorageUnavailable,
             RouteError::Unavailable(UnavailableCause::ClusterSuperseded) => ErrorCode::ClusterSuperseded,
             RouteError::Unknown => ErrorCode::OutcomeUnknown,
             RouteError::Corrupt => ErrorCode::StorageCorrupt,

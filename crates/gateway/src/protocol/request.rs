@@ -113,6 +113,8 @@ pub struct ReadQuery {
     pub token_deadline: Option<Instant>,
     /// The version of the token keys from before the token was verified.
     pub key_version: u64,
+    /// Identifies the sender by its token. Absent on a node that has no keys.
+    pub subject_id: Option<tailwater_types::ClientId>,
 }
 
 impl StreamRequest {
@@ -372,6 +374,7 @@ impl ReadQuery {
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token_deadline: None,
             key_version: 0,
+            subject_id: None,
         })
     }
 }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tailwater_access::{Action, Denial, Grant};
+use tailwater_types::ClientId;
 
 use super::dispatch::Route;
 use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
@@ -80,6 +81,7 @@ fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Resul
             .or_else(|_| grant.authorize_action(name.as_str(), Action::Read)),
         StreamRequest::Read(query) => {
             query.token_deadline = get_tail_deadline(grant);
+            query.subject_id = grant.subject_hash.map(ClientId);
             grant.authorize_action(query.name.as_str(), Action::Read)
         }
         StreamRequest::Preflight => Ok(()),

@@ -53,6 +53,7 @@ impl StreamService {
         &self,
         query: &ReadQuery,
         start: ReadStart,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         let request = ReadRequest {
@@ -65,8 +66,11 @@ impl StreamService {
         let budgets = client.get_budgets();
         let _reservation = (budgets.queued_reads.try_reserve_bytes(REQUEST_BYTES))
             .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
-        let submit_read = async || Ok(self.router.submit_read(request.clone()).await??);
-        let page = start_read(client, submit_read).await?;
+        let read = async {
+            let context = deadline.build_read_context(client.get_client_id(query));
+            self.router.submit_client_read(request, context, || ()).await
+        };
+        let page = start_read(client, read).await??;
         self.respond_with_page(query, page, client).await
     }
 
@@ -83,9 +87,9 @@ impl StreamService {
         if is_json {
             json::check_message_start(&data)?;
         }
-        let stream_id = info.stream_id;
+        let (stream_id, client_id) = (info.stream_id, client.get_client_id(query));
         let create_source =
-            || PageSource { router: self.router.clone(), name: query.name.clone(), stream_id };
+            || PageSource { router: self.router.clone(), name: query.name.clone(), stream_id, client_id };
         let mut range = offset..info.tail_offset;
         if query.is_paged && range.end - range.start > RESPONSE_TARGET_BYTES {
             // A long-poll gets here after its wait, which the request's own deadline does not allow for.
@@ -132,7 +136,7 @@ async fn find_response_end(
     let search_end = search_end.min(available.end);
     let mut page_bytes = 4 * SMALL_BODY_BYTES;
     while end < search_end {
-        let data = source.read_page(end..search_end.min(end + page_bytes as u64)).await?;
+        let data = source.read_page(end..search_end.min(end + page_bytes as u64), || ()).await?;
         page_bytes = MAX_READ_PAGE_BYTES;
         match find_boundary(&data) {
             Some(index) => return Ok(end + index as u64),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_types::limits::REQUEST_TIMEOUT;
+use tailwater_types::{ClientId, RequestClass, RequestContext};
 use tokio::time::{Instant, timeout_at};
 
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -22,6 +23,12 @@ impl Deadline {
 
     pub fn get_remaining_time(self) -> Duration {
         self.0.saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the context of the first read of a response to `client_id`.
+    pub fn build_read_context(self, client_id: ClientId) -> RequestContext {
+        RequestContext::new(client_id, RequestClass::InitialRead)
+            .limit_remaining_time(self.get_remaining_time())
     }
 
     /// Returns the time at which a write that is still queued is refused.

@@ -81,7 +81,7 @@ impl EventStream {
         let token_deadline = if is_token_outdated { Some(now) } else { query.token_deadline };
         let mut stream = Self {
             phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
-            reader: TailReader::new(tail, client, first_chunk),
+            reader: TailReader::new(tail, client.get_client_id(query), client, first_chunk),
             encoder,
             cursors: CursorGenerator::new(query.cursor),
             timer: Box::pin(tokio::time::sleep_until(now)),

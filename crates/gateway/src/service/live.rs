@@ -52,8 +52,14 @@ impl StreamService {
         })
     }
 
-    async fn open_tail(&self, query: &ReadQuery) -> Result<Tail, Problem> {
-        Ok(self.router.open_tail(query.name.clone(), query.start).await??)
+    async fn open_tail(
+        &self,
+        query: &ReadQuery,
+        deadline: Deadline,
+        client: &Client,
+    ) -> Result<Tail, Problem> {
+        let context = deadline.build_read_context(client.get_client_id(query));
+        Ok(self.router.open_client_tail(query.name.clone(), query.start, context).await??)
     }
 
     pub(super) async fn serve_long_poll(
@@ -82,7 +88,7 @@ impl StreamService {
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         let _reservation = self.reserve_tail()?;
-        let mut tail = deadline.limit_read(self.open_tail(query)).await?;
+        let mut tail = deadline.limit_read(self.open_tail(query, deadline, client)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_distance_from(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
@@ -93,7 +99,8 @@ impl StreamService {
             // Readers that are slightly behind share a chunk, instead of reading from the leader.
             1..=SMALL_BODY_BYTES => deadline.limit_read(wait_for_item(&mut tail).map(Ok)).await?,
             _ => {
-                let read = self.read_range(query, ReadStart::At(build_token(&info, offset)), client);
+                let read =
+                    self.read_range(query, ReadStart::At(build_token(&info, offset)), deadline, client);
                 return Box::pin(deadline.limit_read(read)).await;
             }
         };
@@ -116,16 +123,19 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        deadline.limit_read(retry_after_trim(query, || self.build_event_response(query, client))).await
+        deadline
+            .limit_read(retry_after_trim(query, || self.build_event_response(query, deadline, client)))
+            .await
     }
 
     async fn build_event_response(
         &self,
         query: &ReadQuery,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         let reservation = self.reserve_tail()?;
-        let mut tail = start_read(client, || self.open_tail(query)).await?;
+        let mut tail = start_read(client, self.open_tail(query, deadline, client)).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);
         let first_chunk = if has_backlog(&tail) { Some(read_first_chunk(&mut tail).await?) } else { None };

@@ -120,7 +120,8 @@ impl StreamService {
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
                 ReadMode::CatchUp => {
-                    Box::pin(deadline.limit_read(self.read_range(&query, query.start, client))).await
+                    Box::pin(deadline.limit_read(self.read_range(&query, query.start, deadline, client)))
+                        .await
                 }
                 ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, deadline, client)).await,
                 ReadMode::Sse => Box::pin(self.open_event_stream(&query, deadline, client)).await,

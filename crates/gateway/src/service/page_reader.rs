@@ -12,14 +12,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
-use tailwater_budget::{Budget, Reservation};
+use tailwater_budget::Reservation;
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{StreamName, StreamOffset};
 use tokio::time::{Instant, timeout};
 
 use super::read_ahead::{Page, PageSource, ReadAhead};
-use super::retry::retry_after_overload;
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
 use crate::budgets::FIRST_READ_BYTES;
@@ -30,46 +29,31 @@ use crate::protocol::problem::Problem;
 const MIN_PAGE_BYTES: usize = 32 << 10;
 /// A client that needs longer for one page gets smaller pages, and none in advance.
 const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
-/// A read that takes longer waits for the object store or an election. It stops delaying other reads, and only
-/// the router's budget bounds it.
+/// The gateway's budgets limit the pages on the peer connections. A read that takes longer, for whatever cause, stops
+/// delaying other reads there, and only the router's budget bounds it.
 const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
 /// A page that is read ahead gets one of the router's timeouts of 20 s, and a short retry.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(22);
 
-/// Runs the first read of a response, whose size is unknown.
-pub async fn start_read<T, Reply: Future<Output = Result<T, Problem>>>(
-    client: &Client,
-    submit_read: impl Fn() -> Reply,
-) -> Result<T, Problem> {
-    let budget = &client.get_budgets().small_reads;
-    read_within_budget(client.get_first_read_budget(), budget, FIRST_READ_BYTES, submit_read, || ()).await
+/// Runs the first `read` of a response, whose size is unknown. It must submit its request at its first poll.
+pub async fn start_read<T>(client: &Client, read: impl Future<Output = T>) -> T {
+    let client_budget = client.get_first_read_budget();
+    let client_share =
+        OptionFuture::from(client_budget.map(|budget| budget.reserve_bytes(FIRST_READ_BYTES))).await;
+    let reservation = client.get_budgets().small_reads.reserve_bytes(FIRST_READ_BYTES).await;
+    release_if_delayed(pin!(read), || drop((reservation, client_share))).await
 }
 
-/// Calls `submit_read` once both budgets have `byte_count` bytes, and again while the leader is short of memory.
-/// Calls `handle_delay` if a read takes longer than [`READ_RESERVATION_TIME`].
-async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
-    client_budget: Option<&Budget>,
-    budget: &Budget,
-    byte_count: usize,
-    submit_read: impl Fn() -> Reply,
-    handle_delay: impl Fn(),
-) -> Result<T, Problem> {
-    retry_after_overload(async || {
-        let client_share =
-            OptionFuture::from(client_budget.map(|budget| budget.reserve_bytes(byte_count))).await;
-        let reservation = budget.reserve_bytes(byte_count).await;
-        let mut reply = pin!(submit_read());
-        let prompt_result = timeout(READ_RESERVATION_TIME, &mut reply).await;
-        drop((reservation, client_share));
-        match prompt_result {
-            Ok(result) => result,
-            Err(_) => {
-                handle_delay();
-                reply.await
-            }
-        }
-    })
-    .await
+/// Runs `read`, and calls `release_reservations` if it takes longer than [`READ_RESERVATION_TIME`].
+async fn release_if_delayed<T>(
+    mut read: impl Future<Output = T> + Unpin,
+    release_reservations: impl FnOnce(),
+) -> T {
+    if let Ok(result) = timeout(READ_RESERVATION_TIME, &mut read).await {
+        return result;
+    }
+    release_reservations();
+    read.await
 }
 
 /// What a page holds besides its entry in the cache.
@@ -80,7 +64,7 @@ enum PageOrigin {
     ReadAhead(Box<ReadAhead>),
 }
 
-/// Also holds whether the read was slow.
+/// Also holds whether the page was cold.
 type LoadedPage = Result<(Page, PageOrigin, bool), Problem>;
 
 enum State {
@@ -97,7 +81,7 @@ pub struct PageReader {
     state: State,
     origin: Option<PageOrigin>,
     page_bytes: usize,
-    /// Whether the latest single read was slow, so that the next page is probably in the object store.
+    /// Whether the leader has reported the latest single page as cold. The next one then uses the budget of cold pages.
     is_cold: bool,
 }
 
@@ -242,9 +226,7 @@ async fn load_page(
         return Ok((page, PageOrigin::ReadAhead(read_ahead), is_cold));
     }
     let share = RefCell::new(client.get_page_budget(is_cold).reserve_bytes(byte_count).await);
-    let is_slow = Cell::new(false);
-    let handle_delay = || {
-        is_slow.set(true);
+    let release_hot_share = || {
         if !is_cold {
             share.borrow_mut().shrink_to(0);
         }
@@ -255,7 +237,16 @@ async fn load_page(
         &budgets.bulk_reads
     };
     let range = unread.start..unread.start + byte_count as u64;
-    let data = read_within_budget(None, budget, byte_count, || source.read_page(range.clone()), handle_delay)
-        .await?;
-    Ok((Page { offset: range.start, data }, PageOrigin::Single(share.into_inner()), is_slow.get()))
+    let reservation = budget.reserve_bytes(byte_count).await;
+    let is_page_cold = Cell::new(false);
+    let read = source.read_page(range.clone(), || {
+        is_page_cold.set(true);
+        release_hot_share();
+    });
+    let release_reservations = || {
+        drop(reservation);
+        release_hot_share();
+    };
+    let data = release_if_delayed(pin!(read), release_reservations).await?;
+    Ok((Page { offset: range.start, data }, PageOrigin::Single(share.into_inner()), is_page_cold.get()))
 }

@@ -1,4 +1,4 @@
-//! Turns a leader's brief shortage of memory into a delay.
+//! Turns a leader's deferral of a bulk write into a delay.
 
 use std::time::Duration;
 
@@ -11,11 +11,7 @@ const RETRY_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(4), Durat
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Calls `submit` again while it is refused as overloaded, which means that it had no effect.
-pub async fn retry_after_overload<T>(submit: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
-    retry_overload_until(Instant::now() + RETRY_TIMEOUT, submit).await
-}
-
-/// Like [`retry_after_overload`], but a refusal after `end_time` is final.
+/// A refusal after `end_time` is final.
 pub async fn retry_overload_until<T>(
     end_time: Instant,
     submit: impl AsyncFn() -> Result<T, Problem>,
@@ -43,6 +39,6 @@ mod tests {
             ..10 => Err(Problem::new(ErrorCode::Overloaded, "")),
             elapsed_ms => Ok(elapsed_ms),
         };
-        assert_eq!(retry_after_overload(submit).await.ok(), Some(12));
+        assert_eq!(retry_overload_until(start_time + RETRY_TIMEOUT, submit).await.ok(), Some(12));
     }
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::StreamOffset;
+use tailwater_types::{ClientId, StreamOffset};
 
 use super::page_reader::PageReader;
 use super::read_ahead::{Page, PageSource};
@@ -18,6 +18,7 @@ const MIN_PART_BYTES: usize = 1 << 10;
 
 pub struct TailReader {
     tail: Tail,
+    client_id: ClientId,
     client: Rc<Client>,
     /// Already taken from `tail`.
     first_chunk: Option<Rc<Chunk>>,
@@ -28,8 +29,8 @@ pub struct TailReader {
 }
 
 impl TailReader {
-    pub fn new(tail: Tail, client: Rc<Client>, first_chunk: Option<Rc<Chunk>>) -> Self {
-        Self { tail, client, first_chunk, pages: None, divided_chunk_end: StreamOffset::ZERO }
+    pub fn new(tail: Tail, client_id: ClientId, client: Rc<Client>, first_chunk: Option<Rc<Chunk>>) -> Self {
+        Self { tail, client_id, client, first_chunk, pages: None, divided_chunk_end: StreamOffset::ZERO }
     }
 
     pub fn get_client(&self) -> &Client {
@@ -121,7 +122,8 @@ impl TailReader {
     fn open_pages(&mut self) -> &mut PageReader {
         self.pages.get_or_insert_with(|| {
             let (router, name) = (self.tail.get_router().clone(), self.tail.get_name());
-            let source = PageSource { router, name, stream_id: self.tail.get_info().stream_id };
+            let stream_id = self.tail.get_info().stream_id;
+            let source = PageSource { router, name, stream_id, client_id: self.client_id };
             Box::new(PageReader::new(source, self.client.clone()))
         })
     }

@@ -24,7 +24,7 @@ impl TtlRenewal {
     pub fn start_renewals(info: &StreamInfo, create_source: impl FnOnce() -> PageSource) -> Option<Self> {
         let Expiry::IdleSeconds(ttl_seconds) = info.expiry else { return None };
         let interval = Duration::from_millis(Expiry::compute_renewal_interval_ms(ttl_seconds));
-        let PageSource { router, name, stream_id } = create_source();
+        let PageSource { router, name, stream_id, .. } = create_source();
         let start = ReadStart::At(OffsetToken { stream_id, offset: info.tail_offset });
         let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: true, subscribes: false };
         let (end_sender, mut end_receiver) = oneshot::channel();

@@ -380,7 +380,7 @@ impl TestCluster {
         self.send_message(
             source,
             destination,
-            Message::Request { group: GROUP, worker: 0, request_id, is_low_rate: false, request },
+            Message::Request { group: GROUP, worker: 0, request_id, context: Default::default(), request },
         );
         request_id
     }

@@ -15,7 +15,13 @@ fn keep_a_busy_clients_append_while_its_predecessor_waits_for_credit() {
     cluster.send_message(
         1,
         1,
-        Message::Request { group: GROUP, worker: 0, request_id, is_low_rate: true, request },
+        Message::Request {
+            group: GROUP,
+            worker: 0,
+            request_id,
+            context: RequestContext::new(Default::default(), RequestClass::LowRateWrite),
+            request,
+        },
     );
     cluster.advance_time(Duration::from_millis(1200));
     let gap = Outcome::Rejected(StreamError::SequenceGap { expected_sequence: 1 });

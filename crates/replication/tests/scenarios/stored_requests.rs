@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_replication::{Job, ReadTicket, StoredReadFailure};
-use tailwater_types::Reply;
+use tailwater_types::{Reply, Unavailability};
 
 use crate::cluster::{NODES, TestCluster, build_append, build_read};
 
@@ -53,6 +53,22 @@ fn admit_waiting_read_although_another_reader_repeats_its_reads_at_once() {
             unanswered_id = Some(cluster.send_request(2, 1, build_read("stream", false)));
         }
     }
-    let expected_reply = Reply::Refused(tailwater_types::Unavailability::StorageUnavailable);
+    let expected_reply = Reply::Refused(Unavailability::StorageUnavailable);
     assert_eq!(cluster.find_reply(waiting_id), Some(&expected_reply), "the waiting read has started no job");
+}
+
+#[test]
+fn pass_on_the_refusal_of_a_full_queue_without_another_job() {
+    for (failure, expected_refusal) in [
+        (StoredReadFailure::Overloaded, Unavailability::Overloaded),
+        (StoredReadFailure::ColdReadsOverloaded, Unavailability::ColdReadsOverloaded),
+    ] {
+        let mut cluster = create_stored_stream(1 << 20);
+        let request_id = cluster.send_request(2, 1, build_read("stream", false));
+        let ticket = take_read_job(&mut cluster);
+        cluster[1].shard.complete_stored_read(ticket, Err(failure));
+        cluster.advance_time(Duration::from_millis(200));
+        assert_eq!(cluster.find_reply(request_id), Some(&Reply::Refused(expected_refusal)));
+        assert!(!cluster[1].jobs.iter().any(|job| matches!(job, Job::ReadStored { .. })));
+    }
 }

@@ -134,7 +134,7 @@ impl Credits {
         let account = self.accounts.entry(node).or_default();
         *account.balance.get_counter(entry.client_class, unit_count) -= usize::from(unit_count);
         if unit_count >= MIN_BULK_UNIT_COUNT {
-            account.queues.iter_mut().for_each(FairQueue::unblock_streams);
+            account.queues.iter_mut().for_each(FairQueue::unblock_flows);
         }
         if let Some(credit) = credit {
             (account.balance.credit, account.has_new_answer) = (credit.max(LeaderFeedback::MIN_CREDIT), true);

@@ -1,29 +1,24 @@
-//! Writes that wait for credit. Streams take turns, and each stream's writes keep their order.
+//! A queue in which flows take turns, and the items of each flow keep their order.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 
-/// The hash of a stream name. A collision only makes two streams share their turns.
-type StreamHash = u64;
+/// The hash of a write's stream name, or a read's client ID. A collision only makes two flows share their turns.
+type FlowKey = u64;
 
-/// Invariant: no flow is empty, and each flow's stream is either in `turns` or in `blocked_streams`.
+/// Invariant: no flow is empty, and each flow's key is either in `turns` or in `blocked_flows`.
 pub(super) struct FairQueue<T> {
-    flows: FxHashMap<StreamHash, VecDeque<T>>,
-    turns: VecDeque<StreamHash>,
-    blocked_streams: Vec<StreamHash>,
+    flows: FxHashMap<FlowKey, VecDeque<T>>,
+    turns: VecDeque<FlowKey>,
+    blocked_flows: Vec<FlowKey>,
     item_count: usize,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self {
-            flows: FxHashMap::default(),
-            turns: VecDeque::new(),
-            blocked_streams: Vec::new(),
-            item_count: 0,
-        }
+        Self { flows: FxHashMap::default(), turns: VecDeque::new(), blocked_flows: Vec::new(), item_count: 0 }
     }
 }
 
@@ -36,14 +31,14 @@ impl<T> FairQueue<T> {
         self.item_count
     }
 
-    pub fn push_item(&mut self, stream: StreamHash, item: T) {
+    pub fn push_item(&mut self, key: FlowKey, item: T) {
         self.item_count += 1;
-        let flow = self.flows.entry(stream).or_default();
-        self.turns.extend(flow.is_empty().then_some(stream));
+        let flow = self.flows.entry(key).or_default();
+        self.turns.extend(flow.is_empty().then_some(key));
         flow.push_back(item);
     }
 
-    /// A stream whose first item `is_blocked` has no turn until [`Self::unblock_streams`]. An item that
+    /// A flow whose first item `is_blocked` has no turn until [`Self::unblock_flows`]. An item that
     /// `is_overdue` does not use up a turn.
     pub fn pop_item(
         &mut self,
@@ -51,25 +46,25 @@ impl<T> FairQueue<T> {
         is_overdue: impl Fn(&T) -> bool,
     ) -> Option<T> {
         loop {
-            let stream = self.turns.pop_front()?;
-            let Entry::Occupied(mut flow) = self.flows.entry(stream) else { continue };
+            let key = self.turns.pop_front()?;
+            let Entry::Occupied(mut flow) = self.flows.entry(key) else { continue };
             let Some(item) = flow.get_mut().pop_front_if(|item| is_overdue(item) || !is_blocked(item)) else {
-                self.blocked_streams.push(stream);
+                self.blocked_flows.push(key);
                 continue;
             };
             if flow.get().is_empty() {
                 flow.remove();
             } else if is_overdue(&item) {
-                self.turns.push_front(stream);
+                self.turns.push_front(key);
             } else {
-                self.turns.push_back(stream);
+                self.turns.push_back(key);
             }
             self.item_count -= 1;
             return Some(item);
         }
     }
 
-    pub fn unblock_streams(&mut self) {
-        self.blocked_streams.drain(..).rev().for_each(|stream| self.turns.push_front(stream));
+    pub fn unblock_flows(&mut self) {
+        self.blocked_flows.drain(..).rev().for_each(|key| self.turns.push_front(key));
     }
 }

@@ -5,6 +5,7 @@ mod delays;
 mod fair_queue;
 mod peers;
 mod prefetch;
+mod read_admission;
 mod results;
 mod retry;
 mod route;
@@ -13,14 +14,14 @@ mod shedding;
 
 use std::collections::BTreeMap;
 use std::task::Waker;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
-use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Request,
-    SessionTag, StreamCommand, StreamName, UnixMillis,
+    ClientId, GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest, ReadResult,
+    Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName, UnixMillis,
 };
 
 pub use self::credits::ClientClass;
@@ -28,6 +29,7 @@ use self::credits::Credits;
 use self::delays::DelayedStreams;
 pub use self::delays::MIN_REPORTED_WAIT;
 use self::peers::Peers;
+use self::read_admission::ReadAdmission;
 pub(crate) use self::results::RequestOutput;
 use self::results::Results;
 use self::route::{Route, Search};
@@ -48,8 +50,6 @@ const SLOT_BITS: u32 = 20;
 const MAX_ADMITTED_COUNT: usize = 1 << (SLOT_BITS - 1);
 /// Charged for each request in addition to its payload.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
-/// The page size limit while more than half of the budget is in use.
-const REDUCED_PAGE_BYTES: usize = 8 << 10;
 
 /// Where a request has spent its time.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -72,6 +72,16 @@ pub(crate) enum Owner {
     Tails(TailRead),
 }
 
+impl Owner {
+    fn wake_client(&mut self) {
+        if let Self::Client(waker) = self
+            && let Some(waker) = waker.take()
+        {
+            waker.wake();
+        }
+    }
+}
+
 /// One transmission of a request.
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt {
@@ -82,6 +92,10 @@ pub(crate) struct Attempt {
 }
 
 enum State {
+    /// A read waits for memory, and is refused at `deadline`.
+    Queued {
+        deadline: Millis,
+    },
     Waiting,
     InFlight(Attempt),
     /// The result is in [`Results`].
@@ -93,6 +107,8 @@ struct Entry {
     /// The submission order.
     sequence: u64,
     request: Request,
+    /// As it was at the submission.
+    context: RequestContext,
     owner: Owner,
     state: State,
     reserved_bytes: usize,
@@ -103,6 +119,8 @@ struct Entry {
     is_ambiguous: bool,
     /// Whether the current attempt has reached its leader, and waits there for its predecessor.
     is_parked: bool,
+    /// Whether a leader has reported that the page of this read is in the object store.
+    is_cold: bool,
     /// Whether the router has added the write's condition, which its client therefore does not know.
     has_implicit_condition: bool,
     /// What the current attempt takes of its node's credit.
@@ -136,8 +154,7 @@ pub(crate) struct Requests {
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
     reserved_bytes: usize,
-    /// The part of `reserved_bytes` that reads hold.
-    read_bytes: usize,
+    reads: ReadAdmission,
     /// Unfinished writes.
     write_count: usize,
     credits: Credits,
@@ -180,7 +197,7 @@ impl Requests {
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
-            read_bytes: 0,
+            reads: ReadAdmission::default(),
             write_count: 0,
             credits: Credits::default(),
             delayed_streams: DelayedStreams::default(),
@@ -264,6 +281,7 @@ impl Requests {
         operation: Operation,
         condition: Option<IncarnationCondition>,
         class: ClientClass,
+        timeout: Duration,
     ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
@@ -275,32 +293,14 @@ impl Requests {
         let condition = condition
             .or(has_implicit_condition.then_some(IncarnationCondition::NotRemovedAfter(known_index)));
         let request = Request::Write(StreamCommand { name, session, condition, operation });
-        let slot = self.insert_entry(group, request, Owner::Client(None), byte_count);
+        let work_class =
+            if class == ClientClass::LowRate { RequestClass::LowRateWrite } else { RequestClass::Standard };
+        let context = RequestContext::new(ClientId::default(), work_class).limit_remaining_time(timeout);
+        let slot = self.insert_entry(group, request, context, Owner::Client(None), byte_count);
         self.entries[slot].client_class = class;
         let transfer_time = (byte_count.saturating_sub(1 << 20) / MIN_BYTES_PER_MILLISECOND) as Millis;
         self.entries[slot].attempt_timeout = MAX_ATTEMPT_TIMEOUT.min(FIRST_ATTEMPT_TIMEOUT + transfer_time);
         self.entries[slot].has_implicit_condition = has_implicit_condition;
-        self.dispatch_request(slot);
-        Ok(slot)
-    }
-
-    /// Reserves the page size, which is reduced under memory pressure. Returns the request's slot.
-    pub fn submit_read(&mut self, mut read: ReadRequest, owner: Owner) -> Result<usize, RouteError> {
-        let group = self.get_group(&read.name)?;
-        let free_bytes = (self.config.get_request_budget_bytes() / 2).saturating_sub(self.reserved_bytes);
-        // A scan that took all of `free_bytes` for each page would keep concurrent scans at the reduced size.
-        let page_bytes = (free_bytes / 4 * 3).clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES);
-        read.max_bytes = read.max_bytes.min(page_bytes as u32);
-        let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
-        // The last eighth is kept for writes, so that a mass resume cannot get them refused.
-        let is_full = self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7;
-        if is_full || self.check_admission(byte_count).is_err() {
-            if read.renews_ttl {
-                self.record_refusal(&read.name, false);
-            }
-            return Err(RouteError::Unavailable(UnavailableCause::Overloaded));
-        }
-        let slot = self.insert_entry(group, Request::Read(read), owner, byte_count);
         self.dispatch_request(slot);
         Ok(slot)
     }
@@ -312,14 +312,17 @@ impl Requests {
         }
         let byte_count = REQUEST_OVERHEAD_BYTES + query.estimate_answer_bytes();
         self.check_admission(byte_count)?;
-        let slot = self.insert_entry(group, Request::Query(Box::new(query)), Owner::Client(None), byte_count);
+        let request = Request::Query(Box::new(query));
+        let slot =
+            self.insert_entry(group, request, RequestContext::default(), Owner::Client(None), byte_count);
         self.dispatch_request(slot);
         Ok(slot)
     }
 
     /// Submits a read without admission. The caller bounds the number of such reads.
     pub fn submit_paced_read(&mut self, group: GroupId, read: ReadRequest, owner: TailRead) {
-        let slot = self.insert_entry(group, Request::Read(read), Owner::Tails(owner), 0);
+        let slot =
+            self.insert_entry(group, Request::Read(read), RequestContext::default(), Owner::Tails(owner), 0);
         self.dispatch_request(slot);
     }
 
@@ -335,12 +338,16 @@ impl Requests {
         }
     }
 
-    fn insert_entry(&mut self, group: GroupId, request: Request, owner: Owner, byte_count: usize) -> usize {
+    fn insert_entry(
+        &mut self,
+        group: GroupId,
+        request: Request,
+        context: RequestContext,
+        owner: Owner,
+        byte_count: usize,
+    ) -> usize {
         self.last_sequence += 1;
         self.reserved_bytes += byte_count;
-        if matches!(request, Request::Read(_)) {
-            self.read_bytes += byte_count;
-        }
         if matches!(request, Request::Write(_)) {
             self.write_count += 1;
             self.routes[group.0 as usize].write_count += 1;
@@ -349,14 +356,16 @@ impl Requests {
             group,
             sequence: self.last_sequence,
             request,
+            context,
             owner,
             state: State::Waiting,
             reserved_bytes: byte_count,
             submission_time: self.now,
-            deadline: self.now + REQUEST_TIMEOUT,
+            deadline: self.now + REQUEST_TIMEOUT.min(context.get_remaining_time().as_millis() as Millis),
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
             is_parked: false,
+            is_cold: false,
             has_implicit_condition: false,
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
@@ -384,11 +393,12 @@ impl Requests {
         entry.state = State::InFlight(Attempt { node, number, deadline: self.now + entry.attempt_timeout });
         entry.last_attempt = (node, self.now);
         self.peers.add_attempt(node, self.now);
+        let remaining_time = Duration::from_millis(entry.deadline.saturating_sub(self.now));
         let message = Message::Request {
             group: entry.group,
             worker: self.config.worker,
             request_id: build_request_id(number, slot),
-            is_low_rate: entry.client_class == ClientClass::LowRate,
+            context: entry.context.limit_remaining_time(remaining_time),
             request: Box::new(entry.request.clone()),
         };
         self.outgoing.push((node, message));
@@ -409,7 +419,7 @@ impl Requests {
         let entry = self.entries.remove(slot);
         self.reserved_bytes -= entry.reserved_bytes;
         if matches!(entry.request, Request::Read(_)) {
-            self.read_bytes -= entry.reserved_bytes;
+            self.reads.release_read(&entry);
         }
         let route = &mut self.routes[entry.group.0 as usize];
         if let Request::Write(command) = &entry.request {

@@ -59,11 +59,7 @@ impl Requests {
         T::get_table(&mut self.results).insert(slot, result);
         let entry = &mut self.entries[slot];
         entry.state = State::Finished;
-        if let Owner::Client(waker) = &mut entry.owner
-            && let Some(waker) = waker.take()
-        {
-            waker.wake();
-        }
+        entry.owner.wake_client();
     }
 
     /// Finishes a read of any owner that has no current attempt.

@@ -1,4 +1,6 @@
 //! What follows an attempt: a result or another attempt.
+//!
+//! Only an attempt that is lost or has missed the leader is repeated. A refusal is final, and the client paces its retry.
 
 use std::time::Duration;
 
@@ -24,9 +26,10 @@ const MAX_ABANDONED_SUBSCRIBE_COUNT: usize = 4096;
 fn convert_refusal(refusal: Unavailability) -> RouteError {
     match refusal {
         Unavailability::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
-        Unavailability::Overloaded
-        | Unavailability::GroupOverloaded
-        | Unavailability::ReadBudgetExhausted => RouteError::Unavailable(UnavailableCause::Overloaded),
+        Unavailability::Overloaded | Unavailability::GroupOverloaded => {
+            RouteError::Unavailable(UnavailableCause::Overloaded)
+        }
+        Unavailability::ColdReadsOverloaded => RouteError::Unavailable(UnavailableCause::ColdReadsOverloaded),
         Unavailability::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
         Unavailability::ClusterSuperseded => RouteError::Unavailable(UnavailableCause::ClusterSuperseded),
         Unavailability::StorageCorrupt => RouteError::Corrupt,
@@ -43,13 +46,8 @@ impl RouterHandle {
         class: ClientClass,
         timeout: Duration,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        let slot = self.update_router(|router| {
-            let slot = router.requests.submit_write(name, operation, condition, class)?;
-            let entry = &mut router.requests.entries[slot];
-            let timeout = Millis::try_from(timeout.as_millis()).unwrap_or(Millis::MAX);
-            entry.deadline = entry.deadline.min(entry.submission_time.saturating_add(timeout));
-            Ok(slot)
-        });
+        let slot = self
+            .update_router(|router| router.requests.submit_write(name, operation, condition, class, timeout));
         ReplyFuture::new(self.clone(), slot)
     }
 }
@@ -88,11 +86,18 @@ impl Requests {
             }
             Reply::Loading => {
                 let entry = &mut self.entries[slot];
-                let deadline =
-                    (self.now + FIRST_ATTEMPT_TIMEOUT).min(entry.last_attempt.1 + MAX_ATTEMPT_TIMEOUT);
+                // A second attempt of a cold read would only join the queue in which the first one waits.
+                let limit =
+                    if entry.is_cold { entry.deadline } else { entry.last_attempt.1 + MAX_ATTEMPT_TIMEOUT };
+                let deadline = (self.now + FIRST_ATTEMPT_TIMEOUT).min(limit);
                 entry.state =
                     State::InFlight(Attempt { deadline: deadline.max(attempt.deadline), ..attempt });
                 self.credits.release_units(sender, entry, None);
+            }
+            Reply::ColdPage { page_bytes } => {
+                if matches!(entry.request, Request::Read(_)) && !entry.is_cold {
+                    self.handle_cold_page(slot, page_bytes as usize);
+                }
             }
             Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
@@ -110,13 +115,6 @@ impl Requests {
                 self.end_attempt(slot);
                 self.finish_client_request(slot, Ok(*answer));
                 self.confirm_leader(group, sender);
-            }
-            Reply::Refused(Unavailability::ReadBudgetExhausted)
-                if self.now + entry.attempt_timeout < entry.deadline =>
-            {
-                self.end_attempt(slot);
-                self.confirm_leader(group, sender);
-                self.retry_request(slot);
             }
             Reply::Refused(refusal) => {
                 if is_write && refusal == Unavailability::Overloaded {
@@ -189,7 +187,7 @@ impl Requests {
     }
 
     /// Abandons the current attempt without knowing its effect.
-    fn abandon_attempt(&mut self, slot: usize) -> Option<Attempt> {
+    pub(super) fn abandon_attempt(&mut self, slot: usize) -> Option<Attempt> {
         let attempt = self.end_attempt(slot)?;
         let entry = &mut self.entries[slot];
         entry.is_ambiguous = matches!(entry.request, Request::Write(_));
@@ -245,6 +243,7 @@ impl Requests {
         let mut overdue_slots = Vec::new();
         for (slot, entry) in &mut self.entries {
             let deadline = match entry.state {
+                State::Queued { deadline } => deadline,
                 State::Waiting => entry.deadline,
                 State::InFlight(attempt) => {
                     if self.now + entry.attempt_timeout >= attempt.deadline + CREDIT_TIMEOUT {
@@ -258,9 +257,16 @@ impl Requests {
         }
         for slot in overdue_slots {
             let entry = &mut self.entries[slot];
-            if self.now >= entry.deadline {
+            if matches!(entry.state, State::Queued { .. }) {
+                self.fail_request(slot, RouteError::Unavailable(UnavailableCause::Overloaded));
+            } else if self.now >= entry.deadline {
+                let cause = if entry.is_cold {
+                    UnavailableCause::StorageUnavailable
+                } else {
+                    UnavailableCause::NoLeader
+                };
                 self.abandon_attempt(slot);
-                self.fail_request(slot, RouteError::Unavailable(UnavailableCause::NoLeader));
+                self.fail_request(slot, RouteError::Unavailable(cause));
             } else {
                 entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
                 self.retry_lost_attempt(slot);

@@ -7,7 +7,7 @@
 use tailwater_types::{GroupId, NodeId, NodeList, ReadRequest, ReadStart, Request, Term};
 
 use super::route::{Search, WaitingRequest};
-use super::{FIRST_ATTEMPT_TIMEOUT, Owner, REDUCED_PAGE_BYTES, Requests, State};
+use super::{FIRST_ATTEMPT_TIMEOUT, Owner, Requests, State};
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
 
@@ -50,9 +50,9 @@ impl Requests {
         if self.reserved_bytes <= quarter_bytes {
             return;
         }
-        let searches =
-            self.searches.values().filter(|search| self.now >= search.start_time + LONG_SEARCH_AGE);
-        let mut waiters: Vec<_> = searches.flat_map(|search| &search.waiting_requests).copied().collect();
+        let searches = self.searches.iter().filter(|(group, _)| self.has_long_search(**group));
+        let mut waiters: Vec<_> =
+            searches.flat_map(|(_, search)| &search.waiting_requests).copied().collect();
         let waiting_bytes: usize = waiters.iter().map(|waiter| self.reduce_page_size(waiter.slot)).sum();
         let mut excess_bytes = (waiting_bytes.saturating_sub(quarter_bytes))
             .min(self.reserved_bytes.saturating_sub(2 * quarter_bytes));
@@ -64,29 +64,23 @@ impl Requests {
         {
             if self.is_waiting(waiter) && self.entries[waiter.slot].reserved_bytes > 0 {
                 excess_bytes = excess_bytes.saturating_sub(self.entries[waiter.slot].reserved_bytes);
-                // A tail repeats a read that the budget has refused. A client may reach the leader through another node.
-                let cause = match self.entries[waiter.slot].owner {
-                    Owner::Tails(_) => UnavailableCause::Overloaded,
-                    _ => UnavailableCause::NoLeader,
-                };
-                self.fail_request(waiter.slot, RouteError::Unavailable(cause));
+                self.fail_without_leader(waiter.slot);
             }
         }
     }
 
-    /// Limits an admitted read to [`REDUCED_PAGE_BYTES`]. Returns the request's remaining reservation.
-    fn reduce_page_size(&mut self, slot: usize) -> usize {
-        let entry = &mut self.entries[slot];
-        if let Request::Read(read) = &mut entry.request
-            && entry.reserved_bytes > 0
-        {
-            let byte_count = (read.max_bytes as usize).saturating_sub(REDUCED_PAGE_BYTES);
-            read.max_bytes -= byte_count as u32;
-            entry.reserved_bytes -= byte_count;
-            self.reserved_bytes -= byte_count;
-            self.read_bytes -= byte_count;
-        }
-        entry.reserved_bytes
+    pub(super) fn has_long_search(&self, group: GroupId) -> bool {
+        self.searches.get(&group).is_some_and(|search| self.now >= search.start_time + LONG_SEARCH_AGE)
+    }
+
+    /// Fails a request for which a long search has no memory.
+    pub(super) fn fail_without_leader(&mut self, slot: usize) {
+        // A tail repeats a read that the budget has refused. A client may reach the leader through another node.
+        let cause = match self.entries[slot].owner {
+            Owner::Tails(_) => UnavailableCause::Overloaded,
+            _ => UnavailableCause::NoLeader,
+        };
+        self.fail_request(slot, RouteError::Unavailable(cause));
     }
 
     /// Ends the search if no request waits for it.
@@ -144,7 +138,7 @@ impl Requests {
             renews_ttl: false,
             subscribes: false,
         };
-        let slot = self.insert_entry(group, Request::Read(probe), Owner::Probe(node), 0);
+        let slot = self.insert_entry(group, Request::Read(probe), Default::default(), Owner::Probe(node), 0);
         self.entries[slot].attempt_timeout = timeout;
         self.send_attempt(slot, node);
     }

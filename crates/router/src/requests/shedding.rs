@@ -136,7 +136,8 @@ impl Requests {
     }
 
     fn exceeds_write_share(&self, rank: Millis, limits: Range<u64>) -> bool {
-        (self.reserved_bytes - self.read_bytes) as u64 > interpolate_rank(rank, 0..ROTATION_PERIOD, limits)
+        (self.reserved_bytes - self.reads.get_reserved_bytes()) as u64
+            > interpolate_rank(rank, 0..ROTATION_PERIOD, limits)
     }
 
     /// Returns `None` to admit a write to `name`. Otherwise returns the time until the stream's next turn.
@@ -145,7 +146,9 @@ impl Requests {
     /// for low-rate clients. That also covers groups without a leader, whose writes are in no queue.
     pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
         let eighth_bytes = self.config.get_request_budget_bytes() as u64 / 8;
-        let is_memory_low = self.reserved_bytes as u64 > 6 * eighth_bytes;
+        // Reads alone must not get writes shed, so they count for at most five eighths.
+        let excess_read_bytes = (self.reads.get_reserved_bytes() as u64).saturating_sub(5 * eighth_bytes);
+        let is_memory_low = self.reserved_bytes as u64 - excess_read_bytes > 6 * eighth_bytes;
         if !is_memory_low && !self.credits.is_shedding() {
             return None;
         }

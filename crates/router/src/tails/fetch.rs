@@ -40,7 +40,10 @@ impl Tails {
             renews_ttl: false,
             subscribes: false,
         };
-        if requests.submit_read(read, Owner::Tails(TailRead::Fetch(stream, offset))).is_err() {
+        if requests
+            .submit_read(read, Default::default(), Owner::Tails(TailRead::Fetch(stream, offset)))
+            .is_err()
+        {
             self.delay_fetch(stream, offset);
         }
     }

@@ -9,7 +9,8 @@ use std::task::{Context, Poll, Waker};
 
 use smallvec::{SmallVec, smallvec};
 use tailwater_types::{
-    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, StreamError, StreamInfo, StreamName, StreamOffset,
+    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, RequestContext, StreamError, StreamInfo, StreamName,
+    StreamOffset,
 };
 
 use super::window::MAX_CHUNK_BYTES;
@@ -60,11 +61,17 @@ fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
 
 impl Tails {
     /// Returns the join's slot.
-    pub fn begin_join(&mut self, requests: &mut Requests, name: StreamName, start: ReadStart) -> usize {
+    pub fn begin_join(
+        &mut self,
+        requests: &mut Requests,
+        name: StreamName,
+        start: ReadStart,
+        context: RequestContext,
+    ) -> usize {
         let slot = self.joins.insert(Join::Waiting(start, None));
         let join_slots = smallvec![slot as u32];
         match self.join_queues.get_mut(&name) {
-            None => self.submit_join_read(requests, name, join_slots, Some(start)),
+            None => self.submit_join_read(requests, name, join_slots, Some((start, context))),
             Some(queue) if queue.has_shared_read => queue.waiting_slots.push(slot as u32),
             Some(_) => self.submit_join_read(requests, name, join_slots, None),
         }
@@ -77,14 +84,14 @@ impl Tails {
         requests: &mut Requests,
         name: StreamName,
         join_slots: JoinSlots,
-        individual_start: Option<ReadStart>,
+        individual_start: Option<(ReadStart, RequestContext)>,
     ) {
-        let start = individual_start.unwrap_or(ReadStart::Tail);
+        let (start, context) = individual_start.unwrap_or((ReadStart::Tail, RequestContext::default()));
         let max_bytes = if start == ReadStart::Tail { 0 } else { MAX_CHUNK_BYTES as u32 };
         let read = ReadRequest { name: name.clone(), start, max_bytes, renews_ttl: true, subscribes: true };
         let is_shared = individual_start.is_none();
         let batch = JoinBatch { name: name.clone(), join_slots: join_slots.clone(), is_shared };
-        match requests.submit_read(read, Owner::Tails(TailRead::Join(batch))) {
+        match requests.submit_read(read, context, Owner::Tails(TailRead::Join(batch))) {
             Ok(_) => {
                 let queue = self.join_queues.entry(name).or_default();
                 queue.read_count += 1;
@@ -141,7 +148,12 @@ impl Tails {
                 self.finish_join(slot as usize, Ok(Ok(reader_slot)), batch.join_slots.len());
             } else {
                 // Only the leader builds rejections.
-                self.submit_join_read(requests, batch.name.clone(), smallvec![slot], Some(start));
+                self.submit_join_read(
+                    requests,
+                    batch.name.clone(),
+                    smallvec![slot],
+                    Some((start, RequestContext::default())),
+                );
             }
         }
         self.update_linger(subscription_slot);

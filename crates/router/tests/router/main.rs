@@ -7,5 +7,6 @@ mod model;
 mod overload;
 mod pending_tasks;
 mod random_faults;
+mod read_admission;
 mod routing;
 mod tails;

@@ -142,7 +142,7 @@ fn send_low_rate_writes_while_busy_ones_hold_all_credit() {
     let messages = harness.take_messages();
     assert_eq!(messages.len(), usize::from(LeaderFeedback::MIN_CREDIT));
     assert!(
-        messages.iter().all(|(_, message)| matches!(message, Message::Request { is_low_rate: true, .. }))
+        messages.iter().all(|(_, message)| matches!(message, Message::Request { context, .. } if context.work_class == RequestClass::LowRateWrite))
     );
 }
 

@@ -267,10 +267,17 @@ fn refuse_over_budget_and_release_on_drop() {
 
 #[test]
 fn admit_write_while_reads_are_refused() {
-    let harness = Harness::with_config(1, 1 << 20, 1);
-    let open_tail =
-        |index| Task::new(harness.router.open_tail(build_name(&format!("s{index}")), ReadStart::Beginning));
+    let mut harness = Harness::with_config(1, 1 << 20, 1);
+    let context = RequestContext::new(ClientId(1), RequestClass::InitialRead);
+    let open_tail = |index| {
+        Task::new(harness.router.open_client_tail(
+            build_name(&format!("s{index}")),
+            ReadStart::Beginning,
+            context,
+        ))
+    };
     let mut joins: Vec<_> = (0..100).map(open_tail).collect();
+    harness.advance_time(1_100);
     assert_eq!(
         joins[99].poll_output().unwrap().unwrap_err(),
         RouteError::Unavailable(UnavailableCause::Overloaded)
@@ -379,11 +386,11 @@ fn serve_other_groups_while_requests_wait_for_groups_without_a_leader() {
             };
             waiters.push(Task::new(reply));
         }
-        for request in harness.take_requests() {
-            harness.send_reply(&request, build_hint(None, Term(1)));
-        }
+        let requests = harness.take_requests();
+        requests.iter().for_each(|request| harness.send_reply(request, build_hint(None, Term(1))));
         waiters.retain_mut(|waiter| waiter.poll_output().is_none());
-        let admitted_count = waiters.len();
+        // The other reads wait for memory.
+        let admitted_count = if is_read { requests.len() } else { waiters.len() };
         harness.advance_time(1_900);
         assert!(
             waiters.iter_mut().all(|waiter| waiter.poll_output().is_none()),
@@ -400,5 +407,7 @@ fn serve_other_groups_while_requests_wait_for_groups_without_a_leader() {
             .map(|_| Task::new(harness.router.submit_read(build_read(available_name.clone()))))
             .collect();
         assert!(reads.iter_mut().all(|read| read.poll_output().is_none()), "a read was refused");
+        let sent_count = harness.take_requests().iter().filter(|request| request.group == GroupId(0)).count();
+        assert_eq!(sent_count, reads.len());
     }
 }

@@ -370,7 +370,7 @@ fn build_write(name: &str, byte_count: usize) -> Message {
     let append = Append { media_type: None, data, producer: None, stream_sequence: None, close: None };
     let (name, operation) = (StreamName::parse(name).unwrap(), Operation::Append(append));
     let request = Box::new(Request::Write(StreamCommand { name, session: None, condition: None, operation }));
-    Message::Request { group: GroupId(0), worker: 0, request_id: 1, is_low_rate: false, request }
+    Message::Request { group: GroupId(0), worker: 0, request_id: 1, context: Default::default(), request }
 }
 
 /// Sends `messages` on an open connection, which is read only once all are queued. Returns their indexes in the order of arrival.

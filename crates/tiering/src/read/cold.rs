@@ -139,16 +139,8 @@ impl ColdReader {
         descriptor: ObjectDescriptor,
         lookup: impl Future<Output = Result<Option<T>, StoredReadError>>,
     ) -> Result<T, StoredReadError> {
-        let (get_failures, earlier_failure_count) =
-            (&self.context.metrics.get_failures, self.context.metrics.get_failures.get_value());
         let result = timeout(self.context.config.cold_read_timeout, lookup).await;
-        // Each GET has a timeout of its own. If none has failed, the time was spent in this node's queues.
-        let timeout_error = if get_failures.get_value() == earlier_failure_count {
-            StoredReadError::Overloaded
-        } else {
-            StoredReadError::Unavailable
-        };
-        result.unwrap_or(Err(timeout_error))?.ok_or_else(|| {
+        result.unwrap_or(Err(StoredReadError::Unavailable))?.ok_or_else(|| {
             tracing::error!(%group, ?descriptor, "object lacks content that the index refers to");
             StoredReadError::Corrupt
         })

@@ -19,6 +19,13 @@ pub(super) enum RangePart {
 }
 
 impl RangePart {
+    pub fn get_hot_byte_count(&self) -> usize {
+        match self {
+            Self::Hot(data) => data.len(),
+            Self::Cold { .. } => 0,
+        }
+    }
+
     pub fn get_cold_byte_count(&self) -> u64 {
         match self {
             Self::Hot(_) => 0,

@@ -5,20 +5,24 @@ mod cold;
 mod fetch;
 mod local;
 mod outage;
+mod queue;
 mod receipts;
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, TryStreamExt};
 use parking_lot::Mutex;
-use tailwater_budget::Budget;
+use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{ReceiptQuery, StoredRead};
-use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
-use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
+use tailwater_types::limits::{MAX_STORED_READ_COUNT, STORED_READ_OVERHEAD_BYTES};
+use tailwater_types::{GroupId, Outcome, Priority, ReadPage, RequestContext};
+use tokio::time::{Instant, timeout_at};
 
 use self::cold::ColdReader;
 use self::local::{LocalReader, RangePart};
+use self::queue::{MAX_WAITER_COUNT, ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
 use crate::budget::RateLimit;
 use crate::{Counter, TieringContext};
@@ -26,8 +30,14 @@ use crate::{Counter, TieringContext};
 /// A page with at least this many cold bytes is taken for part of a scan, and is paced.
 const MIN_PACED_BYTES: u64 = 256 << 10;
 
-/// Receipt searches in local segments at a time. They share at least four threads with row loads.
+/// Receipt searches in local segments at a time. They share at least four threads with local reads.
 const MAX_LOCAL_SEARCH_COUNT: usize = 3;
+
+/// The reads that may be in the thread pool at a time, for each worker.
+const MAX_LOCAL_READS_PER_WORKER: usize = 64;
+
+// Both queues of cold reads together leave half of a shard's stored reads to local ones.
+const _: () = assert!(2 * MAX_WAITER_COUNT <= MAX_STORED_READ_COUNT / 2);
 
 /// Why a stored read has no result, by the caller's next action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -35,9 +45,12 @@ pub enum StoredReadError {
     /// The stream or an object has gone since the read was planned. Plan it again.
     #[error("the read plan is outdated")]
     Replan,
-    /// The read has exceeded a limit of this node. Repeat it soon.
-    #[error("too many cold reads are in progress")]
+    /// The read would wait too long for the disk, or the receipt search for its memory. The client can retry.
+    #[error("too many stored reads are waiting")]
     Overloaded,
+    /// The read would wait too long for its turn at the object store. The client can retry.
+    #[error("too many cold reads are waiting")]
+    ColdReadsOverloaded,
     /// The disk or the object store did not answer. The client can retry.
     #[error("stored bytes are unavailable")]
     Unavailable,
@@ -56,22 +69,33 @@ pub struct StoredReader {
     cold: Arc<ColdReader>,
     receipts: Arc<Mutex<ReceiptCache>>,
     local_receipt_searches: Arc<tokio::sync::Semaphore>,
-    /// For each worker, the memory of small cold reads and that of scans.
-    cold_memory: Arc<[[Budget; 2]]>,
+    /// Every read passes this queue. It holds no read that waits for the object store.
+    local_reads: Arc<ReadQueue>,
+    small_cold_reads: Arc<ReadQueue>,
+    scans: Arc<ReadQueue>,
+    /// The local bytes of the pages that wait in those two queues.
+    plan_memory: Budget,
     scan_rate: Arc<RateLimit>,
 }
 
 impl StoredReader {
     /// Creates the node's reader.
     pub fn new(context: Arc<TieringContext>) -> Self {
-        let create_budget = |_| Budget::new(context.config.cold_read_bytes / 2);
+        let config = &context.config;
+        // More running reads than GET slots would form a second queue at those.
+        let create_cold_queue =
+            || ReadQueue::new(config.cold_read_bytes * config.worker_count / 2, config.max_concurrent_gets);
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
             receipts: Arc::new(Mutex::new(ReceiptCache::new(context.config.get_receipt_cache_bytes()))),
             local_receipt_searches: Arc::new(tokio::sync::Semaphore::new(MAX_LOCAL_SEARCH_COUNT)),
-            cold_memory: (0..context.config.worker_count)
-                .map(|_| std::array::from_fn(create_budget))
-                .collect(),
+            local_reads: ReadQueue::new(
+                config.local_read_bytes * config.worker_count,
+                MAX_LOCAL_READS_PER_WORKER * config.worker_count,
+            ),
+            small_cold_reads: create_cold_queue(),
+            scans: create_cold_queue(),
+            plan_memory: Budget::new(config.local_read_bytes * config.worker_count / 2),
             scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
             context,
         }
@@ -79,13 +103,19 @@ impl StoredReader {
 
     /// Returns the bytes of `read.range` followed by `read.suffix`.
     ///
-    /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it.
+    /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it. Calls
+    /// `report_cold_page` before it waits for the object store.
     pub async fn read_stored_bytes(
         &self,
         group: GroupId,
         read: StoredRead,
+        request: RequestContext,
+        report_cold_page: impl FnOnce(),
     ) -> Result<ReadPage, StoredReadError> {
-        let data = self.read_data(group, &read).await.inspect_err(|&error| self.count_failure(error))?;
+        let data = self
+            .read_data(group, &read, request, report_cold_page)
+            .await
+            .inspect_err(|&error| self.count_failure(error))?;
         Ok(ReadPage { info: read.info, offset: read.range.start, data })
     }
 
@@ -108,25 +138,74 @@ impl StoredReader {
         Ok(query.build_outcome(end_offset))
     }
 
-    async fn read_data(&self, group: GroupId, read: &StoredRead) -> Result<Bytes, StoredReadError> {
+    async fn read_data(
+        &self,
+        group: GroupId,
+        read: &StoredRead,
+        request: RequestContext,
+        report_cold_page: impl FnOnce(),
+    ) -> Result<Bytes, StoredReadError> {
+        let deadline = Instant::now() + request.get_remaining_time();
+        let memory_bytes = (read.range.end - read.range.start) as usize + STORED_READ_OVERHEAD_BYTES;
+        let waiter = self.local_reads.add_waiter(request, memory_bytes).ok_or(StoredReadError::Overloaded)?;
+        let local_permit = waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)?;
         let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
         let parts = self.read_local(group, move |local| local.read_range(&name, stream_id, range)).await?;
+        let (parts, plan_memory) = self.limit_plan_memory(parts);
         let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
-        let is_cold = cold_byte_count > 0;
-        let page_bytes = if is_cold {
-            (read.range.end - read.range.start) as usize + STORED_READ_OVERHEAD_BYTES
-        } else {
-            0
+        if cold_byte_count == 0 {
+            self.context.metrics.hot_reads.add(1);
+            return self.join_parts(group, read, parts).await;
+        }
+        drop(local_permit);
+        let read_cold_page = async {
+            let _permit =
+                (self.admit_cold_read(request, memory_bytes, cold_byte_count, report_cold_page).await)
+                    .ok_or(StoredReadError::ColdReadsOverloaded)?;
+            drop(plan_memory);
+            self.join_parts(group, read, parts).await
         };
+        let result = timeout_at(deadline, read_cold_page).await.unwrap_or(Err(StoredReadError::Unavailable));
+        result.inspect(|_| self.context.metrics.cold_reads.add(1))
+    }
+
+    /// Reserves the local bytes in `parts`. Without memory for them, the page ends where its tier changes.
+    fn limit_plan_memory(&self, mut parts: Vec<RangePart>) -> (Vec<RangePart>, Option<Reservation>) {
+        let reservation =
+            self.plan_memory.try_reserve_bytes(parts.iter().map(RangePart::get_hot_byte_count).sum());
+        if reservation.is_none() {
+            let is_same_tier = |pair: &&[RangePart]| discriminant(&pair[0]) == discriminant(&pair[1]);
+            parts.truncate(1 + parts.windows(2).take_while(is_same_tier).count());
+        }
+        (parts, reservation)
+    }
+
+    async fn admit_cold_read(
+        &self,
+        request: RequestContext,
+        memory_bytes: usize,
+        cold_byte_count: u64,
+        report_cold_page: impl FnOnce(),
+    ) -> Option<ReadPermit> {
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
-        let memory =
-            &self.cold_memory[usize::from(group.get_worker(self.cold_memory.len()))][usize::from(is_scan)];
-        let _reservation = memory
-            .try_reserve_bytes(page_bytes.min(memory.get_capacity_bytes()))
-            .ok_or(StoredReadError::Overloaded)?;
+        let queue = if is_scan { &self.scans } else { &self.small_cold_reads };
+        let waiter = queue.add_waiter(request, memory_bytes)?;
+        report_cold_page();
+        let permit = waiter.wait_for_permit().await?;
         if is_scan {
             self.scan_rate.wait_for_bytes(cold_byte_count).await;
         }
+        Some(permit)
+    }
+
+    /// Fetches the cold `parts`, and returns the bytes of all.
+    async fn join_parts(
+        &self,
+        group: GroupId,
+        read: &StoredRead,
+        parts: Vec<RangePart>,
+    ) -> Result<Bytes, StoredReadError> {
+        let stream_id = read.info.stream_id;
         let fetches = parts.into_iter().map(|part| async move {
             match part {
                 RangePart::Hot(data) => Ok(data),
@@ -140,7 +219,6 @@ impl StoredReader {
         if read.range.start + byte_count == read.range.end && !read.suffix.is_empty() {
             chunks.push(read.suffix.clone());
         }
-        self.get_read_counter(is_cold).add(1);
         Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
     }
 
@@ -162,9 +240,11 @@ impl StoredReader {
     }
 
     fn count_failure(&self, error: StoredReadError) {
-        self.context
-            .metrics
-            .read_failures
-            .add(u64::from(!matches!(error, StoredReadError::Replan | StoredReadError::Overloaded)));
+        let metrics = &self.context.metrics;
+        match error {
+            StoredReadError::Replan => {}
+            StoredReadError::Overloaded | StoredReadError::ColdReadsOverloaded => metrics.shed_reads.add(1),
+            _ => metrics.read_failures.add(1),
+        }
     }
 }

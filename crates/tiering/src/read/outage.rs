@@ -1,7 +1,7 @@
 //! Fails cold reads at once while the object store answers no GET.
 //!
 //! A read that waits for the store holds memory on its leader and on the client's node. Without this limit, the
-//! reads of an outage fill both budgets, and all further ones poll for them. See `journal/cold-reads.md`.
+//! reads of an outage fill both budgets, and all further ones wait in vain. See `journal/cold-reads.md`.
 
 use std::time::Duration;
 

@@ -146,7 +146,7 @@ async fn plan_again_when_the_object_is_deleted_during_a_read() {
     let mut node = start_with_object().await;
     let (reader, read) = (node.reader.clone(), node.plan_stored_read(GROUP, StreamOffset::ZERO, 100));
     node.store.state.lock().latency = Duration::from_secs(2);
-    let mut page = Box::pin(reader.read_stored_bytes(GROUP, read));
+    let mut page = Box::pin(reader.read_stored_bytes(GROUP, read, Default::default(), || ()));
     assert!(futures::poll!(&mut page).is_pending());
     node.store.state.lock().latency = Duration::ZERO;
     node.append_bytes(100);
@@ -315,6 +315,8 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
                 .read_stored_bytes(
                     GROUP,
                     node.plan_stored_read(GROUP, StreamOffset(sequence * APPEND_BYTES), 8),
+                    Default::default(),
+                    || (),
                 )
                 .await;
             assert_eq!(page.unwrap().data, sequence.to_le_bytes()[..]);

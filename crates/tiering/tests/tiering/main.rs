@@ -6,5 +6,6 @@ mod lifecycle;
 mod mass_expiry;
 mod node;
 mod read;
+mod read_queues;
 mod slow_store;
 mod upload;

@@ -365,7 +365,12 @@ impl TestNode {
     ) -> Result<usize, StoredReadError> {
         let page = self
             .reader
-            .read_stored_bytes(group, self.plan_stored_read(group, StreamOffset(offset as u64), max_bytes))
+            .read_stored_bytes(
+                group,
+                self.plan_stored_read(group, StreamOffset(offset as u64), max_bytes),
+                Default::default(),
+                || (),
+            )
             .await?;
         assert!(page.offset == StreamOffset(offset as u64) && !page.data.is_empty());
         assert!(

@@ -87,10 +87,16 @@ async fn follow_range_that_moves_after_planning() {
     node.shard.write_checkpoint();
     let read = node.plan_stored_read(GROUP, StreamOffset::ZERO, 1000);
     node.drain_to_store().await;
-    assert_eq!(node.reader.read_stored_bytes(GROUP, read.clone()).await.unwrap().data, node.contents[0]);
+    assert_eq!(
+        node.reader.read_stored_bytes(GROUP, read.clone(), Default::default(), || ()).await.unwrap().data,
+        node.contents[0]
+    );
     node.shard.apply_operation(GROUP, Operation::Delete);
     node.drain_to_store().await;
-    assert_eq!(node.reader.read_stored_bytes(GROUP, read).await, Err(StoredReadError::Replan));
+    assert_eq!(
+        node.reader.read_stored_bytes(GROUP, read, Default::default(), || ()).await,
+        Err(StoredReadError::Replan)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -220,27 +226,6 @@ async fn answer_from_hedge_when_the_first_get_hangs() {
     assert_eq!(tokio::join!(node.verify_page(GROUP, 0, 1000), end_stall).0, Ok(1000));
     let metrics = node.get_metrics();
     assert_eq!((metrics.hedged_gets.get_value(), metrics.get_failures.get_value()), (1, 0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn refuse_scans_above_their_budget_but_admit_small_reads() {
-    let config = TieringConfig { cold_read_bytes: 2 << 20, ..build_config() };
-    let node = add_objects(TestNode::start(1, config), 1, 1 << 20).await;
-    node.store.state.lock().latency = Duration::from_millis(50);
-    let results =
-        join_all([1 << 20, 1 << 20, 100].map(|max_bytes| node.verify_page(GROUP, 0, max_bytes))).await;
-    assert_eq!(results, [Ok(1 << 20), Err(StoredReadError::Overloaded), Ok(100)]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn report_overload_after_queueing_for_a_healthy_store() {
-    let node =
-        add_objects(TestNode::start(20, TieringConfig { max_concurrent_gets: 1, ..build_config() }), 1, 100)
-            .await;
-    node.store.state.lock().latency = Duration::from_secs(1);
-    let results =
-        join_all((0..20).map(|group| node.verify_page(tailwater_types::GroupId(group), 0, 100))).await;
-    assert_eq!((results[0], results[19]), (Ok(100), Err(StoredReadError::Overloaded)));
 }
 
 #[tokio::test(start_paused = true)]

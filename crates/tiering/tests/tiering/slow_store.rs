@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_tiering::{LifecycleConfig, TieringConfig};
-use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{Expiry, GroupId, Operation, UnixMillis};
 
 use crate::node::{GROUP, TestNode, build_config, build_create};
@@ -86,17 +85,4 @@ async fn erase_stream_that_is_created_long_after_its_expiry() {
     node.shard.apply_named_operation("private", Operation::Create(create));
     node.run_with_checkpoints(40).await;
     assert_eq!(node.get_metrics().erasure_rounds.get_value(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn charge_small_cold_reads_what_their_shard_charges() {
-    // Half of this is for small reads, which leaves room for 8 of them.
-    let config =
-        TieringConfig { cold_read_bytes: 2 * 8 * (STORED_READ_OVERHEAD_BYTES + 100), ..build_config() };
-    let mut node = TestNode::start(20, config);
-    node.append_bytes(100);
-    node.drain_to_store().await;
-    node.store.state.lock().latency = Duration::from_secs(1);
-    let results = join_all((0..20).map(|id| node.verify_page(GroupId(id), 0, 100))).await;
-    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 8, "{results:?}");
 }

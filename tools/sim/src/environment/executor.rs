@@ -18,6 +18,7 @@ const FOREGROUND_THREAD_COUNT: usize = 4;
 const BACKGROUND_THREAD_COUNT: usize = 3;
 
 struct SimulatedExecutor {
+    row_load: UnboundedSender<Task>,
     foreground: UnboundedSender<Task>,
     checkpoint: UnboundedSender<Task>,
     background: UnboundedSender<Task>,
@@ -29,7 +30,9 @@ pub(crate) fn start_executor(machine: &Rc<Machine>, process: &Rc<Process>) -> Ar
         let (machine, pool_process) = (machine.clone(), process.clone());
         process.spawn(async move {
             let run_task = async |task: Task| {
-                if priority == Priority::Foreground && !machine.max_read_delay.get().is_zero() {
+                if matches!(priority, Priority::RowLoad | Priority::Foreground)
+                    && !machine.max_read_delay.get().is_zero()
+                {
                     sleep_up_to(machine.max_read_delay.get()).await;
                 }
                 machine.wait_for_disk().await;
@@ -44,6 +47,7 @@ pub(crate) fn start_executor(machine: &Rc<Machine>, process: &Rc<Process>) -> Ar
         sender
     };
     Arc::new(SimulatedExecutor {
+        row_load: start_pool(Priority::RowLoad, FOREGROUND_THREAD_COUNT),
         foreground: start_pool(Priority::Foreground, FOREGROUND_THREAD_COUNT),
         checkpoint: start_pool(Priority::Checkpoint, 1),
         background: start_pool(Priority::Background, BACKGROUND_THREAD_COUNT),
@@ -53,6 +57,7 @@ pub(crate) fn start_executor(machine: &Rc<Machine>, process: &Rc<Process>) -> Ar
 impl BlockingExecutor for SimulatedExecutor {
     fn spawn(&self, priority: Priority, task: Task) {
         let pool = match priority {
+            Priority::RowLoad => &self.row_load,
             Priority::Foreground => &self.foreground,
             Priority::Checkpoint => &self.checkpoint,
             _ => &self.background,

@@ -12,6 +12,7 @@ mod membership;
 mod peer_traffic;
 mod rare_paths;
 mod slow_nodes;
+mod slow_store;
 mod store_stall;
 mod swarm;
 
@@ -44,6 +45,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "short-store-stall",
         run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
     },
+    Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
