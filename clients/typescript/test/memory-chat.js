@@ -1,5 +1,5 @@
-/** Returns the chat logic of `sdk`, which `useChat` wraps. As in React, each change replaces the array. */
-export function createMemoryChat(sdk, { messages = [], ...options }) {
+/** `ChatClass` is `AbstractChat` or its extension. As in React, each change replaces the array of messages. */
+export function createMemoryChat(ChatClass, { messages = [], ...options }) {
   const state = {
     status: "ready",
     messages,
@@ -11,7 +11,8 @@ export function createMemoryChat(sdk, { messages = [], ...options }) {
     },
     snapshot: (value) => structuredClone(value),
   };
-  const chat = new sdk.AbstractChat({ ...options, state });
+  const chat = new ChatClass({ ...options, state });
+  chat.givenTransport = options.transport;
   chat.getResponseText = () =>
     chat.messages
       .filter(({ role }) => role === "assistant")

@@ -12,15 +12,15 @@ import { testInBrowsers } from "./browser.js";
 
 const CLIENT_DIRECTORY = fileURLToPath(new URL("../../../clients/typescript/", import.meta.url));
 const PAGE_SOURCE = `
-  import * as sdk from "ai";
-  import { TailwaterChatTransport } from "./dist/ai-sdk.js";
+  import { AbstractChat } from "ai";
+  import { extendChat, TailwaterChatTransport } from "./dist/ai-sdk.js";
   import { Client } from "./dist/index.js";
   import { createMemoryChat } from "./test/memory-chat.js";
 
   Object.assign(window, { Client, TailwaterChatTransport });
   window.openChat = (endpoints, messages, onToolCall) => {
     const transport = new TailwaterChatTransport({ client: new Client({ endpoints }) });
-    window.chat = createMemoryChat(sdk, { id: "reload", transport, messages, onToolCall });
+    window.chat = createMemoryChat(extendChat(AbstractChat), { id: "reload", transport, messages, onToolCall });
   };`;
 
 testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
@@ -168,7 +168,7 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       return chat.resumeStream().then(() => chat.status);
     }, endpoints);
     assert.equal(chatStatus, "error");
-    await page.evaluate(() => chat.transport.cancelResponse(chat.id));
+    await page.evaluate(() => chat.givenTransport.cancelResponse(chat.id));
     await expectCancellation();
   });
 
@@ -183,7 +183,7 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       await waitUntil("the response starts", () => backend.responses.length === 1);
       await page.evaluate(async () => {
         await chat.stop();
-        chat.transport.cancelResponse(chat.id);
+        chat.givenTransport.cancelResponse(chat.id);
       });
       answerGate.resolve();
       await expectCancellation();
@@ -203,7 +203,7 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
     await page.evaluate((endpoints) => {
       openChat(endpoints, []);
       chat.resumeStream();
-      return chat.transport.cancelResponse(chat.id);
+      return chat.givenTransport.cancelResponse(chat.id);
     }, endpoints);
     await waitUntil("the tool is aborted", () => toolSignal.aborted);
   });

@@ -1,27 +1,24 @@
 // Resumptions by a new chat object, which lacks the state of the one that has sent the request.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Client } from "@tailwater/client";
 import { includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
-import { ChatBackend } from "./chat-backend.js";
-import { createMemoryChat } from "./memory-chat.js";
-import { createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+import { ChatBackend } from "../chat-backend.js";
+import { createMemoryChat } from "../memory-chat.js";
+import { createGate, waitUntil } from "../support.js";
 
-const getOutput = (message) => message.parts.find((part) => part.toolCallId)?.output;
-
-test("AI SDK remounts", TEST_OPTIONS, async (context) => {
-  const client = new Client({ endpoints: (await startCluster(context)).endpoints });
+export async function testRemounts(context, { endpoints, ChatClass }) {
+  const client = new Client({ endpoints });
+  const getOutput = (message) => message.parts.find((part) => part.toolCallId)?.output;
 
   /** Returns during `onToolCall`, which adds its output after `toolGate`. All chats share one transport. */
-  async function startToolCall(sharesMessages, awaitsTool = true) {
+  async function startToolCall(awaitsTool = true) {
     const backend = Object.assign(new ChatBackend(sdk, client), { gates: [createGate()] });
     const view = { backend, toolGate: createGate(), callCount: 0 };
-    const getMessages = sharesMessages ? () => view.chat.messages : undefined;
-    const transport = new TailwaterChatTransport({ client, fetch: backend.fetch, getMessages });
+    const transport = new TailwaterChatTransport({ client, fetch: backend.fetch });
     view.mountChat = () => {
-      const chat = createMemoryChat(sdk, {
+      const chat = createMemoryChat(ChatClass, {
         id: "chat",
         transport,
         messages: backend.savedMessages,
@@ -58,40 +55,36 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
     assert.equal(view.chat.getResponseText(), "Checking. It is cold.");
   }
 
-  for (const sharesMessages of [false, true]) {
-    await context.test(`a remount keeps a tool's output, sharesMessages = ${sharesMessages}`, async () => {
-      const view = await startToolCall(sharesMessages);
-      view.toolGate.resolve();
-      await waitUntil("the call has an output", () => getOutput(view.chat.lastMessage));
-      await view.chat.stop();
-      await assertOneOutput(view, view.mountChat().resumeStream());
-    });
-  }
+  await context.test(`a remount keeps a tool's output`, async () => {
+    const view = await startToolCall();
+    view.toolGate.resolve();
+    await waitUntil("the call has an output", () => getOutput(view.chat.lastMessage));
+    await view.chat.stop();
+    await assertOneOutput(view, view.mountChat().resumeStream());
+  });
 
   await context.test("a remount keeps an output that has followed the unmount", async () => {
-    const view = await startToolCall(false);
+    const view = await startToolCall();
     const stop = view.chat.stop();
     view.toolGate.resolve();
     await stop;
     await assertOneOutput(view, view.mountChat().resumeStream());
   });
 
-  for (const sharesMessages of [false, true]) {
-    const name = `a remounted chat receives the output of a running onToolCall, sharesMessages = ${sharesMessages}`;
-    await context.test(name, async () => {
-      const view = await startToolCall(sharesMessages);
-      const stop = view.chat.stop();
-      const { resumption } = await resumeUntilCall(view.mountChat());
-      view.toolGate.resolve();
-      await stop;
-      await assertOneOutput(view, resumption);
-    });
-  }
+  const name = `a remounted chat receives the output of a running onToolCall`;
+  await context.test(name, async () => {
+    const view = await startToolCall();
+    const stop = view.chat.stop();
+    const { resumption } = await resumeUntilCall(view.mountChat());
+    view.toolGate.resolve();
+    await stop;
+    await assertOneOutput(view, resumption);
+  });
 
   await context.test("a remount after a resumption keeps the output of a running onToolCall", async () => {
-    const view = await startToolCall(false);
-    view.chat.resumeStream();
-    await waitUntil("the resumption waits for the tool", () => view.chat.status === "submitted");
+    const view = await startToolCall();
+    void view.chat.stop();
+    void view.chat.resumeStream();
     const stop = view.chat.stop();
     const { resumption } = await resumeUntilCall(view.mountChat());
     view.toolGate.resolve();
@@ -100,7 +93,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("a chat that is unmounted after its resumption receives no output", async () => {
-    const view = await startToolCall(false);
+    const view = await startToolCall();
     const stop = view.chat.stop();
     view.backend.gates[0].resolve();
     await view.mountChat().resumeStream();
@@ -114,45 +107,38 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
   for (const isResumed of [false, true]) {
     const name = `a resumption keeps the output of a message that was removed, isResumed = ${isResumed}`;
     await context.test(name, async () => {
-      const view = await startToolCall(false, false);
+      const view = await startToolCall(false);
       const { chat } = view;
       if (isResumed) {
-        chat.resumeStream();
+        await chat.stop();
+        void chat.resumeStream();
         const producer = view.backend.responses[0].stream.createMessageProducer();
-        await waitUntil(
-          "the send is replaced",
-          () => chat.activeResponse.abortController === chat.activeResumeRequest?.abortController,
-        );
         await producer.append({ type: "data-marker", data: 1 });
         await waitUntil("the replay has passed the call", () => chat.lastMessage.parts.at(-1)?.data === 1);
       }
       view.toolGate.resolve();
       await waitUntil("the call has an output", () => getOutput(chat.lastMessage));
+      await chat.stop();
       chat.messages = view.backend.savedMessages;
       const { resumption } = await resumeUntilCall(chat);
       await assertOneOutput(view, resumption);
     });
   }
 
-  const todo = "journal/bugs/remount-loses-tool-output.md";
-  await context.test(
-    "a remounted chat receives the output of a tool that is not awaited",
-    { todo },
-    async () => {
-      const view = await startToolCall(false, false);
-      const oldChat = view.chat;
-      await oldChat.stop();
-      const { resumption } = await resumeUntilCall(view.mountChat());
-      view.toolGate.resolve();
-      view.backend.gates[0].resolve();
-      await resumption;
-      await waitUntil("the old chat is idle", () => oldChat.status === "ready");
-      assert.equal(getOutput(view.chat.lastMessage), -3);
-    },
-  );
+  await context.test("a remounted chat receives the output of a tool that is not awaited", async () => {
+    const view = await startToolCall(false);
+    const oldChat = view.chat;
+    await oldChat.stop();
+    const { resumption } = await resumeUntilCall(view.mountChat());
+    view.toolGate.resolve();
+    view.backend.gates[0].resolve();
+    await resumption;
+    await waitUntil("the old chat is idle", () => oldChat.status === "ready");
+    assert.equal(getOutput(view.chat.lastMessage), -3);
+  });
 
   await context.test("a chat with only the question resumes a later step of its answer", async () => {
-    const stream = client.getStream("later-step");
+    const stream = client.getStream(crypto.randomUUID());
     await stream.create({ contentType: "application/json" });
     const buildMessage = (id, role, text) => ({ id, role, parts: [{ type: "text", text }] });
     const messages = [buildMessage("q", "user", "Hi"), buildMessage("a", "assistant", "One.")];
@@ -162,7 +148,7 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
       Response.json({ stream: stream.name }, { status: method === "POST" ? 429 : 200 });
     const resumeQuestion = async (question, isRegenerated) => {
       const transport = new TailwaterChatTransport({ client, fetch });
-      const chat = createMemoryChat(sdk, { transport, messages: [question] });
+      const chat = createMemoryChat(ChatClass, { transport, messages: [question] });
       if (isRegenerated) await chat.regenerate();
       await chat.resumeStream();
       return chat.getResponseText();
@@ -174,15 +160,15 @@ test("AI SDK remounts", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("a response continues a message that exceeds the limit of an append", async () => {
-    const stream = client.getStream("long-message");
+    const stream = client.getStream(crypto.randomUUID());
     await stream.create({ contentType: "application/json" });
     // The first fragment ends inside a surrogate pair.
     const message = { id: "a", role: "assistant", parts: [{ type: "text", text: "😀€".repeat(1_250_000) }] };
     const chunks = ["text-start", "text-delta"].map((type) => ({ type, id: "text", delta: "End." }));
     await stream.createMessageProducer().pipeFrom(includeContinuedMessage({ messages: [message] }, chunks));
     const fetch = async () => Response.json({ stream: stream.name });
-    const chat = createMemoryChat(sdk, { transport: new TailwaterChatTransport({ client, fetch }) });
+    const chat = createMemoryChat(ChatClass, { transport: new TailwaterChatTransport({ client, fetch }) });
     await chat.resumeStream();
     assert.ok(chat.getResponseText() === `${message.parts[0].text}End.`, chat.error);
   });
-});
+}

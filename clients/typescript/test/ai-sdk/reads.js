@@ -1,22 +1,22 @@
+// The plain cases of a read.
+
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Client, StreamClosedError } from "@tailwater/client";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
-import * as sdk from "ai";
-import { FaultProxy } from "./fault-proxy.js";
-import { createMemoryChat } from "./memory-chat.js";
-import { startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+import { FaultProxy } from "../fault-proxy.js";
+import { createMemoryChat } from "../memory-chat.js";
+import { waitUntil } from "../support.js";
 
-test("AI SDK transport", TEST_OPTIONS, async (context) => {
-  const { endpoints } = await startCluster(context);
+export async function testReads(context, { endpoints, ChatClass }) {
+  const prefix = crypto.randomUUID();
   const proxy = await FaultProxy.start(context, endpoints[0]);
-  const createChat = (id, fetch = async () => Response.json({ stream: id })) => {
+  const createChat = (id, fetch = async () => Response.json({ stream: prefix + id })) => {
     const transport = new TailwaterChatTransport({ client: new Client({ endpoints: [proxy.url] }), fetch });
-    return createMemoryChat(sdk, { id, transport });
+    return createMemoryChat(ChatClass, { id, transport });
   };
   const createDelta = (delta) => ({ type: "text-delta", id: "text", delta });
   const startResponse = async (chatId) => {
-    const stream = new Client({ endpoints }).getStream(chatId);
+    const stream = new Client({ endpoints }).getStream(prefix + chatId);
     await stream.create({ contentType: "application/json" });
     const producer = stream.createMessageProducer();
     const chat = createChat(chatId);
@@ -42,7 +42,7 @@ test("AI SDK transport", TEST_OPTIONS, async (context) => {
 
   await context.test("cancelResponse stops the producer", async () => {
     const { chat, completion, producer } = await startResponse("cancel");
-    await chat.transport.cancelResponse("cancel");
+    await chat.givenTransport.cancelResponse("cancel");
     await completion;
     assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "Hello"]);
     await assert.rejects(producer.append(createDelta("late")), StreamClosedError);
@@ -69,4 +69,4 @@ test("AI SDK transport", TEST_OPTIONS, async (context) => {
     await chat.resumeStream();
     assert.deepEqual([chat.status, chat.messages], ["ready", []]);
   });
-});
+}

@@ -1,29 +1,24 @@
+// Tools with `streamText` in the route.
+
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { test } from "node:test";
 import { Client } from "@tailwater/client";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
-import * as sdk7 from "ai-7";
-import { ChatBackend } from "./chat-backend.js";
-import { createMemoryChat } from "./memory-chat.js";
-import { createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+import { ChatBackend } from "../chat-backend.js";
+import { createMemoryChat } from "../memory-chat.js";
+import { createGate, waitUntil } from "../support.js";
+import { waitForText } from "./fixtures.js";
 
-const INITIAL_SET_STATUS = sdk.AbstractChat.prototype.setStatus;
-
-const cloneJson = (value) => JSON.parse(JSON.stringify(value));
-const findToolPart = (chat) => chat.lastMessage?.parts.find(({ type }) => type === "tool-lookUp");
-const waitForText = (chat, text) => waitUntil(`the text is ${text}`, () => chat.getResponseText() === text);
-
-test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
-  const { endpoints } = await startCluster(context);
+export async function testTools(context, { endpoints, ChatClass }) {
+  const cloneJson = (value) => JSON.parse(JSON.stringify(value));
+  const findToolPart = (chat) => chat.lastMessage?.parts.find(({ type }) => type === "tool-lookUp");
   const client = new Client({ endpoints });
 
-  const createChat = ({ fetch, usesOtherCopy, sharesMessages, addsOutput, ...options }) => {
-    const getMessages = sharesMessages ? () => chat.messages : undefined;
-    const chat = createMemoryChat(usesOtherCopy ? sdk7 : sdk, {
+  const createChat = ({ fetch, addsOutput, ...options }) => {
+    const chat = createMemoryChat(ChatClass, {
       id: "tools",
-      transport: new TailwaterChatTransport({ client, fetch, getMessages }),
+      transport: new TailwaterChatTransport({ client, fetch }),
       onToolCall({ toolCall: { toolCallId } }) {
         chat.toolCallCount++;
         if (addsOutput) chat.addToolOutput({ tool: "lookUp", toolCallId, output: -5 });
@@ -90,15 +85,13 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
   for (const scenario of [
     { addsOutput: true },
     { addsOutput: true, textAfterCall: " Wait." },
-    { addsOutput: true, usesOtherCopy: true },
-    { addsOutput: true, usesOtherCopy: true, sharesMessages: true, textAfterCall: " Wait." },
     { addsOutput: false, textAfterCall: " Wait." },
   ]) {
     await context.test(`stop and resume call a client tool once: ${JSON.stringify(scenario)}`, async () => {
-      const { addsOutput, textAfterCall = "", ...chatOptions } = scenario;
+      const { addsOutput, textAfterCall = "" } = scenario;
       const backend = new ChatBackend(sdk, client, { textAfterCall, includesMessage: false });
       backend.gates[0] = createGate();
-      const chat = createChat({ fetch: backend.fetch, addsOutput, ...chatOptions });
+      const chat = createChat({ fetch: backend.fetch, addsOutput });
       const completion = chat.sendMessage({ text: "Weather?" });
       const expectedState = addsOutput ? "output-available" : "input-available";
       await waitUntil(`the call is ${expectedState}`, () => findToolPart(chat)?.state === expectedState);
@@ -112,7 +105,7 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
     });
   }
 
-  await context.test("concurrent resumptions keep their outputs, and leave the SDK unchanged", async () => {
+  await context.test("concurrent resumptions keep their outputs", async () => {
     const chats = [];
     for (const id of ["first", "second", "second"]) {
       const backend = new ChatBackend(sdk, client, { textAfterCall: " Wait." });
@@ -129,10 +122,6 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
       chats.map((chat) => findToolPart(chat).output),
       [1, 2, 3],
     );
-    assert.equal(sdk.AbstractChat.prototype.setStatus, INITIAL_SET_STATUS);
-    const streamWithoutChat = await chats[0].transport.reconnectToStream({ chatId: "first" });
-    await streamWithoutChat.pipeTo(new WritableStream());
-    assert.equal(sdk.AbstractChat.prototype.setStatus, INITIAL_SET_STATUS);
   });
 
   const expectCancellation = async ({ responses }) =>
@@ -154,7 +143,7 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
       if (isReloaded) chat = createChat({ fetch });
       await chat.resumeStream();
       assert.equal(chat.status, "error");
-      await chat.transport.cancelResponse(chat.id);
+      await chat.givenTransport.cancelResponse(chat.id);
       await expectCancellation(backend);
     });
   }
@@ -173,7 +162,7 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
     chat.sendMessage({ text: "Weather?" });
     await waitUntil("the response starts", () => backend.responses.length === 1);
     await chat.stop();
-    const cancellation = chat.transport.cancelResponse(chat.id);
+    const cancellation = chat.givenTransport.cancelResponse(chat.id);
     answerGate.resolve();
     await cancellation;
     await expectCancellation(backend);
@@ -190,8 +179,8 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
     const completion = chat.sendMessage({ text: "Weather?" });
     const toolSignal = await toolStart;
     await waitUntil("the call arrives", () => chat.toolCallCount === 1);
-    await chat.transport.cancelResponse(chat.id);
+    await chat.givenTransport.cancelResponse(chat.id);
     await Promise.all([completion, expectCancellation(backend)]);
     assert.ok(toolSignal.aborted);
   });
-});
+}

@@ -1,0 +1,283 @@
+/**
+ * Resumes a response as a send. The SDK's own resumption gives a transport no messages, empties the continued
+ * message, and runs beside an active request. The controller instead rewinds the chat to the messages of the
+ * original request, calls `sendMessage`, and answers that request with the stored stream. It uses only public
+ * members of the chat. See journal/ai-sdk-resumption.md.
+ */
+
+import type {
+  AbstractChat,
+  ChatInit,
+  ChatRequestOptions,
+  ChatTransport,
+  UIMessage,
+  UIMessageChunk,
+} from "ai";
+import { isAbsentStream } from "../errors.js";
+import { raceWithSignal, sleep } from "../signals.js";
+import type { Stream } from "../stream.js";
+import { buildHeader, buildRequestKey, type ChatRequest, rewindMessages } from "./header.js";
+import type { RequestHistory } from "./request-history.js";
+import { type ChatResponse, type Page, type ReadObserver, readStoredPage } from "./response.js";
+
+export type Chat = AbstractChat<UIMessage>;
+export type ChatCallbacks = Pick<ChatInit<UIMessage>, "onToolCall" | "sendAutomaticallyWhen">;
+export type ReconnectOptions = Parameters<ChatTransport<UIMessage>["reconnectToStream"]>[0];
+
+/** What `extendChat` and the adapter each provide in their own way. */
+export interface ChatBinding {
+  readonly chat: Chat;
+  /** The application's callbacks. The chat calls the controller's instead. */
+  readonly callbacks: ChatCallbacks;
+  /** Returns the number of calls of the chat's `stop`. */
+  getStopCount(): number;
+  /** Calls `onError`, and sets the status `error`. */
+  reportError(error: unknown): Promise<void> | void;
+}
+
+export interface ResumeRoute {
+  /** Returns the stream of the chat's unfinished response. */
+  findStream(options: ReconnectOptions): Promise<Stream | undefined>;
+}
+
+/** Returns messages for which `sendMessage()` continues the one with `continuedId`, or else starts a message. */
+function selectSendMessages(messages: UIMessage[], continuedId: string | undefined): UIMessage[] {
+  const lastIndex = messages.findLastIndex(({ id, role }) =>
+    continuedId ? id === continuedId : role !== "assistant",
+  );
+  // The SDK would prefer an earlier message with an approval.
+  return messages.filter(
+    ({ parts }, index) =>
+      index === lastIndex || (index < lastIndex && !parts.some((part) => "approval" in part)),
+  );
+}
+
+/**
+ * The chats that show each response. Chats with one transport and ID, such as those before and after a remount,
+ * share their responses. One of them runs a tool, all get its output, and one sends the next request.
+ */
+const readersByResponse = new WeakMap<ChatResponse, ChatController[]>();
+
+export class ChatController {
+  /** The response that the chat has read last. */
+  #response: ChatResponse | undefined;
+  #hasUnreadChunks = false;
+  /** The value of `getStopCount` at the last request or resumption. */
+  #stopCount = 0;
+  #requestSignal: AbortSignal | undefined;
+  /** The resumption that has no outcome yet. Until then, the last message may be incomplete. */
+  #lookup: AbortController | undefined;
+  #isSendDeferred = false;
+  /** The answer to the `sendMessage` call of a resumption. */
+  #replay: [ChatResponse, Page] | undefined;
+  /** By call ID, the position of the chunk that the SDK is about to pass to `onToolCall`. */
+  readonly #announcedCalls = new Map<string, [ChatResponse, chunkIndex: number]>();
+  #toolCallback: unknown;
+
+  constructor(
+    private readonly binding: ChatBinding,
+    readonly history: RequestHistory,
+  ) {}
+
+  readonly onToolCall: NonNullable<ChatCallbacks["onToolCall"]> = async (event) => {
+    const { toolCallId } = event.toolCall;
+    const [response, chunkIndex = 0] = this.#announcedCalls.get(toolCallId) ?? [];
+    this.#announcedCalls.delete(toolCallId);
+    if (response) {
+      if (chunkIndex <= response.deliveredCallIndex) return;
+      response.deliveredCallIndex = chunkIndex;
+      if (response.toolResults.hasOutput(this.#findMessage(response), toolCallId)) return;
+    }
+    this.#toolCallback = this.binding.callbacks.onToolCall?.(event);
+    await this.#toolCallback;
+  };
+
+  /** The SDK calls this after each response, and after each output or approval in an idle chat. */
+  readonly sendAutomaticallyWhen = async (state: { messages: UIMessage[] }): Promise<boolean> => {
+    const requestSignal = this.#requestSignal;
+    this.#shareResults();
+    if (!(await this.binding.callbacks.sendAutomaticallyWhen?.(state))) return false;
+    if (requestSignal !== this.#requestSignal || !this.#mayContinueResponse()) return false;
+    this.#isSendDeferred = this.#lookup?.signal.aborted === false;
+    return !this.#isSendDeferred;
+  };
+
+  /** Returns the chunks that answer a request of the SDK. It omits `postRequest` if the response exists. */
+  async answerRequest(
+    request: ChatRequest,
+    signal: AbortSignal | undefined,
+    postRequest: () => Promise<ChatResponse>,
+  ): Promise<AsyncGenerator<UIMessageChunk>> {
+    const [response, storedPage] = this.#replay ?? [];
+    this.#replay = undefined;
+    this.#startOperation(undefined);
+    this.#requestSignal = signal;
+    this.#isSendDeferred = false;
+    const next = this.#response?.nextRequest;
+    const isPosted =
+      next?.header.data && buildRequestKey(next.header) === buildRequestKey(buildHeader(request));
+    const answer = response ?? (isPosted ? next.answer : postRequest());
+    return this.#readResponse(await raceWithSignal(answer, signal), signal, storedPage);
+  }
+
+  /** The chat's `stop` must abort `lookup`. A send or a later resumption does so too. */
+  async resumeResponse(
+    route: ResumeRoute,
+    options: ChatRequestOptions,
+    lookup: AbortController,
+  ): Promise<void> {
+    const { chat } = this.binding;
+    // An active read outlasts faults by itself.
+    if (["submitted", "streaming"].includes(chat.status) && !this.#requestSignal?.aborted) return;
+    this.#isSendDeferred &&= !this.#isStopped();
+    this.#startOperation(lookup);
+    const [messagesKey, { lastAnswer }] = [this.#buildMessagesKey(), this.history];
+    const [outcome] = await Promise.allSettled([this.#findStoredResponse(route, options, lookup.signal)]);
+    // In a new task, the SDK has applied every output that the application has added.
+    await sleep(0, undefined);
+    if (lookup.signal.aborted) return;
+    // Loaded messages, or the request of another chat with this history, may be newer than the route's answer.
+    if (messagesKey !== this.#buildMessagesKey() || lastAnswer !== this.history.lastAnswer)
+      return chat.resumeStream(options);
+    const sendOptions = { ...this.history.lastOptions, ...options };
+    if (outcome.status === "rejected") {
+      await this.binding.reportError(outcome.reason);
+      if (lookup.signal.aborted || this.#getUnreadResponse()) return;
+    } else {
+      const response = outcome.value && this.history.acceptResponse(...outcome.value, chat.messages);
+      if (outcome.value && response) return this.#replayResponse(response, outcome.value[1], sendOptions);
+      chat.clearError();
+    }
+    this.#lookup = undefined;
+    if (
+      this.#isSendDeferred &&
+      (await this.sendAutomaticallyWhen({ messages: chat.messages })) &&
+      !this.#isStopped()
+    )
+      await chat.sendMessage(undefined, sendOptions);
+  }
+
+  #startOperation(lookup: AbortController | undefined): void {
+    this.#lookup?.abort();
+    this.#lookup = lookup;
+    this.#stopCount = this.binding.getStopCount();
+  }
+
+  #isStopped(): boolean {
+    return this.#stopCount !== this.binding.getStopCount();
+  }
+
+  #buildMessagesKey(): string {
+    return buildRequestKey(buildHeader({ messages: this.binding.chat.messages }));
+  }
+
+  #findMessage({ messageIds }: ChatResponse): UIMessage | undefined {
+    return this.binding.chat.messages.findLast(({ id }) => messageIds.has(id));
+  }
+
+  #getUnreadResponse(): ChatResponse | undefined {
+    const response = this.history.getCurrentResponse();
+    const isUnread = this.#hasUnreadChunks || response !== this.#response;
+    return isUnread && !response?.isCancelled ? response : undefined;
+  }
+
+  async #findStoredResponse(
+    route: ResumeRoute,
+    options: ChatRequestOptions,
+    abortSignal: AbortSignal,
+  ): Promise<[Stream, Page] | undefined> {
+    await raceWithSignal(this.history.lastAnswer, abortSignal);
+    const current = this.history.getCurrentResponse();
+    if (current && !this.#response)
+      this.#joinResponse(
+        current,
+        !current.isClosed || buildRequestKey(current.header) === this.#buildMessagesKey(),
+      );
+    const namedStream = await raceWithSignal(
+      route.findStream({ ...options, chatId: this.binding.chat.id, abortSignal }),
+      abortSignal,
+    );
+    // The response may have ended since the chat's `stop`.
+    const stream = namedStream ?? this.#getUnreadResponse()?.stream;
+    if (!stream) return undefined;
+    await raceWithSignal(Promise.allSettled([this.#toolCallback]), abortSignal);
+    try {
+      return [stream, await readStoredPage(stream, abortSignal)];
+    } catch (error) {
+      if (namedStream || !isAbsentStream(error)) throw error;
+      return undefined;
+    }
+  }
+
+  /**
+   * The SDK discards an output whose call is absent from the messages. `storedPage` has all calls that the chat
+   * has shown, so they return within this task.
+   */
+  #replayResponse(response: ChatResponse, storedPage: Page, options: ChatRequestOptions): Promise<void> {
+    const { chat } = this.binding;
+    this.#joinResponse(response, true);
+    this.#shareResults();
+    const messages = rewindMessages(response.header, chat.messages, response.messageIds);
+    chat.messages = selectSendMessages(messages, response.header.data?.id);
+    this.#replay = [response, storedPage];
+    const completion = chat.sendMessage(undefined, options);
+    chat.messages = messages;
+    return completion;
+  }
+
+  async *#readResponse(
+    response: ChatResponse,
+    signal: AbortSignal | undefined,
+    storedPage: Page | undefined,
+  ): AsyncGenerator<UIMessageChunk> {
+    const { chat } = this.binding;
+    const observer: ReadObserver = {
+      announceCall: (toolCallId, chunkIndex) => this.#announcedCalls.set(toolCallId, [response, chunkIndex]),
+      renameMessage(oldId, id) {
+        chat.messages = chat.messages.map((message) => (message.id === oldId ? { ...message, id } : message));
+      },
+    };
+    this.#joinResponse(response, true);
+    // In the next task, the SDK has applied the outputs that preceded the `stop`.
+    signal?.addEventListener("abort", () => {
+      this.#shareResults();
+      setTimeout(() => this.#shareResults());
+    });
+    for await (const chunk of response.readChunks(signal, observer, storedPage)) {
+      this.#hasUnreadChunks &&= chunk.type !== "error";
+      yield chunk;
+      if (!signal?.aborted && /^tool-(input-available|approval)/.test(chunk.type))
+        await response.toolResults.restoreResults(this.#findMessage(response), chat);
+    }
+    if (!signal?.aborted) this.#hasUnreadChunks = false;
+  }
+
+  #listReaders(): ChatController[] {
+    return (this.#response && readersByResponse.get(this.#response)) ?? [];
+  }
+
+  #joinResponse(response: ChatResponse, hasUnreadChunks: boolean): void {
+    this.#response = response;
+    this.#hasUnreadChunks = hasUnreadChunks;
+    readersByResponse.set(response, [...this.#listReaders().filter((reader) => reader !== this), this]);
+  }
+
+  /** A stopped chat may be unmounted, so it leaves the next request to any chat that is newer or not stopped. */
+  #mayContinueResponse(): boolean {
+    const [readers, next] = [this.#listReaders(), this.#response?.nextRequest];
+    if (this.history.getCurrentResponse()?.isCancelled) return false;
+    if (next && buildRequestKey(next.header) !== this.#buildMessagesKey()) return false;
+    return (
+      !this.#isStopped() ||
+      ((readers.at(-1) ?? this) === this && readers.every((reader) => reader.#isStopped()))
+    );
+  }
+
+  #shareResults(): void {
+    const response = this.#response;
+    if (!response?.toolResults.saveResults(this.#findMessage(response))) return;
+    for (const reader of this.#listReaders())
+      if (reader !== this && reader.#response === response && !reader.#isStopped())
+        void response.toolResults.restoreResults(reader.#findMessage(response), reader.binding.chat);
+  }
+}

@@ -1,0 +1,3 @@
+import { testSdkVersion } from "./ai-sdk/sdk-version.js";
+
+await testSdkVersion("ai-7-lowest");

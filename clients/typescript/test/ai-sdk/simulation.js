@@ -1,0 +1,85 @@
+// Virtual time, and streams in memory, for the differential test.
+
+import { setImmediate as waitForTask } from "node:timers/promises";
+import { createGate } from "../support.js";
+
+/** Calls `start` with a virtual `setTimeout`, and returns when no timer is left. */
+export async function runInVirtualTime(start) {
+  const { setTimeout, clearTimeout } = globalThis;
+  const timers = new Set();
+  let timeMs = 0;
+  globalThis.setTimeout = (callback, delayMs = 0) => {
+    const timer = { callback, timeMs: timeMs + delayMs };
+    timers.add(timer);
+    return timer;
+  };
+  globalThis.clearTimeout = (timer) => timers.delete(timer) || clearTimeout(timer);
+  try {
+    void start();
+    for (;;) {
+      // React renders in one task, and runs effects in the next, which may cause another render.
+      for (let index = 0; index < (timers.size > 0 ? 1 : 6); index++) await waitForTask();
+      const [timer] = [...timers].sort((first, second) => first.timeMs - second.timeMs);
+      if (!timers.delete(timer)) return;
+      timeMs = timer.timeMs;
+      timer.callback();
+    }
+  } finally {
+    Object.assign(globalThis, { setTimeout, clearTimeout });
+  }
+}
+
+/** The methods of `Stream` that a chat and its routes use. Reads have random delays and page lengths. */
+class MemoryStream {
+  #messages = [];
+  #closeReason;
+  #change = createGate();
+
+  constructor(name, random) {
+    Object.assign(this, { name, random });
+  }
+
+  async create() {}
+
+  createMessageProducer() {
+    return this;
+  }
+
+  async pipeFrom(messages) {
+    for await (const message of messages) {
+      this.#messages.push(JSON.stringify(message));
+      this.#change.resolve();
+      this.#change = createGate();
+    }
+    this.#closeReason = "completed";
+    this.#change.resolve();
+  }
+
+  async getMetadata({ signal }) {
+    await this.#waitForNetwork(signal);
+    return { nextOffset: `1_${this.#messages.length}`, closeReason: this.#closeReason };
+  }
+
+  async *readMessages({ offset = "-1", live = true, signal }) {
+    for (let index = Number(offset.split("_")[1] ?? 0); ; ) {
+      await this.#waitForNetwork(signal);
+      const data = this.#messages.slice(index, index + 1 + this.random(20)).map((json) => JSON.parse(json));
+      index += data.length;
+      const isAtTail = index === this.#messages.length;
+      const [closeReason, change] = [isAtTail ? this.#closeReason : undefined, this.#change];
+      yield { data, offset: `1_${index}`, closeReason };
+      if (closeReason || (isAtTail && !live)) return;
+      if (isAtTail) await change;
+    }
+  }
+
+  async #waitForNetwork(signal) {
+    await new Promise((resolve) => setTimeout(resolve, this.random(10)));
+    signal?.throwIfAborted();
+  }
+}
+
+export function createMemoryClient(random) {
+  const streams = {};
+  return { getStream: (name) => (streams[name] ??= new MemoryStream(name, random)) };
+}
