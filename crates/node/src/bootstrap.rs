@@ -25,7 +25,7 @@ use tailwater_tiering::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, create_initial_heartbeat, delete_catalog,
     find_catalog, find_restore_source, list_restored_clusters,
 };
-use tailwater_types::{ClusterId, NodeId, RestoreSource, codec};
+use tailwater_types::{ClusterId, ClusterVersion, NodeId, RestoreSource, VersionRange, codec};
 use tokio::time::sleep;
 
 use crate::NodeError;
@@ -33,6 +33,7 @@ use crate::cluster::{MapUpdate, StatusReport};
 use crate::control::{ControlRequest, Introduction};
 use crate::forced_recovery::find_last_epoch;
 use crate::local_node::LocalNode;
+use crate::versions::VersionReport;
 
 pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,6 +60,18 @@ pub enum InitError {
         node_id: NodeId,
         /// Its cluster.
         cluster_id: ClusterId,
+    },
+    /// A node's release is too old for another node, or for the objects to restore.
+    #[error(
+        "node {node_id} runs only at {supported}, but the other nodes or the objects to restore need version {required_version}; upgrade it"
+    )]
+    OutdatedNode {
+        /// The node.
+        node_id: NodeId,
+        /// Its binary's range.
+        supported: VersionRange,
+        /// The lowest version that the new cluster can have.
+        required_version: ClusterVersion,
     },
     /// A seed did not answer. Retry.
     #[error("seed {address} is unavailable: {cause}")]
@@ -96,7 +109,9 @@ impl EmptyNode {
     }
 
     /// Polls the seeds until one has a cluster that admits this node. Only an initial voter gets no map.
-    pub(crate) async fn find_cluster(&self) -> Result<(ClusterDescriptor, Option<ClusterMap>), NodeError> {
+    pub(crate) async fn find_cluster(
+        &self,
+    ) -> Result<(ClusterDescriptor, ClusterVersion, Option<ClusterMap>), NodeError> {
         let mut seeds = self.node.config.seeds.iter().cycle();
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
@@ -104,18 +119,27 @@ impl EmptyNode {
             let polled_seeds = seeds.by_ref().take(POLLED_SEED_COUNT.min(self.node.config.seeds.len()));
             let resolutions = join_all(polled_seeds.map(|seed| self.node.resolve_address(seed))).await;
             let addresses: Vec<_> = resolutions.into_iter().flatten().flatten().collect();
-            let results = self
-                .node
-                .call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor)
-                .await;
+            let results =
+                self.node.call_nodes::<VersionReport>(&addresses, &ControlRequest::GetVersions).await;
             for (address, result) in addresses.iter().zip(results) {
+                let (Ok(report), accepted_versions) = (result, self.node.versions.get_accepted_range())
+                else {
+                    continue;
+                };
+                let Some(version) = report.check_cluster_version(address, accepted_versions)? else {
+                    continue;
+                };
+                let result = self
+                    .node
+                    .call_node::<Option<ClusterDescriptor>>(address, &ControlRequest::GetDescriptor)
+                    .await;
                 let Ok(Some(descriptor)) = result else { continue };
                 descriptor.validate()?;
                 if self.node.is_founder_of(&descriptor).await? {
-                    return Ok((descriptor, None));
+                    return Ok((descriptor, version, None));
                 }
                 if let Some(map) = self.request_admission(address, &descriptor).await? {
-                    return Ok((descriptor, Some(map)));
+                    return Ok((descriptor, version, Some(map)));
                 }
             }
             sleep(poll_interval).await;
@@ -220,12 +244,15 @@ impl EmptyNode {
         if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
             return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
         }
+        let cluster_version = self.node.select_initial_version(&descriptor).await?;
         self.attempted_cluster_ids.lock().insert(cluster_id);
         self.create_shared_catalog(&descriptor, selection).await?;
+        self.node.publish_version(cluster_id, cluster_version).await?;
 
         let build_request = |requires_initial_voter| ControlRequest::Join {
             descriptor: descriptor.clone(),
             requires_initial_voter,
+            cluster_version,
         };
         let (first_node, other_nodes) = descriptor.nodes.split_first().expect("a valid descriptor has nodes");
         let joined_cluster_id: ClusterId = self

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
 use tailwater_replication::{CheckpointAction, GroupCapture, encode_checkpoint_batch, encode_empty_batch};
-use tailwater_types::Priority;
+use tailwater_types::{ClusterVersion, Priority};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -124,6 +124,9 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
         return Ok(0);
     }
 
+    // An older binary must refuse the directory before it reads state that is newer than itself.
+    node.raise_cluster_version(captures.iter().filter_map(find_cluster_version).max().unwrap_or_default())
+        .await?;
     let replaces_replica =
         captures.iter().any(|(capture, _)| !matches!(capture.action, CheckpointAction::Update(_)));
     if replaces_replica {
@@ -183,6 +186,14 @@ pub(crate) fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
             (capture, snapshot)
         })
         .collect()
+}
+
+fn find_cluster_version((capture, snapshot): &Capture) -> Option<ClusterVersion> {
+    match &capture.action {
+        CheckpointAction::Update(changes) => Some(changes.as_ref()?.header.cluster_version),
+        CheckpointAction::Install => Some(snapshot.as_ref()?.header.as_ref()?.cluster_version),
+        CheckpointAction::Remove => None,
+    }
 }
 
 fn convert_capture((capture, snapshot): Capture) -> GroupCheckpoint {

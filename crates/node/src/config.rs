@@ -8,7 +8,7 @@ use tailwater_replica_store::{SnapshotConfig, StoreConfig};
 use tailwater_storage::{Disk, FreshnessMarker, RowStore};
 use tailwater_tiering::{LifecycleConfig, ObjectStore, TieringConfig};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
-use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis};
+use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis, VersionRange};
 
 use crate::ControlTransport;
 
@@ -62,6 +62,8 @@ pub struct Tuning {
     pub planner: PlannerConfig,
     /// Replaces the size up to which a Raft append holds more than one entry.
     pub max_raft_append_bytes: Option<usize>,
+    /// The cluster versions at which the node runs. Tests change it to stand in for other releases.
+    pub supported_versions: VersionRange,
 }
 
 /// Everything through which a node observes or changes the outside world, apart from peer messages

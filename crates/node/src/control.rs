@@ -13,7 +13,9 @@ use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, MemberState, NodeDescriptor};
-use tailwater_types::{Bytes, ClusterId, GroupId, NodeId, ObjectDescriptor, codec};
+use tailwater_types::{
+    Bytes, ClusterId, ClusterVersion, GroupId, NodeId, ObjectDescriptor, VersionRange, codec, extensible,
+};
 
 use crate::local_node::LocalNode;
 
@@ -111,8 +113,13 @@ pub(crate) struct Introduction {
     pub admission_version: MapVersion,
 }
 
+/// Follows the sender's [`VersionRange`]. Requests and responses are [`extensible`]; add new variants at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ControlRequest {
+    /// Answered with a `VersionReport`, whatever the sender's range.
+    GetVersions,
+    /// Answered with a `bool`: whether the receiver is the coordinator, and has committed the version.
+    CommitVersion(crate::versions::VersionCommit),
     /// Answered with the receiver's [`Introduction`].
     Introduce(Introduction),
     /// Answered with an `Option<ClusterDescriptor>`.
@@ -122,10 +129,11 @@ pub(crate) enum ControlRequest {
         descriptor: ClusterDescriptor,
         /// Refuses the request unless the descriptor names the receiver's current run.
         requires_initial_voter: bool,
+        cluster_version: ClusterVersion,
     },
     /// Answered with a `StatusReport`.
     GetReport,
-    /// Answered with an `Option<ClusterStatus>`, which only the coordinator of that cluster fills.
+    /// Answered with the JSON of an `Option<ClusterStatus>`, which only the coordinator of that cluster fills.
     GetCachedStatus(ClusterId),
     /// Answered with an `Option<MapUpdate>`, which only a node of that cluster fills.
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
@@ -165,23 +173,62 @@ pub(crate) enum ControlRequest {
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
 }
 
+impl ControlRequest {
+    /// Fails if the sender has none of `accepted_versions`, or if only a later release knows the request.
+    pub fn decode(mut input: &[u8], accepted_versions: VersionRange) -> Result<Self, String> {
+        let sender_versions = codec::decode_next(&mut input).map_err(|error| error.to_string())?;
+        let request = extensible::decode(input);
+        if !matches!(request, Ok(Self::GetVersions)) {
+            accepted_versions.negotiate_version(sender_versions).map_err(|error| error.to_string())?;
+        }
+        request.map_err(|error| error.to_string())
+    }
+}
+
+/// Sends `request` to `address` on behalf of a node with `accepted_versions`.
+pub(crate) async fn send_request<T: DeserializeOwned>(
+    transport: &dyn ControlTransport,
+    accepted_versions: VersionRange,
+    address: &str,
+    request: &ControlRequest,
+) -> io::Result<T> {
+    let call = transport.call(address, codec::encode(&(accepted_versions, request)).into());
+    let describe_timeout =
+        |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {CALL_TIMEOUT:?}"));
+    let response = tokio::time::timeout(CALL_TIMEOUT, call).await.map_err(describe_timeout)??;
+    extensible::decode(&response).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
 impl LocalNode {
     pub(crate) async fn call_node<T: DeserializeOwned>(
         &self,
         address: &str,
         request: &ControlRequest,
     ) -> io::Result<T> {
-        let call = self.environment.control_transport.call(address, codec::encode(request).into());
-        let describe_timeout =
-            |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {CALL_TIMEOUT:?}"));
-        let response = tokio::time::timeout(CALL_TIMEOUT, call).await.map_err(describe_timeout)??;
-        codec::decode(&response).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        send_request(
+            &*self.environment.control_transport,
+            self.versions.get_accepted_range(),
+            address,
+            request,
+        )
+        .await
     }
 
     /// See [`ControlTransport::resolve_address`].
     pub(crate) async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
         tokio::time::timeout(CALL_TIMEOUT, self.environment.control_transport.resolve_address(address))
             .await?
+    }
+
+    /// Like [`Self::call_nodes`], at the current addresses of `nodes`.
+    pub(crate) async fn call_members<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        request: &ControlRequest,
+    ) -> Vec<io::Result<T>> {
+        let addresses: Vec<_> =
+            nodes.iter().map(|&node| self.addresses.find_address(node).unwrap_or_default()).collect();
+        self.call_nodes(&addresses, request).await
     }
 
     /// Calls several nodes concurrently, and returns the results in the order of `addresses`.

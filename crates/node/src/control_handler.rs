@@ -25,7 +25,12 @@ impl Node {
         let find_running = |cluster_id| running.filter(|_| own_cluster_id == Some(cluster_id));
         let find_addressee =
             |cluster_id, node| find_running(cluster_id).filter(|_| local.config.node_id == node);
-        let response = match codec::decode(request).map_err(|error| error.to_string())? {
+        let response = match ControlRequest::decode(request, local.versions.get_accepted_range())? {
+            ControlRequest::GetVersions => codec::encode(&local.build_version_report(own_cluster_id)),
+            ControlRequest::CommitVersion(commit) => codec::encode(&match find_running(commit.cluster_id) {
+                Some(running) => running.commit_version(commit).await,
+                None => false,
+            }),
             ControlRequest::Introduce(introduction) => {
                 if own_cluster_id.is_none() && introduction.cluster_id.is_none() {
                     self.prepare_founding().await.map_err(|error| error.to_string())?;
@@ -38,11 +43,12 @@ impl Node {
                 codec::encode(&local.build_introduction(own_cluster_id))
             }
             ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),
-            ControlRequest::Join { descriptor, requires_initial_voter } => {
+            ControlRequest::Join { descriptor, requires_initial_voter, cluster_version } => {
                 if requires_initial_voter && !local.is_initial_voter_of(&descriptor) {
                     return Err(format!("node {} restarted during initialization", local.config.node_id));
                 }
-                codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
+                let result = self.join_cluster(descriptor, cluster_version, None).await;
+                codec::encode(&result.map_err(|error| error.to_string())?)
             }
             ControlRequest::FindCatalog(cluster_id) => codec::encode(
                 &find_catalog(&*local.environment.object_store, cluster_id, PEER_CATALOG_TIMEOUT).await,
@@ -132,11 +138,12 @@ impl Node {
             }
             ControlRequest::GetReport => {
                 let reporter = running.map(|running| &*running.reporter);
-                codec::encode(&StatusReport::collect_report(&local.config, cluster, reporter).await)
+                codec::encode(&StatusReport::collect_report(local, cluster, reporter).await)
             }
             ControlRequest::GetCachedStatus(cluster_id) => {
                 let joined = joined.as_ref().filter(|_| own_cluster_id == Some(cluster_id));
-                codec::encode(&joined.and_then(|joined| joined.status_collector.build_cached_status()))
+                let status = joined.and_then(|joined| joined.status_collector.build_cached_status());
+                codec::encode(&serde_json::to_string(&status).map_err(|error| error.to_string())?)
             }
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {
                 codec::encode(&find_cluster(cluster_id).map(|cluster| cluster.build_map_update(base_version)))

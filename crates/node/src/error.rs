@@ -44,6 +44,9 @@ pub enum NodeError {
     /// The identity file is missing, corrupt or of an unknown version.
     #[error("cannot use the file `identity` in the data directory: {0}")]
     Identity(String),
+    /// This binary cannot run at the cluster's version.
+    #[error(transparent)]
+    Version(#[from] crate::VersionError),
     /// A received descriptor is invalid.
     #[error("invalid cluster descriptor: {0}")]
     Descriptor(#[from] DescriptorError),

@@ -49,6 +49,11 @@ impl Identity {
         }
     }
 
+    /// Returns the first usable copy, and repairs none.
+    pub fn peek(disk: &dyn Disk) -> Option<Self> {
+        [PATH, BACKUP_PATH].into_iter().find_map(|path| Self::load_copy(disk, path).ok()?)
+    }
+
     fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>, NodeError> {
         let content = disk.read_file(path).map_err(NodeError::wrap_io_error("read the identity file"))?;
         content.map(|content| Self::decode(&content).map_err(NodeError::Identity)).transpose()

@@ -2,7 +2,7 @@
 //!
 //! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
 //!
-//! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
+//! 1. runs a [`VersionProbe`], calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
 //! 2. awaits [`Node::wait_for_cluster`] and [`JoinedNode::run_startup_checks`], then calls [`Node::recover`];
 //! 3. awaits [`RunningNode::fence_outdated_replicas`], runs each [`Worker`] and [`Service`], drives the
 //!    [`WalCommitter`], and passes messages from other nodes to a [`MessageDispatcher`];
@@ -49,6 +49,7 @@ mod store_access;
 mod store_binding;
 mod tiering_host;
 mod trust_disk;
+mod versions;
 mod wal;
 mod worker;
 mod worker_request;
@@ -79,5 +80,8 @@ pub use tailwater_replica_store::StoreConfig;
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
 pub use trust_disk::TrustDiskError;
+pub use versions::{
+    Finalization, RELEASE, UngatedPeerError, UpgradeError, VersionError, VersionGate, VersionProbe,
+};
 pub use wal::WalCommitter;
 pub use worker::{PeerSender, RelayedOrder, Worker, WorkerParts};

@@ -1,7 +1,7 @@
 //! What every phase and service of a node builds on.
 
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::control::Introduction;
 use crate::worker_request::Workers;
-use crate::{AddressBook, Environment, Mailboxes, NodeConfig};
+use crate::{AddressBook, Environment, Mailboxes, NodeConfig, VersionGate};
 
 /// The settings of this process, and its access to the disk, the bucket, its workers and other nodes.
 pub(crate) struct LocalNode {
@@ -21,6 +21,7 @@ pub(crate) struct LocalNode {
     pub start_time: Instant,
     pub workers: Workers,
     pub addresses: AddressBook,
+    pub versions: Arc<VersionGate>,
     /// See [`crate::Node::set_memory_low`].
     pub is_memory_low: AtomicBool,
     /// That of the identity file, once there is one.
@@ -29,11 +30,12 @@ pub(crate) struct LocalNode {
 }
 
 impl LocalNode {
-    pub fn new(config: NodeConfig, environment: Environment) -> Self {
+    pub fn new(config: NodeConfig, environment: Environment, versions: VersionGate) -> Self {
         Self {
             start_time: Instant::now(),
             workers: Workers { mailboxes: Mailboxes::new(config.worker_count) },
             addresses: AddressBook::default(),
+            versions: Arc::new(versions),
             is_memory_low: AtomicBool::new(false),
             admission_version: OnceLock::new(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),

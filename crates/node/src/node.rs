@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterDescriptor, ClusterMap};
-use tailwater_types::{ClusterId, Priority};
+use tailwater_types::{ClusterId, ClusterVersion, Priority};
 use tokio::sync::Notify;
 
 use crate::bootstrap::EmptyNode;
@@ -20,7 +20,7 @@ use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::{
     AddressBook, Environment, InitError, JoinedNode, Mailboxes, NodeConfig, NodeError, NodeParts,
-    RunningNode, StopClaim,
+    RunningNode, StopClaim, VersionGate,
 };
 
 #[derive(Clone)]
@@ -43,13 +43,15 @@ pub struct Node {
 impl Node {
     /// Reads the identity of the data directory. Blocks on disk.
     pub fn open(config: NodeConfig, environment: Environment) -> Result<Arc<Self>, NodeError> {
+        let versions = VersionGate::load(&*environment.disk, config.tuning.supported_versions)?;
         let (node_id, identity) = (config.node_id, Identity::load(&*environment.disk)?);
-        let local = Arc::new(LocalNode::new(config, environment));
+        let local = Arc::new(LocalNode::new(config, environment, versions));
         let phase = match identity {
             Some(Identity { node_id: saved_node_id, .. }) if saved_node_id != node_id => {
                 return Err(NodeError::WrongNode { saved_node_id, node_id });
             }
             Some(identity) => {
+                local.versions.save_version(&*local.environment.disk, ClusterVersion::FIRST_GATED)?;
                 local.admission_version.get_or_init(|| identity.admission_version);
                 let map = load_saved_map(&*local.environment.disk, &identity.descriptor);
                 Phase::Joined(JoinedNode::new(&local, identity, map))
@@ -73,8 +75,8 @@ impl Node {
                 Phase::Joined(joined) | Phase::Running(joined, _) => return Ok(joined),
             };
             let poll_seeds = async {
-                let (descriptor, map) = empty.find_cluster().await?;
-                self.join_cluster(descriptor, map).await.map(drop)
+                let (descriptor, version, map) = empty.find_cluster().await?;
+                self.join_cluster(descriptor, version, map).await.map(drop)
             };
             tokio::select! {
                 biased;
@@ -89,6 +91,7 @@ impl Node {
     pub(crate) async fn join_cluster(
         self: &Arc<Self>,
         descriptor: ClusterDescriptor,
+        cluster_version: ClusterVersion,
         map: Option<ClusterMap>,
     ) -> Result<ClusterId, NodeError> {
         descriptor.validate()?;
@@ -110,6 +113,7 @@ impl Node {
                 admission_version,
                 directory_id: local.environment.run_id.0,
             };
+            local.versions.save_version(&*local.environment.disk, cluster_version)?;
             identity.save(&*local.environment.disk)?;
             tracing::info!(%cluster_id, is_initial_voter, "joined cluster");
             local.admission_version.get_or_init(|| admission_version);
@@ -185,6 +189,11 @@ impl Node {
     /// Returns the other nodes' addresses, for the transport.
     pub fn get_addresses(&self) -> &AddressBook {
         &self.local.addresses
+    }
+
+    /// Returns the node's cluster version, and the versions that it accepts from peers.
+    pub fn get_version_gate(&self) -> &Arc<VersionGate> {
+        &self.local.versions
     }
 
     /// While `is_low`, the shards keep fewer log entries and unsaved changes, and refuse appends sooner.

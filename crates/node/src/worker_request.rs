@@ -11,7 +11,7 @@ use tailwater_replication::{
 use tailwater_router::RouterStats;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime};
 use tailwater_tiering::ProposalResult;
-use tailwater_types::{GroupId, LogIndex, MemberGeneration, Message, NodeId, RouteMap, Term};
+use tailwater_types::{GroupId, LogIndex, MemberGeneration, Message, NodeId, RouteMap, Term, VersionRange};
 
 use crate::checkpoint::{Capture, capture_next_groups};
 use crate::cluster::{ShardSummary, summarize_shard};
@@ -27,6 +27,7 @@ use crate::{Event, GroupRecovery, Mailboxes};
 pub enum WorkerRequest {
     SetMap { map: Arc<ClusterMap>, changed_groups: Arc<[GroupId]>, zones: ZoneMap },
     SetRouteMap(Arc<RouteMap>),
+    SetAcceptedVersions(VersionRange),
     Propose(GroupId, Term, Command, Sender<ProposalResult>),
 
     BeginCheckpoint(Sender<()>),
@@ -66,6 +67,7 @@ impl WorkerRequest {
                 changed_groups.iter().for_each(|&group| context.set_placement(group, map.get_group(group)));
             }
             Self::SetRouteMap(route_map) => context.router.set_route_map(route_map),
+            Self::SetAcceptedVersions(versions) => shard.set_accepted_versions(versions),
             Self::Propose(group, term, command, sender) => {
                 shard.propose_command(group, term, command, context.proposals.register_sender(sender));
             }

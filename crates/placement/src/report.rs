@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{GroupId, NodeList, RunId, SegmentId, Term};
+use tailwater_types::{GroupId, NodeList, RunId, SegmentId, Term, VersionRange, extensible};
 
 use crate::MapVersion;
 
@@ -70,11 +70,16 @@ pub struct NodeUsage {
 pub struct NodeReport {
     /// The version of the map that the node's shards followed when they described `groups`.
     pub map_version: MapVersion,
+    /// From the cluster version that the node has saved to the newest one that it supports.
+    pub accepted_versions: VersionRange,
+    /// The release of its binary.
+    pub release: String,
     /// The configured failure domain.
     pub zone: String,
     /// The configured peer address.
     pub address: String,
     /// The use of resources.
+    #[serde(with = "extensible")]
     pub usage: NodeUsage,
     /// The groups that the node leads.
     pub groups: Vec<GroupReport>,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tailwater_storage::{Disk, RowStore};
-use tailwater_types::{Bytes, GroupId, LogIndex, codec};
+use tailwater_types::{Bytes, ClusterVersion, GroupId, LogIndex, codec};
 
 use crate::hot_files::{HOT_DIRECTORY, HotFiles, parse_file_name};
 use crate::layout::{ChangeLink, FileId, KeyspaceId, Metadata, Table, parse_key_field};
@@ -50,12 +50,8 @@ pub(crate) fn recover_writer(
         Some(value) => {
             let version;
             (version, writer.metadata) = Metadata::decode(&value)?;
-            // Version 3 added the removal history, and version 2 the service clock's two fields. Version 4
-            // added a kind of tombstone, and version 5 a kind of fork origin. Each commit saves the version.
-            match version {
-                1 => prepend_header_fields(&mut writer, &codec::encode(&(None::<()>, None::<u64>, 0u64)))?,
-                2 => prepend_header_fields(&mut writer, &codec::encode(&None::<()>))?,
-                _ => {}
+            if version < 6 {
+                migrate_headers(&mut writer, version)?;
             }
         }
         None if is_initialized || !file_ids.is_empty() => {
@@ -73,14 +69,29 @@ pub(crate) fn recover_writer(
     Ok(writer)
 }
 
-/// Prepends `encoded_fields` to each group's header, in one commit with the new version.
-fn prepend_header_fields(writer: &mut Writer, encoded_fields: &[u8]) -> Result<(), StoreError> {
+/// Returns the fields that `encoded_header`, of the format `version`, lacks at its start. Version 2 added the service
+/// clock's two fields, version 3 the optional removal history, and version 6 the cluster version.
+fn encode_missing_fields(version: u32, encoded_header: &[u8]) -> Vec<u8> {
+    match version {
+        1 => codec::encode(&(ClusterVersion::RELEASE_0_1, None::<()>, None::<u64>, 0u64)),
+        2 => codec::encode(&(ClusterVersion::RELEASE_0_1, None::<()>)),
+        _ if encoded_header.starts_with(&codec::encode(&None::<()>)) => {
+            codec::encode(&ClusterVersion::RELEASE_0_1)
+        }
+        _ => codec::encode(&ClusterVersion::RELEASE_0_2),
+    }
+}
+
+/// Completes each group's header of the format `version`, in one commit with the new version.
+fn migrate_headers(writer: &mut Writer, version: u32) -> Result<(), StoreError> {
     type FieldsBeforeHeader = (Bytes, Option<(KeyspaceId, KeyspaceId, LogIndex, ChangeLink)>);
     visit_rows(&*writer.row_store.snapshot(), Table::Groups.get_range(), |key, value| {
         let mut suffix = &value[..];
         if let (_, Some(_)) = codec::decode_next::<FieldsBeforeHeader>(&mut suffix)? {
             let prefix = &value[..value.len() - suffix.len()];
-            writer.transaction.put_encoded(key, [prefix, encoded_fields, suffix].concat().into());
+            writer
+                .transaction
+                .put_encoded(key, [prefix, &encode_missing_fields(version, suffix), suffix].concat().into());
         }
         Ok(())
     })?;

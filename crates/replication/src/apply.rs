@@ -3,6 +3,7 @@
 use tailwater_streams::{Applied, LogRecord, RowMiss};
 use tailwater_types::{LogIndex, LogPosition, Payload};
 
+use crate::activation::decode_supported_record;
 use crate::group::{Context, Group};
 use crate::proposals::{Proposal, Proposed};
 use crate::{Job, ProposalResult};
@@ -195,7 +196,7 @@ impl Group {
             if self.leader.proposals.get_first().is_some_and(|proposal| proposal.index == index) {
                 self.apply_first_proposal(position, context)?;
             } else {
-                match LogRecord::decode(encoded_record) {
+                match decode_supported_record(encoded_record, context) {
                     Ok(record) => {
                         let applied = context.machines.apply_record(self.id, position, &record)?;
                         self.publish_event(applied, context);

@@ -1,6 +1,6 @@
 //! What a replica has only while it leads.
 
-use tailwater_types::Term;
+use tailwater_types::{ClusterVersion, Term};
 
 use crate::catch_up::CatchUp;
 use crate::group::{Context, Group};
@@ -20,6 +20,8 @@ pub(crate) struct LeaderState {
     pub(crate) reads: ReadQueue,
     pub(crate) queries: QueryQueue,
     pub(crate) subscriptions: Subscriptions,
+    /// The term and version of the last activation that this replica has proposed.
+    pub(crate) last_activation: (Option<Term>, ClusterVersion),
     pub(crate) clock: LeaderClock,
     pub(crate) catch_up: Option<Box<CatchUp>>,
 }

@@ -13,6 +13,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod activation;
 mod admission;
 mod appends;
 mod apply;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
-use tailwater_types::{Bytes, LatencyHistogram, LogIndex, StreamCommand};
+use tailwater_types::{Bytes, LatencyHistogram, LogIndex, StreamCommand, VersionRange};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -131,6 +131,8 @@ pub(crate) struct ProposalContext {
     encode_buffer: Vec<u8>,
     commit_durations: LatencyHistogram,
     totals: CommitTotals,
+    /// From the cluster version to the newest one that this binary can apply.
+    pub(crate) accepted_versions: VersionRange,
 }
 
 impl ProposalContext {
@@ -159,12 +161,8 @@ impl ProposalContext {
 
 impl Group {
     /// Appends `write` to the log of a replica that accepts proposals.
-    pub(crate) fn propose_write(&mut self, mut write: ProposedWrite, context: &mut Context) {
-        if write.command.condition.is_none() && !context.machines.get_header(self.id).uses_version_3_rules() {
-            // This condition always holds.
-            write.command.condition =
-                Some(tailwater_types::IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
-        }
+    pub(crate) fn propose_write(&mut self, write: ProposedWrite, context: &mut Context) {
+        self.activate_version(context.proposals.accepted_versions.oldest, context);
         context.machines.prefetch_write_rows(self.id, &write.command);
         let time = self.assign_entry_time(true, context);
         self.append_proposal(Proposed::Write(time, write), context);

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tailwater_raft::is_voter;
 use tailwater_streams::TieringStatus;
-use tailwater_types::{GroupId, LogIndex, Membership, NodeId, NodeList, QuorumTime, Term, Trust};
+use tailwater_types::{
+    ClusterVersion, GroupId, LogIndex, Membership, NodeId, NodeList, QuorumTime, Term, Trust,
+};
 
 use crate::Shard;
 
@@ -73,6 +75,8 @@ pub struct GroupStatus {
     pub commit_index: LogIndex,
     /// The applied index.
     pub applied_index: LogIndex,
+    /// The version that the applied entries have activated.
+    pub cluster_version: ClusterVersion,
     /// The cost of all requests so far, in units of one small request.
     pub load_count: u64,
 }
@@ -131,6 +135,7 @@ impl Shard {
                 .collect(),
             commit_index: group.replica.get_commit_index(),
             applied_index: group.get_applied_index(),
+            cluster_version: self.context.machines.get_header(group.id).cluster_version,
         })
     }
 

@@ -84,6 +84,9 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
         }
+        "/v1/cluster/finalize-upgrade" if request.method == Method::POST => {
+            crate::upgrade::finalize_upgrade(&server.node).await
+        }
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
@@ -92,6 +95,7 @@ pub(crate) async fn handle_admin_request(
         | "/metrics"
         | "/v1/cluster/status"
         | "/v1/cluster/init"
+        | "/v1/cluster/finalize-upgrade"
         | "/v1/cluster/claim-bucket"
         | "/v1/cluster/resume"
         | "/v1/cluster/trust-disk"
@@ -170,7 +174,9 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
             build_problem(400, "invalid_object_store", error)
         }
         Err(InitError::Source(error)) => build_problem(400, "invalid_source", error),
-        Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
+        Err(error @ (InitError::Invalid(_) | InitError::OutdatedNode { .. })) => {
+            build_problem(400, "invalid_cluster", error)
+        }
         Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),
         Err(error @ InitError::SeedUnavailable { .. }) => build_problem(503, "seed_unavailable", error),
     }

@@ -33,6 +33,7 @@ mod settings;
 mod startup_http;
 mod transport;
 mod trust_disk;
+mod upgrade;
 mod wiring;
 mod worker_thread;
 

@@ -9,13 +9,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::process::{Resource, getrlimit};
+use tailwater_node::VersionProbe;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use crate::process::Server;
 use crate::startup_http::serve_startup_connection;
-use crate::transport::{MessageRoute, serve_peer_connection};
+use crate::transport::{MessageRoute, PeerSecurity, TransportMetrics, serve_peer_connection};
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -84,24 +85,35 @@ pub(crate) async fn accept_clients(listener: TcpListener, server: Arc<Server>) {
     }
 }
 
-pub(crate) async fn accept_peers(listener: TcpListener, server: Arc<Server>) {
+/// What answers on the peer port. Until the node is open, only version probes do not wait.
+pub(crate) struct PeerPort {
+    pub security: PeerSecurity,
+    pub metrics: Arc<TransportMetrics>,
+    pub probe: VersionProbe,
+    pub server: SetOnce<Arc<Server>>,
+}
+
+impl PeerPort {
+    async fn handle_control_request(&self, request: Bytes) -> Result<Bytes, String> {
+        if !self.server.initialized()
+            && let Some(response) = self.probe.answer_probe(&request)
+        {
+            return Ok(response);
+        }
+        self.server.wait().await.node.handle_control_request(&request).await
+    }
+}
+
+pub(crate) async fn accept_peers(listener: TcpListener, port: Arc<PeerPort>) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_PEER_CONNECTIONS));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let stream = accept_connection(&listener, PEER_DESCRIPTOR_PERCENT).await;
-        let server = server.clone();
+        let port = port.clone();
         tokio::spawn(async move {
-            let node = &server.node;
-            let handle_control = |request: Bytes| async move { node.handle_control_request(&request).await };
-            let security = server.get_peer_security();
-            serve_peer_connection(
-                stream,
-                &security,
-                find_route(&server),
-                handle_control,
-                &server.transport_metrics,
-            )
-            .await;
+            let route = async { find_route(port.server.wait().await).await };
+            let handle_control = |request| port.handle_control_request(request);
+            serve_peer_connection(stream, &port.security, route, handle_control, &port.metrics).await;
             drop(permit);
         });
     }
@@ -112,6 +124,7 @@ async fn find_route(server: &Server) -> Option<MessageRoute> {
     Some(MessageRoute {
         cluster_id: server.node.get_descriptor()?.cluster_id,
         node_id: server.settings.node_id,
+        accepted_versions: server.node.get_version_gate().get_accepted_range(),
         workers: workers.iter().map(|worker| worker.peer_connections.clone()).collect(),
     })
 }

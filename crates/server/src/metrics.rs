@@ -82,6 +82,18 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     );
     let group_count = server.node.get_descriptor().map_or(0, |descriptor| descriptor.group_count);
     output.add_metric("groups", "Groups in the cluster.", group_count.into());
+    let versions = server.node.get_version_gate().get_accepted_range();
+    output.add_metric(
+        "cluster_version",
+        "The cluster version that the node has saved.",
+        versions.oldest.0.into(),
+    );
+    output.add_labelled_metric(
+        "node_version",
+        "The newest cluster version that the binary supports.",
+        "release",
+        [(tailwater_node::RELEASE, versions.newest)],
+    );
     add_transport_metrics(&mut output, &server.transport_metrics);
     let ownership = server.node.get_bucket_ownership();
     let has_conflict = matches!(ownership, Some(Ownership::Contested | Ownership::Superseded));

@@ -21,11 +21,12 @@ use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
 use crate::forecast::{Forecast, sample_storage_usage};
 use crate::health_checks::HealthChecks;
-use crate::listeners::{accept_clients, accept_peers, bind_listener};
+use crate::listeners::{accept_clients, bind_listener};
 use crate::log_writer::{FLUSH_TIMEOUT, LogWriter, flush_log, start_log_thread};
 use crate::memory::{ReleaseFreeMemory, start_memory_monitor};
 use crate::settings::LogFormat;
 use crate::transport::{PeerSecurity, TransportMetrics};
+use crate::upgrade::open_peer_port;
 use crate::worker_thread::{WorkerHandle, start_worker_threads};
 use crate::{Settings, quarantine, wiring};
 
@@ -123,7 +124,6 @@ fn run_runtime(settings: Settings, release_free_memory: ReleaseFreeMemory) -> an
         .enable_all()
         .build()?;
     let disk = Arc::new(wiring::lock_data_directory(&settings)?);
-    quarantine::quarantine_corrupt_replicas(&disk)?;
     let result = runtime.block_on(serve_until_stopped(settings, disk.clone(), release_free_memory));
     // Dropping the runtime could wait for a hung disk, and would fail tasks that workers still await.
     std::mem::forget(runtime);
@@ -167,6 +167,11 @@ async fn serve_until_stopped(
     let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;
     let (http_address, peer_address) = (client_listener.local_addr()?, peer_listener.local_addr()?);
     let describe_node = format!("node {} in {}", settings.node_id, settings.data_directory.display());
+    let peer_port =
+        open_peer_port(peer_listener, PeerSecurity(credentials.peer_tls.clone()), &settings, &disk)
+            .await
+            .with_context(|| format!("cannot start {describe_node}"))?;
+    quarantine::quarantine_corrupt_replicas(&disk)?;
     let thread_pools = Arc::new(ThreadPools::start(settings.worker_count)?);
     let server = Arc::new(Server {
         node: wiring::open_node(
@@ -175,13 +180,13 @@ async fn serve_until_stopped(
             http_address,
             peer_address,
             thread_pools.clone(),
-            PeerSecurity(credentials.peer_tls.clone()),
+            peer_port.security.clone(),
         )
         .with_context(|| format!("cannot start {describe_node}"))?,
         settings,
         credentials,
         forecast: Default::default(),
-        transport_metrics: Arc::default(),
+        transport_metrics: peer_port.metrics.clone(),
         phase: watch::Sender::new(Phase::Starting),
         health_checks: HealthChecks::default(),
         workers: OnceLock::new(),
@@ -191,7 +196,7 @@ async fn serve_until_stopped(
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
     tokio::spawn(sample_storage_usage(server.clone()));
-    tokio::spawn(accept_peers(peer_listener, server.clone()));
+    peer_port.server.set(server.clone()).ok();
 
     tokio::spawn(quarantine::release_quarantine(server.clone(), disk));
 

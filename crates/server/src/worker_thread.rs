@@ -113,6 +113,7 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<Ba
         uses_compression: server.settings.uses_compression,
         clock: clock.clone(),
         addresses: server.node.get_addresses().clone(),
+        versions: server.node.get_version_gate().clone(),
         mailboxes: server.node.get_mailboxes().clone(),
         security: server.get_peer_security(),
         metrics: server.transport_metrics.clone(),

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, BarrierIndex, Outcome, ProducerFence, ProducerIdentity, ProducerPosition,
-    ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
+    Acknowledgement, Append, BarrierIndex, ClusterVersion, Outcome, ProducerFence, ProducerIdentity,
+    ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
 };
 
 use crate::buffer::BufferId;
@@ -211,7 +211,7 @@ impl Transition<'_> {
         let id = std::mem::take(&mut producer.id);
         let previous = std::mem::replace(producer, Producer { id, epoch, ..Producer::default() });
         let page = IndexPage { end: previous.get_next_sequence(), entries: previous.segments };
-        let has_page = page.end > 0 && self.header.uses_version_3_rules();
+        let has_page = page.end > 0 && self.header.is_active(ClusterVersion::RELEASE_0_2);
         if has_page {
             let prefix = keys::build_sequence_prefix(stream_id, &producer.id, previous.epoch);
             self.writes.put_row(&keys::build_page_key(prefix, page.end, self.header.open_segment), &page);
@@ -228,7 +228,9 @@ impl Transition<'_> {
         is_closing: bool,
     ) -> WriteResult {
         let fencing_epoch = (tuple.epoch < producer.epoch).then_some(producer.epoch);
-        if let Some(current_epoch) = fencing_epoch.filter(|_| !self.header.uses_version_3_rules()) {
+        if let Some(current_epoch) =
+            fencing_epoch.filter(|_| !self.header.is_active(ClusterVersion::RELEASE_0_2))
+        {
             let rejection = StreamError::StaleEpoch { current_epoch, original_end: None };
             return WriteResult::Outcome(Outcome::Rejected(rejection));
         }

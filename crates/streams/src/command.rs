@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Acknowledgement, Append, CommandTags, IncarnationCondition, ObjectDescriptor, ObjectKey, OffsetToken,
-    Outcome, ProducerTuple, QuorumTime, SegmentId, SessionTag, StreamCommand, StreamError, StreamId,
-    StreamName, StreamOffset, TailEvent, UnixMillis, codec,
+    Acknowledgement, Append, ClusterVersion, CommandTags, IncarnationCondition, ObjectDescriptor, ObjectKey,
+    OffsetToken, Outcome, ProducerTuple, QuorumTime, SegmentId, SessionTag, StreamCommand, StreamError,
+    StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -92,6 +92,8 @@ pub enum Command {
         /// Counts from the entry's time.
         delay_ms: u32,
     },
+    /// Raises [`crate::GroupHeader::cluster_version`]. A replica whose binary lacks the version stops here.
+    ActivateVersion(ClusterVersion),
 }
 
 /// The payload of a log entry.

@@ -4,7 +4,7 @@
 //! wall-clock bound, which can be a wrong clock's. A *suspect* deadline is indexed as due, and the first
 //! check with a reliable time starts it again.
 
-use tailwater_types::{Expiry, UnixMillis};
+use tailwater_types::{ClusterVersion, Expiry, UnixMillis};
 
 use crate::keys;
 use crate::rows::StreamRow;
@@ -39,7 +39,7 @@ impl Transition<'_> {
 
     /// Renews `Stream-TTL` for a successful request that appends nothing.
     pub fn renew_ttl(&mut self, stream: &mut StreamRow) {
-        if stream.needs_renewal(self.time) && self.header.uses_version_3_rules() {
+        if stream.needs_renewal(self.time) && self.header.is_active(ClusterVersion::RELEASE_0_2) {
             self.renew_expiry(stream);
             self.is_row_changed = true;
         }

@@ -6,9 +6,9 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    CloseReason, ForkOutcome, ForkStep, IncarnationCondition, LogIndex, LogPosition, NameState, Operation,
-    Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError, StreamId,
-    StreamName,
+    CloseReason, ClusterVersion, ForkOutcome, ForkStep, IncarnationCondition, LogIndex, LogPosition,
+    NameState, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand,
+    StreamError, StreamId, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -246,6 +246,10 @@ impl Group {
                 self.header.restore.used_epoch_count = Some(*used_epoch_count);
                 true
             }
+            Command::ActivateVersion(version) => {
+                self.header.activate_version(*version, position.index);
+                true
+            }
             Command::SaveServiceTime => true,
             Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
@@ -407,12 +411,18 @@ impl Group {
         {
             let saved_outcome = match outcome {
                 // Nothing erases an idle session, so it must not name deleted streams.
-                Outcome::Fork(ForkOutcome::Removed(_)) if self.header.uses_version_3_rules() => {
+                Outcome::Fork(ForkOutcome::Removed(_))
+                    if self.header.is_active(ClusterVersion::RELEASE_0_2) =>
+                {
                     Outcome::Fork(ForkOutcome::ReleaseQueued(self.header.release_queue.end - 1))
                 }
                 outcome => outcome.clone(),
             };
-            cache.get_sessions(slot).record_outcome(tag, saved_outcome, self.header.uses_version_3_rules());
+            cache.get_sessions(slot).record_outcome(
+                tag,
+                saved_outcome,
+                self.header.is_active(ClusterVersion::RELEASE_0_2),
+            );
         }
         applied
     }
@@ -429,7 +439,7 @@ impl Group {
         condition: Option<IncarnationCondition>,
     ) -> Option<Applied<WriteResult>> {
         let condition = condition?;
-        self.is_header_changed |= self.header.start_removal_history(self.entry_index);
+        self.is_header_changed |= self.header.activate_version(ClusterVersion::RELEASE_0_2, self.entry_index);
         if let (IncarnationCondition::CreationToken(_), Some(history)) =
             (condition, &mut self.header.removals)
         {

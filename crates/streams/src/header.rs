@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{ObjectKey, SegmentId, StreamId, Term, UnixMillis};
+use tailwater_types::{ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis};
 
 use crate::manifest::ErasureProgress;
 use crate::removals::RemovalHistory;
@@ -17,7 +17,9 @@ pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 /// A group's counters, saved with every checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupHeader {
-    /// Absent before the first entry with a condition, because replicas are upgraded at different
+    /// Selects the rules of apply. Only log entries raise it. The migration prepends this field.
+    pub cluster_version: ClusterVersion,
+    /// Absent before [`ClusterVersion::RELEASE_0_2`], because replicas are upgraded at different
     /// checkpoints and must not record the entries that they replay. The migration prepends this field.
     pub removals: Option<Box<RemovalHistory>>,
     /// The service time of the last entry that had one. The migration of release 0.1's headers
@@ -66,11 +68,22 @@ pub struct GroupHeader {
 }
 
 impl GroupHeader {
-    /// Returns whether the group has applied an entry with a condition, which earlier releases did not write.
-    /// Rules that those releases lacked start there, so that their entries have one effect on every replica.
+    /// Returns whether the group's log has activated `version`. Every changed rule of apply must branch on this,
+    /// so that an entry has one effect on all replicas, whichever release applies it.
     #[inline]
-    pub fn uses_version_3_rules(&self) -> bool {
-        self.removals.is_some()
+    pub fn is_active(&self, version: ClusterVersion) -> bool {
+        self.cluster_version >= version
+    }
+
+    /// Starts the rules of `version` at the entry `index`, unless they are active. Returns whether it did.
+    #[inline]
+    pub(crate) fn activate_version(&mut self, version: ClusterVersion, index: LogIndex) -> bool {
+        let is_new = !self.is_active(version);
+        if is_new {
+            self.cluster_version = version;
+            self.start_removal_history(index);
+        }
+        is_new
     }
 
     /// Returns whether a stream may have a TTL or a timer.

@@ -81,17 +81,15 @@ impl RemovalHistory {
 }
 
 impl GroupHeader {
-    /// Starts the history at the entry `index`, unless it exists. Returns whether it did.
-    #[inline]
-    pub(crate) fn start_removal_history(&mut self, index: LogIndex) -> bool {
+    /// Starts the history at the entry `index`, unless it exists.
+    pub(crate) fn start_removal_history(&mut self, index: LogIndex) {
         if self.removals.is_some() {
-            return false;
+            return;
         }
         let earlier =
             (self.removed_bytes > 0).then_some(RemovalBound { stream_id: self.last_stream_id, index });
         self.removals =
             Some(Box::new(RemovalHistory { evicted: earlier.unwrap_or_default(), recent: VecDeque::new() }));
-        true
     }
 
     /// `row` is that of the described name.

@@ -1,8 +1,8 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
 use tailwater_types::{
-    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Outcome, StreamError, StreamId, StreamName,
-    TailEvent, Visibility,
+    CloseReason, ClusterVersion, Create, Expiry, GroupId, MediaType, OffsetToken, Outcome, StreamError,
+    StreamId, StreamName, TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -128,7 +128,7 @@ impl Transition<'_> {
 
     /// Counts a new run or receipt run of the open segment, whose upload holds all of them in memory.
     pub fn count_run_bytes(&mut self, text_bytes: usize) {
-        if self.header.uses_version_3_rules() {
+        if self.header.is_active(ClusterVersion::RELEASE_0_2) {
             self.header.open_byte_count += text_bytes as u64 + RUN_OVERHEAD_BYTES;
         }
     }

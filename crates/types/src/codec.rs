@@ -10,6 +10,13 @@ pub struct DecodeError {
     cause: postcard::Error,
 }
 
+impl DecodeError {
+    /// Returns whether the input has ended before the value.
+    pub(crate) fn is_truncation(&self) -> bool {
+        self.cause == postcard::Error::DeserializeUnexpectedEnd
+    }
+}
+
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
     postcard::to_io(value, output).expect("encoding into a vector cannot fail");

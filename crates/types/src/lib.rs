@@ -7,6 +7,7 @@
 
 pub mod codec;
 pub mod cpu_cache;
+pub mod extensible;
 pub mod limits;
 
 mod blocking;
@@ -30,6 +31,7 @@ mod segment;
 mod short_string;
 mod stream;
 mod validation;
+mod version;
 
 pub use blocking::*;
 pub use bytes::Bytes;
@@ -53,3 +55,4 @@ pub use routes::*;
 pub use segment::*;
 pub use short_string::*;
 pub use stream::*;
+pub use version::*;

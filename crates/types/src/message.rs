@@ -263,7 +263,7 @@ pub enum Message {
         group: GroupId,
     },
     /// To the shard with the same index if both nodes have the same worker count; else to every shard.
-    Heartbeat(Heartbeat),
+    Heartbeat(#[serde(with = "crate::extensible")] Heartbeat),
     /// A router's liveness probe. Whichever worker receives it answers.
     Ping {
         /// The sending worker.

@@ -17,6 +17,7 @@ use crate::machine::Machine;
 use crate::model::Stream;
 use crate::process::Process;
 use crate::random::{draw_element, draw_option};
+use crate::releases::Releases;
 use crate::run_state::verify;
 use crate::settings::Settings;
 use crate::signal::{Flag, wait_until};
@@ -30,6 +31,7 @@ pub(crate) struct Cluster {
     pub network: Network,
     pub bucket: Arc<Bucket>,
     pub invariants: Invariants,
+    pub releases: Releases,
     pub streams: RefCell<Vec<Rc<Stream>>>,
     /// Raised when all faults must end.
     pub faults_ended: Flag,
@@ -58,11 +60,17 @@ impl Cluster {
         Self::start(settings, bucket, Some(options)).await
     }
 
-    fn create_without_machines(settings: Settings, bucket: Arc<Bucket>, invariants: Invariants) -> Rc<Self> {
+    fn create_without_machines(
+        settings: Settings,
+        bucket: Arc<Bucket>,
+        invariants: Invariants,
+        releases: Releases,
+    ) -> Rc<Self> {
         Rc::new(Self {
             network: Network::new(settings.max_network_delay),
             bucket,
             invariants,
+            releases,
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             surviving_nodes: RefCell::default(),
@@ -87,6 +95,7 @@ impl Cluster {
             self.settings.clone(),
             self.bucket.clone(),
             Invariants::create_empty(),
+            self.releases.clone(),
         );
         copy.machines.replace(machines);
         copy.list_machines()
@@ -101,7 +110,8 @@ impl Cluster {
         restore_options: Option<RestoreOptions>,
     ) -> Rc<Self> {
         tracing::info!(?settings);
-        let cluster = Self::create_without_machines(settings, bucket, Invariants::default());
+        let cluster =
+            Self::create_without_machines(settings, bucket, Invariants::default(), Releases::default());
         (0..cluster.settings.node_count).for_each(|_| drop(cluster.add_machine()));
         cluster.wait_for_processes("open its data directory", |process| process.node.get().is_some()).await;
         let initial_voter = cluster.draw_machine().get_live_process().expect("no fault is active");

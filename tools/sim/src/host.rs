@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, PeerSender, StopClaim};
+use tailwater_node::{
+    Environment, Node, NodeConfig, NodeError, NodeStats, PeerSender, StopClaim, Tuning, VersionProbe,
+};
 use tailwater_node_host::{Platform, START_TIME, Wal, start_node};
 use tailwater_types::{RunId, Trust, UnixMillis, WorkerIndex};
 use tokio::sync::Notify;
@@ -155,6 +157,17 @@ impl Host {
             count_path("duplicate process exits");
             return process.kill();
         }
+        if matches!(error, NodeError::Version(_)) {
+            let releases = &self.cluster.releases;
+            verify!("rollback", releases.may_be_finalized.get(), "node {} stopped: {error}", machine.id);
+            count_path(if process.is_serving() {
+                "outdated binary stopped"
+            } else {
+                "outdated binary refused"
+            });
+            releases.install_release(machine.id, true);
+            return process.kill();
+        }
         let is_corrupt = matches!(error, NodeError::Corrupt { .. } | NodeError::Identity(_));
         let is_expected = if is_corrupt { machine.is_corrupt.get() } else { machine.may_fail.get() };
         verify!("unexpected stop", is_expected, "node {} stopped: {error}", machine.id);
@@ -172,7 +185,16 @@ impl Host {
     async fn run_node(self: Rc<Self>) -> Result<(), NodeError> {
         let Self { cluster, machine, process, .. } = &*self;
         machine.wait_for_disk().await;
-        let node = Node::open(self.build_config(), self.build_environment())?;
+        let (config, environment) = (self.build_config(), self.build_environment());
+        VersionProbe::read_directory(
+            &*environment.disk,
+            machine.id,
+            &config.seeds,
+            config.tuning.supported_versions,
+        )?
+        .check_members(&*environment.control_transport)
+        .await?;
+        let node = Node::open(config, environment)?;
         process.node.get_or_init(|| node.clone());
         let started = start_node(&node, &self).await?;
         let tasks = started.workers.into_iter().chain(started.services).chain([started.wal_writer]);
@@ -239,6 +261,10 @@ impl Host {
                 .map(|machine| Machine::format_address(machine.id))
                 .collect(),
             worker_count: draw_range(1..=settings.max_worker_count),
+            tuning: Tuning {
+                supported_versions: self.cluster.releases.get_supported_versions(id),
+                ..settings.node.tuning.clone()
+            },
             ..settings.node.clone()
         }
     }
@@ -270,6 +296,9 @@ impl Host {
         if sample.stats.corrupt_replica_count > 0 {
             count_path("corrupt replica found");
         }
+        let newest_version = node.get_config().tuning.supported_versions.newest;
+        let is_supported = sample.groups.iter().all(|group| group.cluster_version <= newest_version);
+        verify!("version gate", is_supported, "node {} applies entries of a later release", self.machine.id);
         self.process.sample.replace(Some(sample.clone()));
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
         // A replica that was verified only in memory would be lost again after a crash.

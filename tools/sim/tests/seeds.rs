@@ -129,6 +129,19 @@ fn change_membership_under_faults() {
 }
 
 #[test]
+fn upgrade_roll_back_and_finalize_under_faults() {
+    let coverage = assert_seeds_pass("upgrade", 0..60).coverage;
+    for path in [
+        "node rolled back",
+        "finalization refused",
+        "upgrade finalized under faults",
+        "outdated binary refused",
+    ] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
 fn heal_cluster_of_one_hundred_nodes() {
     assert_seeds_pass("100-nodes", 0..1);
 }

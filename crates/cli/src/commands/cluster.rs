@@ -86,6 +86,8 @@ enum Operation {
     /// Serve after a power loss although the bucket cannot be checked. If a copy of these disks has run
     /// elsewhere, what it has acknowledged is lost, and its offsets get other bytes
     Resume,
+    /// Raise the cluster version once all nodes run the new release. The previous release is refused afterwards
+    FinalizeUpgrade,
     /// Move all replicas off nodes, which stay members
     Drain(MemberArgs),
     /// Let drained nodes hold replicas again
@@ -142,6 +144,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             client.post_operation("resume", json!({}), BULK_REQUEST_TIMEOUT)?;
             "The cluster now serves, even if its bucket could not be checked.".into()
         }
+        Operation::FinalizeUpgrade => client.finalize_upgrade()?,
         Operation::Drain(args) => {
             format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)
         }
@@ -222,6 +225,15 @@ impl ClusterClient {
             REQUEST_TIMEOUT,
         )?;
         Ok(format!("Node {node} now votes with {} unverified replicas.", response["replica_count"]))
+    }
+
+    fn finalize_upgrade(&self) -> anyhow::Result<String> {
+        let response = self.post_operation("finalize-upgrade", json!({}), REQUEST_TIMEOUT)?;
+        let (previous_version, version) = (&response["previous_version"], &response["cluster_version"]);
+        Ok(match previous_version == version {
+            true => format!("The cluster version is already {version}, the newest that its nodes support."),
+            false => format!("Raised the cluster version from {previous_version} to {version}."),
+        })
     }
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {

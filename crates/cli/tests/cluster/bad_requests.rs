@@ -173,7 +173,7 @@ fn close_client_connection_that_sends_garbage() {
 
 #[test]
 fn close_peer_connection_that_sends_garbage() {
-    const PREAMBLE: &[u8] = b"TWPR\x07\0\0\0";
+    const PREAMBLE: &[u8] = b"TWPR\x08\0\0\0";
     check_input_is_harmless(|cluster| {
         let inputs = [
             generate_bytes(1, 100_000),

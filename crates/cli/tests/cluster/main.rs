@@ -30,3 +30,4 @@ mod support;
 mod tails;
 mod tiering;
 mod tls;
+mod upgrades;

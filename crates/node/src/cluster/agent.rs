@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_placement::{ClusterMap, MemberState, NodeReport, get_report_interval};
-use tailwater_types::{Bytes, NodeId, codec};
+use tailwater_types::{Bytes, NodeId, extensible};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
 
@@ -67,7 +67,7 @@ impl ClusterAgent {
         active_runs: &ActiveRuns,
     ) {
         while let Some((source, payload)) = inbox.recv().await {
-            match codec::decode(&payload) {
+            match extensible::decode(&payload) {
                 // An answer would reach its successor. The sender polls for the map instead, and then exits.
                 Ok(ClusterMessage::Report { admission_version, .. })
                     if self.cluster.get_map().is_readmitted(source, admission_version) => {}
@@ -99,13 +99,14 @@ impl ClusterAgent {
                 Ok(ClusterMessage::Presence(presence)) => {
                     self.cluster.record_presence(source, presence, active_runs)
                 }
-                Err(error) => tracing::warn!(%source, %error, "ignoring a control message"),
+                Err(error) => tracing::debug!(%source, %error, "ignoring an unknown control message"),
             }
         }
     }
 
     fn answer_report(&self, source: NodeId, report: NodeReport, map_checksum: u32) {
         self.node.addresses.set_address(source, &report.address);
+        self.node.versions.record_announcement(report.accepted_versions.oldest);
         let (cached, mut version) = (self.cluster.get_cached_map(), report.map_version);
         if let Some(coordination) = self.cluster.coordination.lock().as_mut() {
             if version == cached.map.version && map_checksum != cached.checksum {
@@ -125,7 +126,9 @@ impl ClusterAgent {
         }
     }
 
-    fn apply_map_update(&self, source: Option<NodeId>, MapUpdate { coordinator, changes }: MapUpdate) {
+    fn apply_map_update(&self, source: Option<NodeId>, update: MapUpdate) {
+        let MapUpdate { coordinator, changes, cluster_version } = update;
+        self.node.versions.record_announcement(cluster_version);
         let map = self.cluster.get_map();
         let has_gap = changes.base_version > map.version;
         if let Some(map) = map.apply_changes(changes) {

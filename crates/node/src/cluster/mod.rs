@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterDescriptor, MapChanges, MapVersion, NodeReport};
 use tailwater_storage::WalPosition;
 use tailwater_streams::ClusterMetadata;
-use tailwater_types::{Bytes, Message, NodeId, Term, codec};
+use tailwater_types::{Bytes, ClusterVersion, Message, NodeId, Term, codec, extensible};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 
@@ -42,6 +42,7 @@ pub(crate) use self::routes::RoutePublisher;
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};
 pub(crate) use self::status::{StatusCollector, StatusReport};
 use crate::local_node::LocalNode;
+use crate::versions::follow_cluster_version;
 use crate::worker_request::WorkerRequest;
 use crate::{NodeError, RunningNode};
 
@@ -50,11 +51,12 @@ pub(crate) const INBOX_LENGTH: usize = 2048;
 /// Covers the detection of a lost coordinator, and a round of map pushes whose calls time out.
 const MAX_UNANSWERED_REPORT_COUNT: u64 = 6;
 
-/// The content of a [`Message::Control`].
+/// The [`extensible`] content of a [`Message::Control`]. Add new variants at the end: earlier releases ignore them.
 #[derive(Debug, Serialize, Deserialize)]
 enum ClusterMessage {
     /// Any node answers it with an `Update`.
     Report {
+        #[serde(with = "extensible")]
         report: NodeReport,
         map_checksum: u32,
         endpoint: Endpoint,
@@ -76,6 +78,8 @@ pub(crate) struct MapUpdate {
     coordinator: Option<Coordinator>,
     /// Leads to the sender's version.
     pub changes: MapChanges,
+    /// The cluster version that the sender has saved.
+    cluster_version: ClusterVersion,
 }
 
 impl MapUpdate {
@@ -122,8 +126,13 @@ pub(crate) async fn run_cluster_service(
         );
         Ok(())
     };
-    futures::try_join!(run_infallible_tasks, cluster.introduce_to_seeds(), cluster.watch_for_readmission())
-        .map(drop)
+    futures::try_join!(
+        run_infallible_tasks,
+        cluster.introduce_to_seeds(),
+        cluster.watch_for_readmission(),
+        follow_cluster_version(&running.node, cluster)
+    )
+    .map(drop)
 }
 
 impl ClusterView {
@@ -173,11 +182,15 @@ impl ClusterView {
         } else {
             MapChanges { base_version: map.version, version: map.version, ..MapChanges::default() }
         };
-        MapUpdate { coordinator: self.find_live_coordinator(), changes }
+        MapUpdate {
+            coordinator: self.find_live_coordinator(),
+            changes,
+            cluster_version: self.node.versions.get_cluster_version(),
+        }
     }
 
     /// Returns the term and the committed state while this node leads the metadata group.
-    async fn find_metadata_leadership(&self) -> Option<(Term, ClusterMetadata)> {
+    pub(crate) async fn find_metadata_leadership(&self) -> Option<(Term, ClusterMetadata)> {
         self.node
             .workers
             .call_owner(self.get_map().get_metadata_group(), WorkerRequest::FindLedClusterMetadata)

@@ -326,6 +326,8 @@ impl Reporter {
         });
         NodeReport {
             map_version: map.version,
+            accepted_versions: self.node.versions.get_accepted_range(),
+            release: crate::RELEASE.into(),
             zone,
             address,
             usage,

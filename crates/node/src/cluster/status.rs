@@ -7,11 +7,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
 use tailwater_tiering::{OwnerHeartbeat, Ownership};
-use tailwater_types::{ClusterId, GroupId, NodeId};
+use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
 use super::ownership::PENDING_PERMIT_REMEDY;
 use super::{BucketOwnership, ClusterView, Reporter};
-use crate::NodeConfig;
+use crate::RELEASE;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
 use crate::trust_disk::{LeaderlessGroup, describe_lost_majority, list_remedies};
@@ -26,6 +26,7 @@ const MAX_LISTED_GROUP_COUNT: usize = 100;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StatusReport {
     pub identity: Option<(ClusterId, NodeId)>,
+    #[serde(with = "extensible")]
     report: NodeReport,
     /// Only the coordinator knows it.
     unsettled_group_count: Option<usize>,
@@ -34,15 +35,18 @@ pub(crate) struct StatusReport {
 impl StatusReport {
     /// Without a `reporter`, as before recovery, the report has only the node's settings.
     pub async fn collect_report(
-        config: &NodeConfig,
+        node: &LocalNode,
         cluster: Option<&ClusterView>,
         reporter: Option<&Reporter>,
     ) -> Self {
+        let config = &node.config;
         Self {
             identity: cluster.map(|cluster| (cluster.descriptor.cluster_id, config.node_id)),
             report: match reporter {
                 Some(reporter) => reporter.build_report().await,
                 None => NodeReport {
+                    accepted_versions: node.versions.get_accepted_range(),
+                    release: RELEASE.into(),
                     zone: config.zone.clone(),
                     address: config.address.clone(),
                     ..NodeReport::default()
@@ -62,6 +66,9 @@ pub struct ClusterStatus {
     pub node_id: u32,
     /// The cluster ID, in hexadecimal.
     pub cluster_id: Option<String>,
+    /// The version that selects the formats which the nodes write. `cluster finalize-upgrade` raises it.
+    #[serde(default)]
+    pub cluster_version: Option<u32>,
     /// The version of the cluster map.
     pub map_version: u64,
     /// The leader of the metadata group.
@@ -136,6 +143,12 @@ pub struct NodeStatus {
     pub address: String,
     /// Its role in placement.
     pub state: NodeState,
+    /// The newest cluster version that its binary supports, if it has answered.
+    #[serde(default)]
+    pub version: Option<u32>,
+    /// The release of that binary.
+    #[serde(default)]
+    pub release: Option<String>,
     /// Why the answering node got no report from it.
     #[serde(default)]
     pub connection_error: Option<String>,
@@ -293,11 +306,9 @@ impl StatusCollector {
     async fn poll_nodes(&self, mut nodes: Vec<NodeId>, reporter: Option<&Reporter>) -> PollResults {
         let (config, cluster_id) = (&self.node.config, self.cluster.descriptor.cluster_id);
         nodes.retain(|node| *node != config.node_id);
-        let addresses: Vec<_> =
-            nodes.iter().map(|&node| self.node.addresses.find_address(node).unwrap_or_default()).collect();
         let (own_answer, answers) = futures::join!(
-            StatusReport::collect_report(config, Some(&self.cluster), reporter),
-            self.node.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport),
+            StatusReport::collect_report(&self.node, Some(&self.cluster), reporter),
+            self.node.call_members::<StatusReport>(&nodes, &ControlRequest::GetReport),
         );
         let mut results = PollResults::default();
         for (node, answer) in nodes.into_iter().zip(answers).chain([(config.node_id, Ok(own_answer))]) {
@@ -399,6 +410,7 @@ impl StatusCollector {
             initialized: true,
             node_id: self.node.config.node_id.0,
             cluster_id: Some(self.cluster.descriptor.cluster_id.to_string()),
+            cluster_version: reports.values().map(|report| report.accepted_versions.oldest.0).max(),
             map_version: map.version,
             coordinator,
             coordinator_term,
@@ -441,6 +453,8 @@ impl StatusCollector {
                 zone: member.zone.clone(),
                 address: self.node.addresses.find_address(node).unwrap_or_default(),
                 state: get_node_state(member, used_nodes.contains(&node)),
+                version: report.map(|report| report.accepted_versions.newest.0),
+                release: report.map(|report| report.release.clone()),
                 connection_error: results.errors.get(&node).map(ToString::to_string),
                 is_reachable: report.is_some(),
                 is_ready: usage.is_ready,

@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, WorkerIndex, codec};
+use tailwater_types::{
+    BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, WorkerIndex, codec, extensible,
+};
 
 use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
@@ -156,7 +158,7 @@ impl<S: PeerSender> RelayingSender<S> {
 
     /// Handles a [`Message::Relay`] from `sender`.
     pub fn receive_payload(&mut self, sender: NodeId, worker: WorkerIndex, payload: &[u8]) {
-        match codec::decode(payload) {
+        match extensible::decode(payload) {
             Ok(Envelope::Direct(body)) => self.receive_body(sender, None, worker, body),
             Ok(Envelope::Forwarded { source, body }) => self.receive_body(source, Some(sender), worker, body),
             Ok(Envelope::Forward { destination, body }) => {
@@ -218,8 +220,9 @@ impl<S: PeerSender> RelayingSender<S> {
         if expected != Some(position) {
             self.dispatcher.report_link_reset(source);
         }
-        match codec::decode(message) {
-            Ok(decoded) => self.dispatcher.dispatch_message(source, decoded, message.len()),
+        match extensible::decode_next_variant(&mut &*message) {
+            Ok(Some(decoded)) => self.dispatcher.dispatch_message(source, decoded, message.len()),
+            Ok(None) => {}
             Err(_) if message.is_empty() => {}
             Err(error) => {
                 tracing::warn!(%source, %error, "dropping an invalid relayed message");

@@ -22,6 +22,7 @@ mod restore_branches;
 mod retention;
 mod sole_voters;
 mod store_binding;
+mod upgrades;
 
 use std::time::Duration;
 

@@ -5,7 +5,8 @@ use std::io;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, NodeId, WorkerIndex, codec};
+use tailwater_node::UngatedPeerError;
+use tailwater_types::{ClusterId, NodeId, VersionRange, WorkerIndex, extensible};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES, build_protocol_error};
@@ -14,8 +15,8 @@ use super::stream::{PeerSecurity, PeerStream};
 const MAGIC: [u8; 4] = *b"TWPR";
 /// How a TLS listener answers plaintext.
 const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
-/// Covers the handshake, the frames and every message type.
-const WIRE_VERSION: u32 = 7;
+/// Covers only the preamble and the frame of a handshake. Releases differ in their [`VersionRange`] instead.
+const WIRE_VERSION: u32 = 8;
 /// A response may be larger, because it can hold a log entry.
 pub(super) const MAX_HELLO_BYTES: usize = 1 << 20;
 
@@ -29,9 +30,11 @@ pub(crate) struct LinkHeader {
     pub destination: NodeId,
     /// Whether earlier messages of those workers to `destination` may have been lost.
     pub follows_loss: bool,
+    /// The cluster versions at which the sender can run.
+    pub accepted_versions: VersionRange,
 }
 
-/// The connecting side's frame.
+/// The connecting side's frame. It and the response are [`extensible`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Hello {
     /// Opens a message connection.
@@ -67,7 +70,10 @@ pub(super) async fn read_handshake<T: DeserializeOwned>(
         return Err(build_protocol_error("the other side does not speak the Tailwater peer protocol"));
     }
     let version = stream.read_u32_le().await?;
-    if version != WIRE_VERSION {
+    if version < WIRE_VERSION {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, UngatedPeerError(version)));
+    }
+    if version > WIRE_VERSION {
         return Err(build_protocol_error(format!(
             "unsupported wire version {version}; expected {WIRE_VERSION}"
         )));
@@ -75,7 +81,7 @@ pub(super) async fn read_handshake<T: DeserializeOwned>(
     let mut reader = FrameReader::new(max_bytes);
     loop {
         match reader.take_frame()? {
-            Some(payload) => return codec::decode(&payload).map_err(build_protocol_error),
+            Some(payload) => return extensible::decode(&payload).map_err(build_protocol_error),
             None => reader.fill_buffer(stream).await?,
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tailwater_node::{Mailboxes, MessageDispatcher};
-use tailwater_types::{Message, NodeId, WorkerIndex, codec};
+use tailwater_types::{Message, NodeId, WorkerIndex, extensible};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -107,7 +107,11 @@ async fn read_messages(
             let mut input = &payload[..];
             while !input.is_empty() {
                 let previous_length = input.len();
-                let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
+                let Some(message) =
+                    extensible::decode_next_variant(&mut input).map_err(build_protocol_error)?
+                else {
+                    continue;
+                };
                 if matches!(message, Message::Heartbeat(_)) {
                     backlog = backlog
                         .filter(|_| reader.has_partial_bulk_frame())

@@ -186,11 +186,14 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
     let OutboundConfig { cluster_id, node_id: source, ref workers, .. } = *config;
     // This selects the reading worker, so it must differ among the nodes that send to `destination`.
     let source_worker = workers.start + (source.0 as usize % workers.len()) as WorkerIndex;
-    let mut header = LinkHeader { cluster_id, source, source_worker, destination, follows_loss: false };
+    let mut follows_loss = false;
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut previous_error_kind = None;
     loop {
         let admission_version = config.addresses.get_admission_version(destination);
+        let accepted_versions = config.versions.get_accepted_range();
+        let header =
+            LinkHeader { cluster_id, source, source_worker, destination, follows_loss, accepted_versions };
         let error = match connect_link(header, config).await {
             Ok(stream) => {
                 tracing::debug!(node = %destination, "connected to peer");
@@ -201,7 +204,7 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
                     error = wait_for_readmission(config, destination, admission_version) => Err(error),
                 };
                 let Err(error) = result else {
-                    header.follows_loss = false;
+                    follows_loss = false;
                     wait_for_demand(&link).await;
                     continue;
                 };
@@ -213,7 +216,7 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
             tracing::warn!(node = %destination, %error, "peer connection failed");
         }
         link.lock().reset_state();
-        header.follows_loss = true;
+        follows_loss = true;
         config.metrics.reset_count.fetch_add(1, Ordering::Relaxed);
         workers.clone().for_each(|worker| config.mailboxes.report_send_failure(worker, destination));
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tailwater_node::{AddressBook, Mailboxes};
+use tailwater_node::{AddressBook, Mailboxes, VersionGate};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex};
 
 use super::link::run_link;
@@ -28,6 +28,7 @@ pub(crate) struct OutboundConfig {
     pub uses_compression: bool,
     pub clock: Arc<BatchClock>,
     pub addresses: AddressBook,
+    pub versions: Arc<VersionGate>,
     pub mailboxes: Mailboxes,
     pub security: PeerSecurity,
     pub metrics: Arc<TransportMetrics>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tailwater_node::ControlTransport;
-use tailwater_types::{ClusterId, NodeId};
+use tailwater_types::{ClusterId, NodeId, VersionRange};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -27,19 +27,21 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct MessageRoute {
     pub cluster_id: ClusterId,
     pub node_id: NodeId,
+    pub accepted_versions: VersionRange,
     /// One channel for each worker.
     pub workers: Vec<mpsc::Sender<InboundConnection>>,
 }
 
 impl MessageRoute {
     fn select_worker(&self, header: &LinkHeader) -> Result<&mpsc::Sender<InboundConnection>, String> {
-        let Self { cluster_id, node_id, workers } = self;
+        let Self { cluster_id, node_id, accepted_versions, workers } = self;
         if (header.cluster_id, header.destination) != (*cluster_id, *node_id) {
             let LinkHeader { cluster_id: expected_cluster, destination, .. } = header;
             return Err(format!(
                 "expected node {destination} of cluster {expected_cluster}; this is node {node_id} of cluster {cluster_id}"
             ));
         }
+        accepted_versions.negotiate_version(header.accepted_versions).map_err(|error| error.to_string())?;
         Ok(&workers[usize::from(header.source_worker) % workers.len()])
     }
 }

@@ -13,7 +13,7 @@ use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender
 use tailwater_types::{
     Append, BorrowedAppend, ClusterId, Entry, GroupId, LogIndex, LogPosition, Message, NodeId, Operation,
     Outbox, Payload, Request, StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, Term,
-    WorkerIndex, WorkerSet,
+    VersionRange, WorkerIndex, WorkerSet,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -31,7 +31,12 @@ const RECEIVER: NodeId = NodeId(2);
 async fn start_receiver() -> (String, Mailboxes) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, mailboxes) = (listener.local_addr().unwrap().to_string(), Mailboxes::new(2));
-    let mut route = MessageRoute { cluster_id: CLUSTER, node_id: RECEIVER, workers: Vec::new() };
+    let mut route = MessageRoute {
+        cluster_id: CLUSTER,
+        node_id: RECEIVER,
+        accepted_versions: VersionRange::SUPPORTED,
+        workers: Vec::new(),
+    };
     for worker in 0..2 {
         let (sender, receiver) = mpsc::channel(1);
         route.workers.push(sender);
@@ -77,6 +82,7 @@ fn create_link_table(
             Instant::now(),
         )),
         addresses,
+        versions: Arc::default(),
         mailboxes: mailboxes.clone(),
         security: PeerSecurity::default(),
         metrics: Arc::default(),
@@ -178,9 +184,10 @@ async fn explain_invalid_handshakes_and_keep_serving() {
         let (address, _) = start_receiver().await;
         for (input, expected_text) in [
             (&b"GET "[..], "does not speak"),
+            (b"TWPR\x07\0\0\0", "release 0.2 or earlier"),
             (b"TWPR\x09\0\0\0", "unsupported wire version 9"),
-            (b"TWPR\x07\0\0\0\xff\xff\xff\xff\0\0\0\0", "exceeds the limit"),
-            (b"TWPR\x07\0\0\0\x01\0\0\0\0\0\0\0x", "wrong checksum"),
+            (b"TWPR\x08\0\0\0\xff\xff\xff\xff\0\0\0\0", "exceeds the limit"),
+            (b"TWPR\x08\0\0\0\x01\0\0\0\0\0\0\0x", "wrong checksum"),
         ] {
             let mut stream = TcpStream::connect(&address).await.unwrap();
             stream.write_all(input).await.unwrap();
@@ -338,6 +345,7 @@ async fn report_backlog_while_a_frame_is_incomplete() {
     let test = async {
         let (address, mailboxes) = start_receiver().await;
         let header = handshake::LinkHeader {
+            accepted_versions: VersionRange::SUPPORTED,
             cluster_id: CLUSTER,
             source: SENDER,
             source_worker: 0,

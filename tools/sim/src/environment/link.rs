@@ -220,7 +220,10 @@ impl Link {
             if network.is_open(self.path) && machine.is_powered.get() {
                 let receiver = machine.get_serving_process().filter(|_| self.source.is_alive())?;
                 if !receiver.is_paused() {
-                    return Some(receiver);
+                    let get_range =
+                        |process: &Process| process.get_node().get_version_gate().get_accepted_range();
+                    let is_accepted = get_range(&receiver).negotiate_version(get_range(&self.source)).is_ok();
+                    return is_accepted.then_some(receiver);
                 }
             }
             timeout_at(deadline, self.changed.notified()).await.ok()?;

@@ -15,6 +15,7 @@ mod slow_nodes;
 mod slow_store;
 mod store_stall;
 mod swarm;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
+    Scenario { name: "upgrade", run: || upgrade::run_upgrade().boxed_local() },
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "12-node-traffic", run: || peer_traffic::run_peer_traffic(12).boxed_local() },

@@ -1,5 +1,7 @@
 //! The text form of a cluster's status.
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
 use tailwater_server::{ClusterStatus, NodeState, NodeStatus};
 
@@ -30,6 +32,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             None => format!("Metadata: map version {map_version}, no coordinator"),
         },
     ];
+    lines.extend(format_versions(status));
     for (label, count, ids) in [
         ("Unavailable", status.groups_unavailable, &status.unavailable_group_ids),
         ("Unknown (no report from a leader)", status.groups_unknown, &status.unknown_group_ids),
@@ -71,6 +74,26 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
         lines.push(cells.collect::<Vec<_>>().join("  "));
     }
     lines.join("\n")
+}
+
+fn format_versions(status: &ClusterStatus) -> Option<String> {
+    let cluster_version = status.cluster_version?;
+    let mut binaries = BTreeMap::<_, Vec<_>>::new();
+    for node in &status.nodes {
+        if let Some(binary) = node.version.zip(node.release.as_ref()) {
+            binaries.entry(binary).or_default().push(node.id);
+        }
+    }
+    let mut text = format!("Cluster version: {cluster_version}");
+    for ((version, release), ids) in &binaries {
+        let nodes =
+            if ids.len() == status.nodes.len() { "all nodes".into() } else { format!("nodes {ids:?}") };
+        text += &format!("; {nodes} run release {release} (up to version {version})");
+    }
+    if status.nodes.iter().all(|node| node.version > Some(cluster_version)) {
+        text += ". Run `tailwater cluster finalize-upgrade` once you no longer need to roll back.";
+    }
+    Some(text)
 }
 
 pub(super) fn format_restore_errors(status: &ClusterStatus) -> Vec<String> {

@@ -29,14 +29,14 @@ fn build_archive_options() -> ClusterOptions {
     ClusterOptions { group_count: 3, ..build_tiering_options() }.with_setting("streams.retention", "36500d")
 }
 
-fn list_archives() -> Vec<PathBuf> {
+pub fn list_archives() -> Vec<PathBuf> {
     let paths: Vec<_> =
         fs::read_dir(RELEASES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty(), "{RELEASES_DIRECTORY} has no archive");
     paths
 }
 
-fn extract_archive(path: &Path) -> TempDir {
+pub fn extract_archive(path: &Path) -> TempDir {
     let directory = TempDir::new().unwrap();
     assert!(
         Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory.path()).status().unwrap().success()
@@ -62,6 +62,21 @@ fn open_the_data_of_every_release() {
         wait_until("the extracted copy has written a heartbeat, and deletes nothing", || {
             cluster.get_cluster_status(0)["bucket_ownership"] == expected_ownership
         });
+    }
+}
+
+/// The archives' nodes were killed. The second start replays their log entries over migrated headers.
+#[test]
+fn open_the_data_of_every_release_again_after_a_crash() {
+    for path in list_archives() {
+        let mut cluster =
+            TestCluster::start_in_directory(PROGRAM, build_archive_options(), extract_archive(&path));
+        cluster.kill_all_nodes();
+        (0..3).for_each(|index| cluster.restart_node(index));
+        cluster.wait_until_ready();
+        Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
+            .assert_same_responses(&cluster, 0);
+        assert_eq!(cluster.get_cluster_status(0)["cluster_version"], 3);
     }
 }
 

@@ -1,0 +1,88 @@
+//! The empty objects `<cluster ID>/cluster-versions/<version>-<attempt>`, and the version of a new cluster.
+//!
+//! A restore copies objects without rewriting them, so the new cluster needs at least the version of its source.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use tailwater_placement::ClusterDescriptor;
+use tailwater_tiering::CatalogError;
+use tailwater_types::{ClusterId, ClusterVersion};
+use tokio::time::timeout;
+
+use super::VersionReport;
+use crate::InitError;
+use crate::control::ControlRequest;
+use crate::local_node::LocalNode;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn build_prefix(cluster_id: ClusterId) -> Path {
+    Path::from(format!("{cluster_id}/cluster-versions"))
+}
+
+async fn await_store<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T, CatalogError> {
+    let result = timeout(REQUEST_TIMEOUT, request).await;
+    let result =
+        result.map_err(|_| CatalogError::Unavailable(format!("no answer within {REQUEST_TIMEOUT:?}")))?;
+    result.map_err(|error| CatalogError::Unavailable(error.to_string()))
+}
+
+impl LocalNode {
+    /// Must precede the first object in a format of `version`. The first gated version needs no record.
+    pub(crate) async fn publish_version(
+        &self,
+        cluster_id: ClusterId,
+        version: ClusterVersion,
+    ) -> Result<(), CatalogError> {
+        if version > ClusterVersion::FIRST_GATED {
+            let path =
+                build_prefix(cluster_id).join(format!("{version}-{:016x}", self.generate_random_number()));
+            await_store(self.environment.object_store.put(&path, Vec::new().into())).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_published_version(
+        &self,
+        cluster_id: ClusterId,
+    ) -> Result<Option<ClusterVersion>, CatalogError> {
+        let listing = self.environment.object_store.list(Some(&build_prefix(cluster_id)));
+        let objects: Vec<_> = await_store(listing.try_collect()).await?;
+        Ok(objects
+            .iter()
+            .filter_map(|object| object.location.filename()?.split_once('-')?.0.parse().ok())
+            .max()
+            .map(ClusterVersion))
+    }
+
+    /// Returns the newest version that all founders of `descriptor` support.
+    pub(crate) async fn select_initial_version(
+        &self,
+        descriptor: &ClusterDescriptor,
+    ) -> Result<ClusterVersion, InitError> {
+        let addresses: Vec<_> = descriptor.nodes.iter().map(|node| node.address.clone()).collect();
+        let results = self.call_nodes::<VersionReport>(&addresses, &ControlRequest::GetVersions).await;
+        let mut reports = Vec::new();
+        for (address, result) in addresses.into_iter().zip(results) {
+            reports.push(result.map_err(|cause| InitError::SeedUnavailable { address, cause })?);
+        }
+        let source_version = match descriptor.restore_source {
+            Some(source) => self.find_published_version(source.cluster_id).await?,
+            None => None,
+        };
+        let oldest_versions =
+            reports.iter().map(|report| report.cluster_version.unwrap_or(report.supported.oldest));
+        let required_version = oldest_versions.chain(source_version).max().unwrap_or_default();
+        let VersionReport { node_id, supported, .. } = *reports
+            .iter()
+            .min_by_key(|report| report.supported.newest)
+            .expect("a valid descriptor has nodes");
+        match supported.newest >= required_version {
+            true => Ok(supported.newest),
+            false => Err(InitError::OutdatedNode { node_id, supported, required_version }),
+        }
+    }
+}

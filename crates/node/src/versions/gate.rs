@@ -1,0 +1,90 @@
+//! The cluster version that a node has saved in its data directory.
+//!
+//! Each version is the name of an empty file. So the record has no format that could change, and never decreases.
+
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use tailwater_storage::Disk;
+use tailwater_types::{ClusterVersion, VersionRange};
+use tokio::sync::Notify;
+
+use super::require_version;
+use crate::NodeError;
+
+const DIRECTORY: &str = "cluster-versions";
+
+/// Returns `None` for a directory that is empty, or of a release without the gate. Fails unless `supported` contains
+/// the version. Blocks on disk.
+pub(super) fn load_saved_version(
+    disk: &dyn Disk,
+    supported: VersionRange,
+) -> Result<Option<ClusterVersion>, NodeError> {
+    let names = match disk.list_files(DIRECTORY) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result.map_err(NodeError::wrap_io_error("list `cluster-versions/`"))?,
+    };
+    let version = names.iter().filter_map(|name| name.parse().ok()).max().map(ClusterVersion);
+    version.map(|version| require_version(supported, version, "the data directory")).transpose()?;
+    Ok(version)
+}
+
+/// Tells which formats a node may write, and which peers it accepts.
+#[derive(Debug, Default)]
+pub struct VersionGate {
+    supported: VersionRange,
+    /// Zero until the data directory has a version.
+    saved_version: AtomicU32,
+    announced_version: AtomicU32,
+    announced: Notify,
+}
+
+impl VersionGate {
+    /// Fails unless `supported` contains the version of `disk`. Blocks on disk.
+    pub(crate) fn load(disk: &dyn Disk, supported: VersionRange) -> Result<Self, NodeError> {
+        let saved_version = load_saved_version(disk, supported)?.map_or(0, |version| version.0).into();
+        Ok(Self { supported, saved_version, ..Self::default() })
+    }
+
+    pub(super) fn get_saved_version(&self) -> Option<ClusterVersion> {
+        Some(self.saved_version.load(Ordering::Acquire)).filter(|&version| version > 0).map(ClusterVersion)
+    }
+
+    /// Returns the version whose formats and messages this node may write. Every member supports it.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.get_saved_version().unwrap_or(self.supported.oldest)
+    }
+
+    /// Returns the range that this node offers in a handshake.
+    pub fn get_accepted_range(&self) -> VersionRange {
+        VersionRange { oldest: self.get_cluster_version(), ..self.supported }
+    }
+
+    /// Records that the cluster has at least `version`. Blocks on disk.
+    pub(crate) fn save_version(&self, disk: &dyn Disk, version: ClusterVersion) -> Result<(), NodeError> {
+        if Some(version) <= self.get_saved_version() {
+            return Ok(());
+        }
+        require_version(self.supported, version, "the cluster")?;
+        (disk.create_directory(DIRECTORY))
+            .and_then(|()| disk.create_file(&format!("{DIRECTORY}/{version}"))?.sync())
+            .and_then(|()| disk.sync_directory(DIRECTORY))
+            .map_err(NodeError::wrap_io_error("save the cluster version"))?;
+        self.saved_version.fetch_max(version.0, Ordering::Release);
+        tracing::info!(%version, "saved the cluster version");
+        Ok(())
+    }
+
+    /// Notes that another node of the cluster has saved `version`.
+    pub(crate) fn record_announcement(&self, version: ClusterVersion) {
+        if version > self.get_cluster_version() {
+            self.announced_version.store(version.0, Ordering::Release);
+            self.announced.notify_one();
+        }
+    }
+
+    pub(super) async fn wait_for_announcement(&self) -> ClusterVersion {
+        self.announced.notified().await;
+        ClusterVersion(self.announced_version.load(Ordering::Acquire))
+    }
+}

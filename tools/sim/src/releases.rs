@@ -1,0 +1,31 @@
+//! Which of two releases is installed on each machine.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use tailwater_types::{ClusterVersion, NodeId, VersionRange};
+
+/// The newest version of the next release, which differs from this one only in its range.
+pub(crate) const NEXT_VERSION: ClusterVersion = ClusterVersion(VersionRange::SUPPORTED.newest.0 + 1);
+
+#[derive(Clone, Default)]
+pub(crate) struct Releases {
+    upgraded_nodes: RefCell<BTreeSet<NodeId>>,
+    /// True during a finalization, and after one that was not refused.
+    pub may_be_finalized: Cell<bool>,
+}
+
+impl Releases {
+    /// Selects the release of the next process of `node`.
+    pub fn install_release(&self, node: NodeId, is_next_release: bool) {
+        let mut nodes = self.upgraded_nodes.borrow_mut();
+        _ = if is_next_release { nodes.insert(node) } else { nodes.remove(&node) };
+    }
+
+    pub fn get_supported_versions(&self, node: NodeId) -> VersionRange {
+        match self.upgraded_nodes.borrow().contains(&node) {
+            true => VersionRange { oldest: VersionRange::SUPPORTED.newest, newest: NEXT_VERSION },
+            false => VersionRange::SUPPORTED,
+        }
+    }
+}
