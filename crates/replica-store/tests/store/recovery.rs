@@ -197,6 +197,6 @@ fn detect_lost_row_store_without_hot_files() {
 #[test]
 fn refuse_unknown_format_version() {
     let storage = Storage::default();
-    storage.rows.commit(vec![("m".into(), Some(vec![6].into()))]).unwrap();
-    assert!(matches!(storage.try_open(build_config()), Err(StoreError::UnsupportedVersion { found: 6, .. })));
+    storage.rows.commit(vec![("m".into(), Some(vec![7].into()))]).unwrap();
+    assert!(matches!(storage.try_open(build_config()), Err(StoreError::UnsupportedVersion { found: 7, .. })));
 }

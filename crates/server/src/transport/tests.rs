@@ -11,9 +11,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender, RelayedOrder};
 use tailwater_types::{
-    Append, BorrowedAppend, ClusterId, Entry, GroupId, LogIndex, LogPosition, Message, NodeId, Operation,
-    Outbox, Payload, Request, StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, Term,
-    VersionRange, WorkerIndex, WorkerSet,
+    Append, BorrowedAppend, ClusterId, ClusterVersion, Entry, GroupId, LogIndex, LogPosition, Message,
+    NodeId, Operation, Outbox, Payload, Request, StreamCommand, StreamId, StreamName, StreamOffset,
+    TailEvent, Term, VersionRange, WorkerIndex, WorkerSet,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -493,6 +493,71 @@ async fn let_only_urgent_relayed_message_overtake_a_large_one() {
         assert!(
             wait_for_events(&mailboxes, 0, 3).await == [2, 0, 1].map(|index| Some(messages[index].clone()))
         );
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+/// A proxy whose destination has lost power still acknowledges TCP segments.
+#[tokio::test]
+async fn reset_link_only_if_its_receiver_is_silent() {
+    let test = async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut cut_sender, cut_mailboxes) =
+            create_sender(CLUSTER, &listener.local_addr().unwrap().to_string());
+        spawn_local(async move {
+            loop {
+                let socket = listener.accept().await.unwrap().0;
+                let mut stream = PeerSecurity::default().accept_stream(socket).await.unwrap();
+                handshake::write_handshake(&mut stream, &handshake::HelloResponse::Ok(Bytes::new()))
+                    .await
+                    .unwrap();
+                stream.read_to_end(&mut Vec::new()).await.ok();
+            }
+        });
+        let (mut sender, mailboxes) = create_sender(CLUSTER, &start_receiver().await.0);
+        spawn_local(async move {
+            loop {
+                for sender in [&mut sender, &mut cut_sender] {
+                    sender.send(RECEIVER, build_message(0));
+                    sender.flush();
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let events =
+            tokio::time::timeout(Duration::from_secs(60), wait_for_events(&cut_mailboxes, 0, 2)).await;
+        assert_eq!(events.unwrap(), [None, None]);
+        assert_eq!(wait_for_events(&mailboxes, 0, 0).await, []);
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn refuse_link_without_common_version_and_skip_messages_of_later_release() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (security, newest) =
+            (PeerSecurity::default(), ClusterVersion(VersionRange::SUPPORTED.newest.0 + 1));
+        let connect = async |oldest| {
+            let header = handshake::LinkHeader {
+                cluster_id: CLUSTER,
+                source: SENDER,
+                source_worker: 0,
+                destination: RECEIVER,
+                follows_loss: false,
+                accepted_versions: VersionRange { oldest, newest },
+            };
+            handshake::connect_to_peer(&security, &address, &handshake::Hello::Messages(header)).await
+        };
+        let message = connect(newest).await.unwrap_err().to_string();
+        assert!(message.contains(&format!("the sender only at cluster version {newest}")), "{message}");
+
+        let (mut stream, _) = connect(VersionRange::SUPPORTED.newest).await.unwrap();
+        let mut frames = frame::FrameWriter::default();
+        frames.push_value(&(1000_u32, "the content of an unknown variant", build_message(0)));
+        frames.finish_frame();
+        stream.write_all(frames.get_unsent_bytes()).await.unwrap();
+        assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(0))]);
     };
     LocalSet::new().run_until(test).await;
 }

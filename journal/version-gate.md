@@ -1,0 +1,34 @@
+# The version gate
+
+## Problem
+
+Every release needed a full stop, and had no way back. The handshake demanded an equal wire version, which went from 2
+to 7 in one release. An independent tester (a model) tried a rolling upgrade: the first node migrated its directory,
+found that no peer accepted it, and the old binary then refused that directory. Followers execute commands, so a changed
+rule of apply would also have diverged silently. The only such versioning was `removals.is_some()`, which a leader
+switched on by adding a condition that always holds to a client's write.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where is the version committed? | The same `ActivateVersion` entry as in every group, in the metadata group. Nodes pass on the highest version that they have saved, in reports and their answers | A field of the cluster map. A forced recovery can take the map back, and the version must never go back. It would also have changed the map's format |
+| What if a node is rolled back between the check and the commit? | One commit point, and three stops: a replica halts at an activation that its binary lacks, a checkpoint first saves the highest version of its headers, and a node that hears of a later version probes and exits | Pinning every member before the commit. A failure halfway leaves nodes that cannot roll back in a cluster that is not finalized, and a wiped or joining node still needs the stops |
+| How does a directory record its version? | As the name of an empty file | A field of `identity`, whose own format then could not be gated. A file with content can be corrupt, and a guessed version would spread to the other nodes |
+| Which answer stops a start? | A cluster version outside the binary's range. A peer of release 0.2 counts only while the own directory is not migrated | Any refusal. One node that had missed the upgrade could then keep all others from restarting |
+| What selects a message's encoding? | The cluster version. The handshake only checks that the ranges overlap | The connection's version. Messages are encoded before their connection exists, and relayed through third nodes |
+| How are messages extensible? | Postcard with a known length. Trailing bytes are ignored, and absent fields are read from zeros | Named fields, as in CBOR. By estimate, a group's report grows from 15 to 100 bytes, and the requests of a recovery of many groups approach the limit of a handshake. Not built |
+| When does a group activate? | Before its leader's first write, and otherwise within a second | Only periodically: the first writes of a new cluster would have run under the rules of release 0.1 |
+
+Releases 0.1 and 0.2 became the versions 1 and 2, so apply has one kind of branch. The logs of 0.2 have no activation
+entry, so a conditional write still raises a group to version 2. The migration of a header derives its version from the
+presence of the removal history.
+
+A restore copies objects without rewriting them, so it must know their version. A finalization therefore writes an empty
+object before it commits. If the commit then fails for good, nodes can still roll back, but only the newer release restores.
+
+## What is tested
+
+This release has one gated version. The tests' next release differs from it only in its range, so they cover the
+protocol: refusals, rollbacks, joins, recovery, restore, and the races with a finalization. They cannot show that a real
+change of a format is gated correctly. That needs two real binaries.
