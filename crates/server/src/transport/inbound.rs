@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 
 use super::frame::{FrameReader, MAX_FRAME_BYTES, build_protocol_error};
 use super::handshake::{HelloResponse, LinkHeader, write_handshake};
+use super::link_ack::AckSender;
 use super::stream::{PeerStream, delay_acknowledgements, move_to_current_runtime};
 
 /// The kernel returns to immediate acknowledgements after a pause, so they are delayed again this often.
@@ -90,6 +91,7 @@ async fn read_messages(
     dispatcher: &mut MessageDispatcher,
 ) -> io::Result<()> {
     move_to_current_runtime(&mut stream)?;
+    let mut acks = AckSender::new();
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
     let (mut read_count, mut backlog) = (0u32, None::<Backlog>);
@@ -129,5 +131,6 @@ async fn read_messages(
             backlog = None;
         }
         dispatcher.flush_and_wait_for_capacity().await;
+        acks.acknowledge_read(&mut stream).await;
     }
 }

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use futures::future::poll_fn;
 use parking_lot::Mutex;
 use tailwater_types::{LossRate, NodeId, WorkerIndex};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
 use super::compression::{Compressor, INPUT_BYTES_RANGE};
 use super::frame::{EMPTY_FRAME, FrameWriter, MAX_CHUNK_BYTES};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
+use super::link_ack::{AckMonitor, CHECK_INTERVAL};
 use super::link_table::{LinkTable, OutboundConfig};
 use super::loss_meter::{LossMeter, count_retransmissions};
 use super::stream::{PeerStream, get_socket, limit_unsent_bytes};
@@ -26,8 +27,6 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection without a message for this long is closed, so that open connections follow the traffic.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a link checks for idleness and releases an empty buffer.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const ADMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// No message can overtake the bytes in the socket, whose buffer would otherwise grow to several MiB.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
@@ -50,6 +49,7 @@ pub(super) struct Link {
     allows_compression: bool,
     compressor: Option<Compressor>,
     loss_meter: LossMeter,
+    acks: AckMonitor,
     /// Idle checks since the last frame.
     idle_check_count: u32,
     task_waker: Option<Waker>,
@@ -127,6 +127,7 @@ impl Link {
     fn set_stream(&mut self, stream: PeerStream, uses_compression: bool) {
         limit_unsent_bytes(&stream, MAX_UNSENT_SOCKET_BYTES);
         self.allows_compression = uses_compression;
+        self.acks.record_ack();
         (self.stream, self.compressor, self.loss_meter) = (Some(stream), None, LossMeter::default());
     }
 
@@ -155,6 +156,7 @@ impl Link {
             let byte_count =
                 ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
             self.writer.consume_bytes(byte_count);
+            self.acks.record_write();
             metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             metrics.write_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -171,10 +173,18 @@ impl Link {
         if let Poll::Ready(Err(error)) = self.poll_send(context, metrics) {
             return Poll::Ready(error);
         }
-        // The peer sends nothing after the handshake, so a completed read means a closed connection.
         let stream = self.stream.as_mut().expect("poll_failure requires a connection");
-        let result = ready!(Pin::new(stream).poll_read(context, &mut ReadBuf::new(&mut [0])));
-        Poll::Ready(result.err().unwrap_or_else(|| io::Error::other("connection closed by peer")))
+        loop {
+            let mut bytes = [0; 64];
+            let mut buffer = ReadBuf::new(&mut bytes);
+            match ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer)) {
+                Ok(()) if buffer.filled().is_empty() => {
+                    return Poll::Ready(io::Error::other("connection closed by peer"));
+                }
+                Ok(()) => self.acks.record_ack(),
+                Err(error) => return Poll::Ready(error),
+            }
+        }
     }
 }
 
@@ -247,14 +257,15 @@ async fn wait_for_demand(link: &Mutex<Link>) {
 async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::Result<()> {
     let mut stream = loop {
         let failure = poll_fn(|context| link.lock().poll_failure(context, metrics));
-        if let Ok(error) = timeout(IDLE_CHECK_INTERVAL, failure).await {
+        if let Ok(error) = timeout(CHECK_INTERVAL, failure).await {
             return Err(error);
         }
         let link = &mut *link.lock();
+        link.acks.check_acks()?;
         if link.get_queued_byte_count() == 0 {
             (link.writer, link.bulk_queue) = Default::default();
             link.idle_check_count += 1;
-            if IDLE_CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
+            if CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
                 break link.stream.take().expect("the link has a connection");
             }
         }
@@ -263,7 +274,7 @@ async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::R
     let close = async {
         stream.write_all(&EMPTY_FRAME).await?;
         stream.flush().await?;
-        match stream.read(&mut [0]).await {
+        match tokio::io::copy(&mut stream, &mut tokio::io::sink()).await {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
             _ => Ok(()),
         }

@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod inbound;
 mod link;
+mod link_ack;
 mod link_queue;
 mod link_table;
 mod listener;
