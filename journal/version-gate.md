@@ -32,3 +32,10 @@ object before it commits. If the commit then fails for good, nodes can still rol
 This release has one gated version. The tests' next release differs from it only in its range, so they cover the
 protocol: refusals, rollbacks, joins, recovery, restore, and the races with a finalization. They cannot show that a real
 change of a format is gated correctly. That needs two real binaries.
+
+The golden log's first 23 entries were also run on the source of release 0.2 (fe32525d). Entries, rows and headers were
+equal, apart from the header's new first byte. Beside two running nodes of that release, the new binary exited, every
+file but `LOCK` kept its content and modification time, and the old binary then served from that directory again.
+
+The simulator found one mistake. A repeated finalization wrote the same key in the bucket twice, in 9 of 200 seeds, which
+breaks the rule that no key is reused. The key now ends in a random attempt number.

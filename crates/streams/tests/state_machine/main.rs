@@ -9,3 +9,4 @@ mod replica;
 mod scenarios;
 mod segment_size;
 mod sessions;
+mod versions;

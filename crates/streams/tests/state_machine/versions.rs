@@ -1,0 +1,122 @@
+//! The activation of cluster versions, and the golden encodings and effects of a fixed log.
+//!
+//! A line of `tests/golden/` never changes once it is released, because nodes of two releases must agree on it.
+//! A new cluster version appends its activation and its entries to [`list_commands`].
+
+use tailwater_streams::*;
+use tailwater_types::*;
+
+use crate::commands::*;
+use crate::replica::{Replica, TERM};
+
+fn build_conditional_append() -> Command {
+    Command::Stream(StreamCommand {
+        name: parse_name("a"),
+        session: None,
+        condition: Some(IncarnationCondition::Equals(StreamId(1))),
+        operation: Operation::Append(build_append(b"conditional", None)),
+    })
+}
+
+/// Returns a log that passes through every cluster version.
+fn list_commands() -> Vec<Command> {
+    let write = |operation| build_command("a", None, operation);
+    let append_in_epoch =
+        |epoch| write(Operation::Append(build_append(b"data", Some(("producer", epoch, 0)))));
+    let build_object = |attempt| ObjectDescriptor {
+        key: ObjectKey { epoch: 0, term: TERM, attempt },
+        first_segment: SegmentId(0),
+        last_segment: SegmentId(0),
+        byte_count: 300,
+        footer_byte_count: 40,
+        footer_checksum: 5,
+    };
+    let (inputs, output, erasure) =
+        (vec![build_object(7)], Some(build_object(8)), ErasureProgress::default());
+    let session = SessionTag { session_id: 11, sequence: 2, low_water: 1, known_index: LogIndex(3) };
+    let precondition = Precondition { required: Some(VersionSet::Any), excluded: None };
+    let fork = Incarnation { name: parse_name("fork"), stream_id: StreamId(9) };
+    vec![
+        build_create("a", Expiry::IdleSeconds(60)),
+        append_in_epoch(1),
+        append_in_epoch(2),
+        build_command("a", Some(session), Operation::Append(build_append(b"session", None))),
+        Command::Seal { segment_id: SegmentId(0) },
+        Command::CommitObject(build_object(7)),
+        Command::ReplaceObjects(Box::new(Replacement { manifest_version: 0, inputs, output, erasure })),
+        Command::CompleteDeletions { first_index: 0, keys: vec![build_object(7).key] },
+        Command::RaiseFence { key: build_object(9).key },
+        write(Operation::Trim(OffsetToken { stream_id: StreamId(1), offset: StreamOffset(2) })),
+        Command::Renew { name: parse_name("a") },
+        Command::Expire { name: parse_name("a"), retention_ms: Some(1 << 40) },
+        Command::SetClusterMap("map".into()),
+        build_conditional_append(),
+        append_in_epoch(3),
+        write(Operation::FenceProducer(ProducerFence { id: "producer".into(), epoch: 5 })),
+        write(Operation::Fork(Box::new(ForkStep::Pin { source_id: StreamId(1), fork, fence: 0 }))),
+        write(Operation::CheckTimer),
+        build_create("b", Expiry::Retention),
+        build_command("b", None, Operation::Conditional(Box::new(precondition), Box::new(Mutation::Delete))),
+        Command::PostponeTimers { name: parse_name("a"), is_write: true, delay_ms: 90_000 },
+        Command::SetHeartbeatChain("chain".into()),
+        Command::SaveServiceTime,
+        Command::ActivateVersion(ClusterVersion::FIRST_GATED),
+        write(Operation::Barrier(BarrierIndex(1))),
+        write(Operation::ProducerKeepAlive(ProducerIdentity { id: "producer".into(), epoch: 6 })),
+        append_in_epoch(6),
+        Command::StartEpoch { epoch: 1 },
+        write(Operation::Delete),
+    ]
+}
+
+fn format_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Each line has an entry, and the header and a CRC32C of the rows and stream descriptors after it.
+#[test]
+fn match_golden_entries_headers_and_rows() {
+    let (mut replica, mut actual_text) = (Replica::new(0), String::new());
+    for (index, command) in (1..).zip(list_commands()) {
+        let wall = QuorumTime { earliest: UnixMillis(1_000_000 + 1000 * index), spread_ms: 3 };
+        let time =
+            GroupTime { wall, service: Some(UnixMillis(900_000 + 1000 * index)), service_spread_ms: 2 };
+        let record = LogRecord { time, command };
+        assert_eq!(LogRecord::decode(&record.encode()).as_ref(), Ok(&record));
+        replica.apply_foreign_record(&record);
+        replica.write_checkpoint();
+        let saved = &replica.saved;
+        let descriptors: Vec<_> = saved.runs.values().map(|run| &run.descriptor).collect();
+        let checksum = codec::compute_checksum(&codec::encode(&(&saved.rows.0, descriptors)));
+        let header = codec::encode(saved.header.as_ref().unwrap());
+        actual_text += &format!("{} {} {checksum:08x}\n", format_hex(&record.encode()), format_hex(&header));
+    }
+    let expected_text = include_str!("../golden/log.txt");
+    let line_index = actual_text
+        .lines()
+        .zip(expected_text.lines())
+        .take_while(|(actual, expected)| actual == expected)
+        .count();
+    assert!(
+        actual_text == expected_text,
+        "line {} of golden/log.txt differs; this build gives:\n{actual_text}",
+        line_index + 1
+    );
+}
+
+#[test]
+fn raise_version_only_by_log_entries_and_never_lower_it() {
+    let mut replica = Replica::new(0);
+    for (command, expected_version) in [
+        (build_create("a", Expiry::Retention), ClusterVersion::RELEASE_0_1),
+        (build_conditional_append(), ClusterVersion::RELEASE_0_2),
+        (Command::ActivateVersion(ClusterVersion::FIRST_GATED), ClusterVersion::FIRST_GATED),
+        (Command::ActivateVersion(ClusterVersion::RELEASE_0_2), ClusterVersion::FIRST_GATED),
+        (build_conditional_append(), ClusterVersion::FIRST_GATED),
+    ] {
+        replica.execute_command(command);
+        replica.write_checkpoint();
+        replica.reopen_group();
+        assert_eq!(replica.saved.header.as_ref().unwrap().cluster_version, expected_version);
+    }
+}
