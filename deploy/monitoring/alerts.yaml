@@ -25,7 +25,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} will refuse appends in {{ $value | humanize }} minutes; check the object store."
+          summary: "{{ $labels.instance }} will refuse appends in {{ $value | humanize }} minutes; check the object store and the disk."
       - alert: TailwaterAppendsRefused
         expr: rate(tailwater_refused_writes_total[2m]) > 0
         for: 3m

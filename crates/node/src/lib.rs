@@ -19,6 +19,7 @@ mod config;
 mod control;
 mod control_handler;
 mod directory_check;
+mod disk_space;
 mod dispatch;
 mod duplicates;
 mod erasure;

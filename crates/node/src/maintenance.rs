@@ -7,15 +7,18 @@ use futures::FutureExt;
 use tailwater_replica_store::SnapshotServer;
 use tailwater_types::Priority;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::checkpoint::run_checkpoints;
+use crate::disk_space::DiskSpace;
 use crate::jobs::{MaintenanceJob, run_jobs};
 use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::{JoinedNode, NodeError, RunningNode};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A compaction step that lacks disk space is tried again after this long, even without a checkpoint.
+const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A WAL of this size starts a checkpoint, which bounds the disk space and the replay at a restart.
 const MAX_WAL_BYTES: u64 = 256 << 20;
 /// Exceeds one table of the row store's compaction.
@@ -63,7 +66,10 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
             Err(error) if error.kind() == std::io::ErrorKind::StorageFull => 0,
             result => result.map_err(NodeError::wrap_io_error("prepare WAL files"))?,
         };
-        let is_full = available_bytes < reserved_bytes;
+        let (rows, hot_file_bytes) =
+            (node.environment.rows.get_usage(), shared.store.get_stats().hot_file_bytes);
+        let space = DiskSpace { available_bytes, reserved_bytes, rows, hot_file_bytes };
+        let is_full = space.is_full();
         shared.tiering.set_disk_full(is_full);
         if is_store_local {
             // Only erasure frees the bucket's space, so it may use all of the reserve but what checkpoints need.
@@ -71,11 +77,11 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
                 .tiering
                 .set_available_disk_bytes(available_bytes, MAX_ERASURE_MARGIN_BYTES.min(reserved_bytes / 4));
         }
-        if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
+        if std::mem::replace(&mut *shared.disk_space.lock(), space).is_full() != is_full {
             tracing::warn!(
                 is_full,
                 available_bytes,
-                reserved_bytes,
+                reserved_bytes = space.get_append_limit_bytes(),
                 "free disk space crossed the limit for appends"
             );
         }
@@ -96,7 +102,7 @@ async fn compact_rows(node: &LocalNode, shared: &Shared) -> Result<(), NodeError
         let rows = node.environment.rows.clone();
         let result = node.environment.executor.run(Priority::Compaction, move || rows.compact()).await;
         if !result.map_err(NodeError::wrap_io_error("compact the row store"))? {
-            shared.checkpoints.committed.notified().await;
+            timeout(COMPACTION_RETRY_INTERVAL, shared.checkpoints.committed.notified()).await.ok();
         }
     }
 }

@@ -35,7 +35,7 @@ pub(crate) struct Shared {
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
     pub cluster_messages: Sender<(NodeId, Bytes)>,
     pub active_runs: crate::duplicates::ActiveRuns,
-    pub is_disk_full: AtomicBool,
+    pub disk_space: parking_lot::Mutex<crate::disk_space::DiskSpace>,
     pub disk_health: crate::repair::DiskHealth,
     pub is_cut_off_from_store: AtomicBool,
 }
@@ -79,7 +79,7 @@ impl Shared {
         let shared = Arc::new(Self {
             tiering: create_tiering_context(node, descriptor, store.clone()),
             checkpoints: CheckpointState::default(),
-            is_disk_full: AtomicBool::new(false),
+            disk_space: Default::default(),
             active_runs: Default::default(),
             disk_health: Default::default(),
             is_cut_off_from_store: AtomicBool::new(false),

@@ -43,24 +43,30 @@ pub struct NodeStats {
 pub struct StorageUsage {
     /// Checkpointed bytes that are in no object.
     pub untiered_bytes: u64,
-    /// How much they can grow before the hot budget or the disk is full.
-    pub headroom_bytes: u64,
+    /// The size of the row store.
+    pub row_bytes: u64,
+    /// How much `untiered_bytes` can grow before the hot budget is reached.
+    pub hot_headroom_bytes: u64,
+    /// How much `untiered_bytes` and `row_bytes` together can grow before the disk is full.
+    pub disk_headroom_bytes: u64,
 }
 
 impl RunningNode {
     /// Returns `None` if the disk does not report its free space.
     pub(crate) async fn measure_storage_usage(&self) -> Option<StorageUsage> {
         let stats = self.shared.store.get_stats();
-        let disk = self.node.environment.disk.clone();
-        let available_bytes =
-            self.node.environment.executor.run(Priority::Foreground, move || disk.get_available_bytes());
+        let store = self.shared.store.clone();
+        let usable_bytes =
+            self.node.environment.executor.run(Priority::Foreground, move || store.measure_usable_bytes());
         // Uploaded bytes are trimmed before the disk is full.
-        let usable_bytes = available_bytes.await.ok()?.saturating_add(stats.live_bytes);
-        let disk_limit_bytes =
-            usable_bytes.saturating_sub(self.node.config.get_budgets().reserved_disk_bytes);
-        let headroom_bytes =
-            disk_limit_bytes.min(self.node.config.hot_budget_bytes).saturating_sub(stats.untiered_bytes);
-        Some(StorageUsage { untiered_bytes: stats.untiered_bytes, headroom_bytes })
+        let usable_bytes = usable_bytes.await.ok()?.saturating_add(stats.live_bytes);
+        let reserved_bytes = self.node.config.get_budgets().reserved_disk_bytes;
+        Some(StorageUsage {
+            untiered_bytes: stats.untiered_bytes,
+            row_bytes: self.node.environment.rows.get_usage().live_bytes,
+            hot_headroom_bytes: self.node.config.hot_budget_bytes.saturating_sub(stats.untiered_bytes),
+            disk_headroom_bytes: usable_bytes.saturating_sub(reserved_bytes + stats.untiered_bytes),
+        })
     }
 
     /// Collects the counters of all workers.

@@ -276,12 +276,13 @@ impl Worker {
     fn update_condition(&mut self) {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
-        let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
+        let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         self.is_superseded = permit == ServingPermit::Denied;
         self.context.shard.set_condition(NodeCondition {
-            is_full: is_over_budget || is_disk_full,
-            is_disk_full,
+            is_full: is_over_budget || disk_space.is_full(),
+            is_disk_full: disk_space.is_full(),
+            is_disk_exhausted: disk_space.is_exhausted(),
             is_cluster_superseded: self.is_superseded,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),

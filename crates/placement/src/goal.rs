@@ -1,7 +1,7 @@
 //! The balanced placement that is closest to the current one.
 //!
 //! A replica moves only if its node is not an active node of the group's cell, its zone holds too many of the
-//! group's replicas, or its node is over its share. Among equally loaded destinations, the one that shares the
+//! group's replicas, or its node is over its share or short of disk space. Among equally loaded destinations, the one that shares the
 //! fewest groups with the remaining replicas is preferred, so that a failure's load spreads over the whole cell.
 
 use std::cmp::Reverse;
@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tailwater_types::{NodeId, NodeList};
 
 use crate::assignment::hash_replica;
+use crate::capacity::{FillLevel, ReplicaCapacities};
 use crate::cells::plan_cells;
 use crate::zones::{ZoneRule, ZonedNode};
 use crate::{ClusterMap, MemberState};
@@ -41,17 +42,27 @@ struct Layout<'a> {
     voters: &'a mut [NodeList],
     groups: Vec<usize>,
     rule: ZoneRule,
+    capacities: &'a ReplicaCapacities,
 }
 
-/// Returns the voters that each group of `map` should have. A node for which `is_up` is false
+/// Returns the voters that each group of `map` should have if no disk limits them. A node for which `is_up` is false
 /// receives no replica, and gives none away for the sake of balance.
 pub fn compute_goal(map: &ClusterMap, is_up: impl Fn(NodeId) -> bool) -> Vec<NodeList> {
+    compute_goal_within(&ReplicaCapacities::default(), map, is_up)
+}
+
+/// Like [`compute_goal`], within the `capacities` of the disks.
+pub(crate) fn compute_goal_within(
+    capacities: &ReplicaCapacities,
+    map: &ClusterMap,
+    is_up: impl Fn(NodeId) -> bool,
+) -> Vec<NodeList> {
     let members = map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
     let nodes: Vec<_> = members.map(|(id, member)| ZonedNode { id, zone: &member.zone }).collect();
     let rule = ZoneRule::new(&nodes, map.replica_count.into());
     let mut voters: Vec<_> = map.groups.iter().map(|placement| placement.voters.clone()).collect();
     for cell in plan_cells(map, &nodes, rule, &is_up) {
-        let mut layout = Layout::new(&cell.nodes, &mut voters, rule, &is_up);
+        let mut layout = Layout::new(&cell.nodes, &mut voters, rule, capacities, &is_up);
         // New nodes first take their share of the resident groups, or they would only share groups with each other.
         layout.place_groups(&cell.resident_groups, &is_up);
         layout.place_groups(&cell.incoming_groups, &is_up);
@@ -64,6 +75,7 @@ impl<'a> Layout<'a> {
         nodes: &[ZonedNode<'a>],
         voters: &'a mut [NodeList],
         rule: ZoneRule,
+        capacities: &'a ReplicaCapacities,
         is_up: impl Fn(NodeId) -> bool,
     ) -> Self {
         let create_holder = |&ZonedNode { id, zone }| Holder {
@@ -75,7 +87,14 @@ impl<'a> Layout<'a> {
             shared_counts: vec![0; nodes.len()],
         };
         let indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
-        Self { holders: nodes.iter().map(create_holder).collect(), indexes, voters, groups: Vec::new(), rule }
+        Self {
+            holders: nodes.iter().map(create_holder).collect(),
+            indexes,
+            voters,
+            groups: Vec::new(),
+            rule,
+            capacities,
+        }
     }
 
     /// Adds `groups` to the cell, and balances all of its groups.
@@ -91,6 +110,7 @@ impl<'a> Layout<'a> {
                 .for_each(|node| self.add_replica(group, node));
         }
         groups.iter().for_each(|&group| self.repair_group(group, &is_up));
+        self.relieve_full_nodes();
         // A move can enable one that its pass has skipped. Each lowers the sum of the squared excesses, so this ends.
         while self.rebalance_replicas(0) | self.rebalance_replicas(-1) {}
     }
@@ -155,35 +175,50 @@ impl<'a> Layout<'a> {
             if self.voters[group].len() > self.rule.replica_count {
                 self.remove_replica(group, node);
             } else if self.find_holder(node).is_none_or(exceeds_zone_share) {
-                self.move_replica(group, Some(node), isize::MAX);
+                self.move_replica(group, Some(node), isize::MAX, FillLevel::Repair);
             }
         }
         for _ in self.voters[group].len()..self.rule.replica_count {
-            self.move_replica(group, None, isize::MAX);
+            self.move_replica(group, None, isize::MAX, FillLevel::Repair);
         }
     }
 
-    /// Moves replicas from nodes whose excess is above `excess_limit` to nodes below it. Returns whether any moved.
-    fn rebalance_replicas(&mut self, excess_limit: isize) -> bool {
+    /// Returns the group and the node of each replica that may move for balance.
+    fn list_movable_replicas(&self) -> Vec<(usize, NodeId)> {
         // Moving the metadata group interrupts the planner, so it never moves for balance.
         let groups = self.groups.iter().filter(|&&group| group != self.voters.len() - 1);
         let mut replicas: Vec<_> =
             groups.flat_map(|&group| self.voters[group].iter().map(move |&node| (group, node))).collect();
         // Each node gives its replicas away in another order, which mixes old and new nodes in the groups.
         replicas.sort_by_key(|&(group, node)| hash_replica(group, node));
+        replicas
+    }
+
+    fn relieve_full_nodes(&mut self) {
+        for (group, node) in self.list_movable_replicas() {
+            let replica_count = self.find_holder(node).map_or(0, |holder| holder.replica_count);
+            if !self.capacities.has_space(node, replica_count, FillLevel::Keep) {
+                self.move_replica(group, Some(node), isize::MAX, FillLevel::Receive);
+            }
+        }
+    }
+
+    /// Moves replicas from nodes whose excess is above `excess_limit` to nodes below it. Returns whether any moved.
+    fn rebalance_replicas(&mut self, excess_limit: isize) -> bool {
         let mut has_moved = false;
-        for (group, node) in replicas {
+        for (group, node) in self.list_movable_replicas() {
             if self.find_holder(node).is_some_and(|holder| holder.is_up && holder.get_excess() > excess_limit)
             {
-                self.move_replica(group, Some(node), excess_limit);
+                self.move_replica(group, Some(node), excess_limit, FillLevel::Receive);
                 has_moved |= !self.voters[group].contains(&node);
             }
         }
         has_moved
     }
 
-    /// Replaces `source`, or adds a replica, if there is a destination with an excess below `excess_limit`.
-    fn move_replica(&mut self, group: usize, source: Option<NodeId>, excess_limit: isize) {
+    /// Replaces `source`, or adds a replica, if there is a destination with an excess below `excess_limit`
+    /// whose disk stays within `level`.
+    fn move_replica(&mut self, group: usize, source: Option<NodeId>, excess_limit: isize, level: FillLevel) {
         let others: NodeList =
             self.voters[group].iter().copied().filter(|&node| Some(node) != source).collect();
         let count_shared_groups = |holder: &Holder| -> usize {
@@ -195,6 +230,7 @@ impl<'a> Layout<'a> {
         };
         let destination = (self.holders.iter())
             .filter(|holder| holder.is_up && holder.get_excess() < excess_limit)
+            .filter(|holder| self.capacities.has_space(holder.id, holder.replica_count + 1, level))
             .filter(|holder| !self.voters[group].contains(&holder.id))
             .filter(|holder| self.count_in_zone(&others, holder.zone) < self.rule.zone_limit)
             .min_by_key(|holder| {

@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod assignment;
+mod capacity;
 mod cells;
 mod copysets;
 mod descriptor;

@@ -76,7 +76,7 @@ impl MoveCounts {
 pub(crate) struct MoveLimits {
     /// Most moves that one node takes part in.
     pub concurrency: usize,
-    /// Whether groups whose voters are all healthy may move.
+    /// Whether groups whose voters are all healthy, or only lack disk space, may move.
     pub allows_rebalancing: bool,
 }
 
@@ -119,8 +119,13 @@ pub(crate) fn start_moves(
             let is_lost =
                 |node: &NodeId| !voters.contains(node) && (observations.is_down(*node) || is_faulty(node));
             let is_repair = placement.voters.len() < voters.len() || placement.voters.iter().any(is_lost);
-            let is_allowed =
-                is_repair || (limits.allows_rebalancing && observation.report.unhealthy_voters.is_empty());
+            // A voter with a full disk drops entries, and only moves can free its space.
+            let is_disk_full = |node: &NodeId| {
+                observations.find_report(*node).is_some_and(|report| report.usage.is_disk_full)
+            };
+            let is_allowed = is_repair
+                || (limits.allows_rebalancing
+                    && observation.report.unhealthy_voters.iter().all(is_disk_full));
             let limit = limits.concurrency * if is_repair { REPAIR_CONCURRENCY_FACTOR } else { 1 };
             let added_nodes: NodeList =
                 voters.iter().copied().filter(|node| !placement.voters.contains(node)).collect();

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tailwater_types::{GroupId, NodeId, NodeList};
 
+use crate::capacity::ReplicaCapacities;
+use crate::goal::compute_goal_within;
 use crate::leaders::LeaderBalancer;
 use crate::move_timeouts::MoveTimeouts;
 use crate::moves::{MoveLimits, list_pending_groups, reconcile_groups, start_moves};
 use crate::observations::Observations;
-use crate::{
-    ClusterMap, MapChanges, Member, MemberChange, MemberChangeError, MemberState, NodeReport, compute_goal,
-};
+use crate::{ClusterMap, MapChanges, Member, MemberChange, MemberChangeError, MemberState, NodeReport};
 
 /// More than one node in this many being down is a mass outage.
 const MASS_OUTAGE_DIVISOR: usize = 5;
@@ -22,6 +22,8 @@ const REVIVAL_DIVISOR: u32 = 10;
 /// Rebalancing waits this long after a node joins, leaves, fails or returns, so that nodes which
 /// start together get their replicas in one step.
 const SETTLE_DELAY: Duration = Duration::from_secs(2);
+/// While disk space limits the placement and nothing moves, the goal is computed again this often.
+const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const LEADER_BALANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Settings of a [`Planner`].
@@ -56,6 +58,9 @@ struct Goal {
     inputs_changed_at: Duration,
     /// Empty until computed.
     voters: Vec<NodeList>,
+    /// Whether disk space may have influenced `voters`.
+    is_limited_by_space: bool,
+    next_capacity_check_at: Duration,
 }
 
 /// The decisions of one leader of the metadata group. Its state is only a cache of reports.
@@ -193,10 +198,20 @@ impl Planner {
         let inputs: Vec<_> =
             map.iter_members().map(|(node, member)| (member.version, is_usable(node))).collect();
         if inputs != goal.inputs {
-            *goal = Goal { inputs, inputs_changed_at: now, voters: Vec::new() };
+            *goal = Goal { inputs, inputs_changed_at: now, ..Goal::default() };
+        }
+        let estimate_capacities = || ReplicaCapacities::estimate_from_reports(map, observations);
+        // A move in progress distorts the mean size of a replica.
+        if now >= goal.next_capacity_check_at && map.groups.iter().all(|placement| !placement.is_moving()) {
+            goal.next_capacity_check_at = now + CAPACITY_CHECK_INTERVAL;
+            if goal.is_limited_by_space || estimate_capacities().limits_placement(&goal.voters) {
+                goal.voters.clear();
+            }
         }
         if goal.voters.is_empty() {
-            goal.voters = compute_goal(map, is_usable);
+            let capacities = estimate_capacities();
+            goal.voters = compute_goal_within(&capacities, map, is_usable);
+            goal.is_limited_by_space = capacities.limits_placement(&goal.voters);
         } else if self.pending_group_count == Some(0) {
             return;
         }

@@ -61,6 +61,12 @@ pub struct NodeUsage {
     pub untiered_bytes: u64,
     /// The limit on `untiered_bytes`.
     pub hot_budget_bytes: u64,
+    /// The size of the replicas' rows.
+    pub row_bytes: u64,
+    /// The value of `row_bytes` at which the rows alone make the disk full.
+    pub row_capacity_bytes: u64,
+    /// Whether the node refuses appends for lack of disk space.
+    pub is_disk_full: bool,
     /// Sealed segments that this node has to upload.
     pub upload_backlog_segments: u64,
 }

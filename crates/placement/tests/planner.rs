@@ -36,6 +36,8 @@ struct Model {
     run_ids: BTreeMap<u32, u64>,
     /// How long a copy of each listed group takes, and since when its move is in the map.
     slow_groups: BTreeMap<GroupId, (Duration, Duration)>,
+    /// The replicas that fit on each listed node. A node with more is full, and its replicas are unhealthy.
+    capacities: BTreeMap<u32, usize>,
     copied_replica_count: usize,
     transfer_count: usize,
 }
@@ -69,6 +71,7 @@ impl Model {
             restarting_nodes: BTreeSet::new(),
             run_ids: BTreeMap::new(),
             slow_groups: BTreeMap::new(),
+            capacities: BTreeMap::new(),
             copied_replica_count: 0,
             transfer_count: 0,
             map,
@@ -80,6 +83,9 @@ impl Model {
 
     fn send_reports(&mut self) {
         let is_up = |node: &NodeId| !self.down_nodes.contains(&node.0);
+        let full_nodes =
+            self.capacities.iter().filter(|&(&node, &capacity)| self.count_replicas(node) > capacity);
+        let full_nodes: BTreeSet<_> = full_nodes.map(|(&node, _)| NodeId(node)).collect();
         let mut groups = BTreeMap::<NodeId, Vec<GroupReport>>::new();
         for ((group, placement), voters) in self.map.iter_groups().zip(&mut self.voters) {
             if 2 * voters.iter().filter(|node| is_up(node)).count() <= voters.len() {
@@ -103,7 +109,9 @@ impl Model {
             let unhealthy_voters = voters
                 .iter()
                 .copied()
-                .filter(|node| !is_up(node) || self.faulty_nodes.contains(&node.0))
+                .filter(|node| {
+                    !is_up(node) || self.faulty_nodes.contains(&node.0) || full_nodes.contains(node)
+                })
                 .collect();
             let load = self.loads[group.0 as usize];
             let report = GroupReport {
@@ -122,7 +130,18 @@ impl Model {
         {
             let (zone, address) = (member.zone.clone(), member.address.clone());
             let groups = groups.remove(&node).unwrap_or_default();
-            let usage = NodeUsage { worker_count: self.worker_count, ..NodeUsage::default() };
+            let replica_count = if self.capacities.is_empty() { 0 } else { self.count_replicas(node.0) };
+            let usage = NodeUsage {
+                worker_count: self.worker_count,
+                replica_count,
+                row_bytes: replica_count as u64,
+                row_capacity_bytes: self
+                    .capacities
+                    .get(&node.0)
+                    .map_or(u64::MAX, |&capacity| capacity as u64),
+                is_disk_full: full_nodes.contains(&node),
+                ..NodeUsage::default()
+            };
             let report = NodeReport {
                 map_version: self.map.version,
                 zone,
@@ -532,4 +551,41 @@ fn ignore_groups_that_removed_node_reports() {
     let expected_map = model.map.clone();
     model.run_for(2);
     assert_eq!(model.map, expected_map);
+}
+
+#[test]
+fn move_replicas_from_full_nodes_to_new_ones() {
+    let mut model = Model::create_cluster("abc", 120, 3);
+    model.capacities = (0..6).map(|node| (node, 120)).collect();
+    model.run_for(50);
+    assert_eq!(model.copied_replica_count, 0);
+    model.add_nodes("abc");
+    model.run_for(50);
+    assert!((0..6).all(|node| model.count_replicas(node).abs_diff(60) <= 1));
+}
+
+#[test]
+fn keep_small_disk_below_its_capacity_without_moving_replicas_back() {
+    let mut model = Model::create_cluster("abcabc", 200, 3);
+    // A merge frees a fifth of the rows, and then the disk is enlarged.
+    for (capacity, expected_count) in [(80, 72), (100, 72), (80, 72), (120, 84), (1000, 100)] {
+        model.capacities.insert(4, capacity);
+        model.run_for(50);
+        assert_eq!(model.count_replicas(4), expected_count, "capacity {capacity}");
+        assert_eq!(model.planner.get_pending_group_count(), Some(0));
+        model.assert_zone_safety();
+    }
+}
+
+#[test]
+fn repair_only_onto_disks_with_space() {
+    let mut model = Model::create_cluster("aaaaaa", 200, 3);
+    model.capacities.insert(4, 50);
+    model.run_for(50);
+    model.down_nodes.insert(5);
+    for _ in 0..100 {
+        model.run_second(&[]);
+        assert!(model.count_replicas(4) <= 50);
+    }
+    assert_eq!(model.count_replicas(5), 0);
 }

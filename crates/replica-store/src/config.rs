@@ -26,7 +26,7 @@ pub struct StoreConfig {
     /// Staged snapshot rows are committed ahead of the next checkpoint when they exceed this size.
     pub staging_buffer_bytes: usize,
     /// How many rows one checkpoint visits to trim, purge and copy, before it defers the rest. A commit
-    /// also purges as many rows as it adds to new keyspaces.
+    /// also purges as many fragments as it adds to new keyspaces.
     pub maintenance_row_count: usize,
     /// How long the keys of changed rows are kept for delta snapshots. Zero records none.
     pub change_retention: Duration,

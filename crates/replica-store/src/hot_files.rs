@@ -5,7 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, retry_device_error};
+use tailwater_storage::{
+    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, retry_device_error, retry_while_disk_is_full,
+};
 
 use crate::StoreError;
 use crate::corruption::CorruptSegments;
@@ -119,7 +121,7 @@ impl ActiveFile {
     /// If `is_direct`, writes bypass the page cache. That saves CPU time, but the first read goes to the disk.
     pub(crate) fn create(disk: &dyn Disk, file_id: FileId, is_direct: bool) -> io::Result<Self> {
         let path = get_file_path(file_id);
-        let mut file = disk.create_file(&path)?;
+        let mut file = retry_while_disk_is_full(|| disk.create_file(&path))?;
         if is_direct {
             file = disk.open_direct_file(&path)?;
         }
@@ -166,7 +168,7 @@ impl ActiveFile {
             aligned_pages.copy_from_slice(pages);
             pages = aligned_pages;
         }
-        self.file.write_all_at(pages, self.written_bytes)?;
+        retry_while_disk_is_full(|| self.file.write_all_at(pages, self.written_bytes))?;
         self.written_bytes += byte_count as u64;
         self.buffer.drain(..byte_count);
         if self.written_bytes - self.synced_bytes > max_unsynced_bytes {

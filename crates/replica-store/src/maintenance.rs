@@ -11,11 +11,11 @@ use tailwater_types::{Bytes, GroupId, UnixMillis, codec};
 use crate::StoreError;
 use crate::confirmation::Confirmations;
 use crate::layout::{
-    FileId, FileRecord, FragmentId, FragmentRecord, GroupRecord, KEYSPACE_PREFIX_BYTES, Table, TrimEntry,
-    TrimTarget, build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range,
-    get_successor,
+    FileId, FileRecord, FragmentId, FragmentRecord, GroupRecord, Table, TrimEntry, TrimTarget,
+    build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range, get_successor,
 };
-use crate::writer::{Garbage, Writer, subtract_bytes};
+use crate::store::measure_usable_bytes;
+use crate::writer::{Writer, subtract_bytes};
 
 /// Copying this many bytes counts as visiting one row.
 const COPIED_BYTES_PER_ROW: usize = 512;
@@ -117,7 +117,7 @@ impl Writer {
     }
 
     fn is_disk_low(&self) -> Result<bool, StoreError> {
-        Ok(self.hot_files.disk.get_available_bytes()? < self.config.min_available_bytes)
+        Ok(measure_usable_bytes(&*self.hot_files.disk, &*self.row_store)? < self.config.min_available_bytes)
     }
 
     /// A copy frees its file only once it is complete, and must leave space for checkpoints until then.
@@ -224,17 +224,29 @@ impl Writer {
         Ok(file)
     }
 
-    /// Deletes up to `row_count` rows of detached keyspaces, plus as many as have filled new ones. So no rate of
-    /// snapshots lets the garbage grow, and the work of a commit stays proportional to its size.
-    pub(crate) fn purge_garbage(&mut self, row_count: usize, now: UnixMillis) -> Result<(), StoreError> {
-        let mut remaining_count = row_count.saturating_add(std::mem::take(&mut self.new_row_count));
+    /// Drops the replicated rows of all detached keyspaces, and deletes up to `fragment_count` of their fragments,
+    /// plus as many as have filled new keyspaces. So no rate of snapshots lets the garbage grow, and the work of a
+    /// commit stays proportional to its size.
+    pub(crate) fn purge_garbage(&mut self, fragment_count: usize, now: UnixMillis) -> Result<(), StoreError> {
+        let new_garbage = self
+            .garbage
+            .iter_mut()
+            .filter_map(|garbage| std::mem::take(&mut garbage.has_rows).then_some(garbage.keyspace));
+        let ranges: Vec<_> =
+            new_garbage.map(|keyspace| Table::Replicated.get_keyspace_range(keyspace)).collect();
+        if !ranges.is_empty() {
+            self.row_store.drop_ranges(&ranges)?;
+        }
+        let mut remaining_count = fragment_count.saturating_add(std::mem::take(&mut self.new_fragment_count));
         while let Some(mut garbage) = self.garbage.pop_front() {
-            for (key, value) in self.scan_garbage(&mut garbage, Table::Fragments, &mut remaining_count)? {
+            let range = Table::Fragments.get_keyspace_range(garbage.keyspace);
+            let start = range.start.max(garbage.resume_key.clone());
+            for (key, value) in
+                self.transaction.committed.scan(&start[..]..&range.end[..], remaining_count)?
+            {
+                (garbage.resume_key, remaining_count) = (get_successor(&key), remaining_count - 1);
                 self.delete_fragment(key, &value, now)?;
             }
-            let rows = self.scan_garbage(&mut garbage, Table::Replicated, &mut remaining_count)?;
-            let deletions = rows.into_iter().map(|(key, _)| (key.slice(KEYSPACE_PREFIX_BYTES..), None));
-            self.transaction.change_replicated_rows(garbage.keyspace, deletions.collect());
             if remaining_count == 0 {
                 self.garbage.push_front(garbage);
                 break;
@@ -242,26 +254,6 @@ impl Writer {
             self.transaction.delete_row(build_detached_key(garbage.keyspace));
         }
         Ok(())
-    }
-
-    /// Returns the next rows of `garbage` in `table`, and subtracts their count from `remaining_count`.
-    fn scan_garbage(
-        &self,
-        garbage: &mut Garbage,
-        table: Table,
-        remaining_count: &mut usize,
-    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
-        let range = table.get_keyspace_range(garbage.keyspace);
-        let start = range.start.max(garbage.resume_key.clone());
-        if start >= range.end || *remaining_count == 0 {
-            return Ok(Vec::new());
-        }
-        let rows = self.transaction.committed.scan(&start[..]..&range.end[..], *remaining_count)?;
-        *remaining_count -= rows.len();
-        if let Some((key, _)) = rows.last() {
-            garbage.resume_key = get_successor(key);
-        }
-        Ok(rows)
     }
 
     /// Returns when the live fragments of `file` are to be copied out.

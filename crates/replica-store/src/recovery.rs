@@ -41,7 +41,7 @@ pub(crate) fn recover_writer(
         retired_files: Vec::new(),
         detached_keyspaces: Vec::new(),
         garbage: VecDeque::new(),
-        new_row_count: 0,
+        new_fragment_count: 0,
         last_checkpoint_time: None,
         confirmations: Default::default(),
         deferred_trims: BTreeMap::new(),
@@ -113,7 +113,7 @@ fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
     })?;
     visit_rows(rows, Table::Detached.get_range(), |key, _| {
         let keyspace = KeyspaceId::from_be_bytes(parse_key_field(&key, 1)?);
-        writer.garbage.push_back(Garbage { keyspace, resume_key: Bytes::new() });
+        writer.garbage.push_back(Garbage::new(keyspace));
         Ok(())
     })
 }

@@ -151,7 +151,7 @@ impl ReplicaStore {
     /// Adds the next verified `page` to `snapshot`.
     pub(crate) fn stage_page(&self, snapshot: &mut StagedSnapshot, page: Page) -> Result<(), StoreError> {
         let Some(header) = &snapshot.header else { return Ok(()) };
-        let available_bytes = self.hot_files.disk.get_available_bytes()?;
+        let available_bytes = self.measure_usable_bytes()?;
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
             .is_some_and(|current| current.first_uncommitted_segment < snapshot.first_segment);
@@ -182,18 +182,15 @@ impl ReplicaStore {
                     machine.untiered_bytes += fragment.data.len() as u64;
                 }
             }
-            writer.new_row_count += page.fragments.len();
+            writer.new_fragment_count += page.fragments.len();
             match &mut snapshot.delta {
                 Some(delta) => delta.rows.extend(page.rows),
-                None => {
-                    writer.new_row_count += page.rows.len();
-                    writer.transaction.change_replicated_rows(machine.row_keyspace, page.rows);
-                }
+                None => writer.transaction.change_replicated_rows(machine.row_keyspace, page.rows),
             }
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {
                 match writer.last_checkpoint_time {
                     Some(time) => writer.purge_garbage(0, time)?,
-                    None => writer.new_row_count = 0,
+                    None => writer.new_fragment_count = 0,
                 }
                 self.commit_and_publish(writer)?;
             }

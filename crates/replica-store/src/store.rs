@@ -60,6 +60,10 @@ pub(crate) fn get_replicated_row(
     }
 }
 
+pub(crate) fn measure_usable_bytes(disk: &dyn Disk, rows: &dyn RowStore) -> std::io::Result<u64> {
+    Ok(disk.get_available_bytes()?.saturating_sub(rows.get_usage().merge_reserve_bytes))
+}
+
 /// The checkpointed state of all replicas of a node.
 ///
 /// Methods block on disk unless they say otherwise. Readers never wait for a write.
@@ -68,6 +72,7 @@ pub struct ReplicaStore {
     writer: Mutex<Result<Writer, String>>,
     committed: Mutex<Arc<CommittedState>>,
     maintenance_schedule: Mutex<MaintenanceSchedule>,
+    row_store: Arc<dyn RowStore>,
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
@@ -98,6 +103,7 @@ impl ReplicaStore {
         let store = Self {
             committed: Mutex::new(Arc::new(writer.build_committed_state())),
             maintenance_schedule: Mutex::new(writer.build_maintenance_schedule()?),
+            row_store: writer.row_store.clone(),
             config,
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
@@ -145,6 +151,11 @@ impl ReplicaStore {
     /// Returns the space usage. Does not block.
     pub fn get_stats(&self) -> StoreStats {
         self.committed.lock().stats
+    }
+
+    /// Returns the free disk space beyond the row store's reserve for merges.
+    pub fn measure_usable_bytes(&self) -> std::io::Result<u64> {
+        measure_usable_bytes(&*self.hot_files.disk, &*self.row_store)
     }
 
     /// Returns whether writes fail with [`StoreError::Failed`]. Does not wait for a running write.

@@ -31,8 +31,16 @@ pub(crate) struct FileState {
 /// A keyspace whose rows are all committed and belong to no group.
 pub(crate) struct Garbage {
     pub keyspace: KeyspaceId,
-    /// The keyspace's keys below this one are deleted, so that scans can skip their tombstones.
+    /// False once the keyspace's replicated rows are dropped.
+    pub has_rows: bool,
+    /// The keyspace's fragments below this key are deleted, so that scans can skip their tombstones.
     pub resume_key: Bytes,
+}
+
+impl Garbage {
+    pub fn new(keyspace: KeyspaceId) -> Self {
+        Self { keyspace, has_rows: true, resume_key: Bytes::new() }
+    }
 }
 
 /// The state of the next commit. After an error it no longer matches the disk and must not be used.
@@ -51,8 +59,8 @@ pub(crate) struct Writer {
     /// Keyspaces that become [`Self::garbage`] with the next commit.
     pub detached_keyspaces: Vec<KeyspaceId>,
     pub garbage: VecDeque<Garbage>,
-    /// The rows that have filled new keyspaces since the last purge.
-    pub new_row_count: usize,
+    /// The fragments that have filled new keyspaces since the last purge.
+    pub new_fragment_count: usize,
     /// The wall time of this run's last checkpoint.
     pub last_checkpoint_time: Option<UnixMillis>,
     pub load: CheckpointLoad,
@@ -77,7 +85,7 @@ impl Writer {
             let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
             let mut apply_changes = |previous: Option<MachineRecord>, changes: GroupChanges| {
                 if previous.is_none() {
-                    self.new_row_count += changes.rows.len() + changes.fragments.len();
+                    self.new_fragment_count += changes.fragments.len();
                 }
                 let machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
                 self.apply_changes(
@@ -345,8 +353,7 @@ impl Writer {
         }
         self.transaction.put_encoded(Table::Metadata.build_key(&[]), self.metadata.encode());
         self.transaction.commit(&*self.row_store)?;
-        let garbage = self.detached_keyspaces.drain(..);
-        self.garbage.extend(garbage.map(|keyspace| Garbage { keyspace, resume_key: Bytes::new() }));
+        self.garbage.extend(self.detached_keyspaces.drain(..).map(Garbage::new));
         Ok(())
     }
 

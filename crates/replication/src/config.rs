@@ -76,6 +76,8 @@ pub struct NodeCondition {
     pub is_full: bool,
     /// The disk is nearly full. Implies `is_full`.
     pub is_disk_full: bool,
+    /// The disk has no space for deletions and closures either. Implies `is_disk_full`.
+    pub is_disk_exhausted: bool,
     /// The node hands its leaderships to fitter nodes.
     pub fitness: Fitness,
     /// How much optional work the node takes on.

@@ -49,7 +49,8 @@ impl Group {
     }
 
     fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
-        self.check_availability(operation.adds_data(), context).or_else(|| {
+        let needs_space = operation.adds_data() || context.condition.is_disk_exhausted;
+        self.check_availability(needs_space, context).or_else(|| {
             (self.leader.proposals.is_full()
                 || (operation.get_byte_count() > SMALL_BODY_BYTES
                     && (context.memory.defers_bulk_writes()

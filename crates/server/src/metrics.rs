@@ -342,7 +342,7 @@ async fn add_latency_metrics(output: &mut Exposition, server: &Server) {
 fn add_forecast_metrics(output: &mut Exposition, server: &Server) {
     let forecast = server.forecast.lock();
     let name = "minutes_until_appends_refused";
-    output.add_header(name, "At the last five minutes' growth of untiered bytes.", "gauge");
+    output.add_header(name, "At the last five minutes' growth of untiered bytes and rows.", "gauge");
     output.add_sample(name, format_float(forecast.estimate_minutes()));
     if let Some(byte_count) = forecast.get_headroom_bytes() {
         output.add_metric(

@@ -77,7 +77,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let start_time = Instant::now();
     let store = LsmRowStore::open(&directory, LsmConfig::default())?;
-    println!("open: {:.1?}; tables: {} MiB", start_time.elapsed(), store.get_disk_bytes() >> 20);
+    println!("open: {:.1?}; tables: {} MiB", start_time.elapsed(), store.get_usage().live_bytes >> 20);
     for (name, indexes) in [("miss", 1 << 40..1 << 41), ("hit", 0..row_count)] {
         let mut latencies = Vec::new();
         for _ in 0..LOOKUP_COUNT {

@@ -20,8 +20,12 @@ pub(crate) struct PathError {
 
 /// With direct I/O, Linux reports a medium error as `ENODATA`.
 pub(crate) fn is_device_error(error: &io::Error) -> bool {
+    matches!(get_os_error(error), Some(libc::EIO | libc::ENODATA))
+}
+
+pub(crate) fn get_os_error(error: &io::Error) -> Option<i32> {
     let path_error = error.get_ref().and_then(|inner| inner.downcast_ref::<PathError>());
-    matches!(path_error.map_or(error, |inner| &inner.cause).raw_os_error(), Some(libc::EIO | libc::ENODATA))
+    path_error.map_or(error, |inner| &inner.cause).raw_os_error()
 }
 
 /// Repeats `read` for a few hundred milliseconds while the device fails it.

@@ -11,6 +11,7 @@ mod device_errors;
 mod disk;
 mod error;
 mod file_format;
+mod full_disk;
 mod marker;
 mod rows;
 mod wal;
@@ -21,6 +22,7 @@ pub use disk::{
 };
 pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;
+pub use full_disk::retry_while_disk_is_full;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker, WalPosition};
-pub use rows::{LsmConfig, LsmRowStore, MemoryRowStore, RowChange, RowSnapshot, RowStore};
+pub use rows::{LsmConfig, LsmRowStore, MemoryRowStore, RowChange, RowSnapshot, RowStore, RowUsage};
 pub use wal::{MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};

@@ -6,6 +6,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -172,6 +173,106 @@ fn erase_deleted_keys_in_bounded_steps_across_restarts() {
     assert!((15..=16).contains(&step_count), "step_count is {step_count}");
     assert_eq!(count_stored_names(directory.path(), &deleted_names), 0);
     assert_eq!(count_stored_names(directory.path(), &names), names.len() - deleted_names.len());
+}
+
+#[test]
+fn match_model_while_ranges_are_dropped_beside_compaction() {
+    for seed in 0..4 {
+        let directory = tempfile::tempdir().unwrap();
+        let (model, mut random, mut ranges) =
+            (MemoryRowStore::new(), StdRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..10 {
+            let store = open_store_with_small_tables(directory.path());
+            for _ in 0..4 {
+                let previous_snapshots = (store.snapshot(), model.snapshot());
+                let start = random.random_range(0..KEY_COUNT);
+                ranges.push(build_key(start)..build_key(start + random.random_range(1..1500)));
+                let mut changes = build_changes(random.random::<u32>().into());
+                changes.retain(|(key, _)| !ranges.iter().any(|range| range.contains(key)));
+                let step_count = random.random_range(0..5);
+                std::thread::scope(|scope| {
+                    scope.spawn(|| (0..step_count).for_each(|_| _ = store.compact().unwrap()));
+                    for rows in [&store as &dyn RowStore, &model] {
+                        rows.drop_ranges(&ranges[ranges.len() - 1..]).unwrap();
+                        rows.commit(changes.clone()).unwrap();
+                    }
+                });
+                compare_snapshots(&*store.snapshot(), &*model.snapshot(), seed).unwrap();
+                compare_snapshots(&*previous_snapshots.0, &*previous_snapshots.1, seed).unwrap();
+            }
+        }
+    }
+}
+
+/// Commits random names in `run_count` overlapping runs, and returns them in ascending order.
+fn commit_random_names(store: &LsmRowStore, run_count: usize) -> Vec<Bytes> {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut names: Vec<_> = (0..40_000).map(|_| Bytes::from(random.random::<[u8; 32]>().to_vec())).collect();
+    names.sort();
+    for run_index in 0..run_count {
+        let run_names = names.iter().skip(run_index).step_by(run_count);
+        store.commit(run_names.map(|name| (name.clone(), Some("value".into()))).collect()).unwrap();
+    }
+    names
+}
+
+#[test]
+fn free_and_erase_dropped_ranges() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_store_with_small_tables(directory.path());
+    let names = commit_random_names(&store, 1);
+    let initial_bytes = count_file_bytes(directory.path());
+    let build_range = |start: usize, count: usize| names[start].clone()..names[start + count].clone();
+
+    // Tables that a range covers need no free space.
+    store.set_space_meter(|_| Ok(0));
+    store.drop_ranges(&[build_range(0, 20_000)]).unwrap();
+    while store.compact().unwrap() {}
+    assert!(count_file_bytes(directory.path()) < initial_bytes * 55 / 100);
+
+    // A tenth of each table is worth a rewrite only while space is short.
+    let ranges: Vec<_> = (20_000..40_000).step_by(100).map(|start| build_range(start, 10)).collect();
+    store.drop_ranges(&ranges).unwrap();
+    store = open_store_with_small_tables(directory.path());
+    store.set_space_meter(|_| Ok(1 << 30));
+    while store.compact().unwrap() {}
+    assert!(store.get_usage().reclaimable_bytes > initial_bytes / 25);
+    store.set_space_meter(|_| Ok(3 * SMALL_TABLE_BYTES));
+    while store.compact().unwrap() {}
+    assert!(count_file_bytes(directory.path()) < initial_bytes * 47 / 100);
+
+    store.drop_ranges(&[build_range(30_050, 5)]).unwrap();
+    store.request_erasure().unwrap();
+    while store.compact().unwrap() {}
+    assert_eq!(count_stored_names(directory.path(), &names), 18_000 - 5);
+}
+
+#[test]
+fn merge_within_reserve_and_wait_for_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_store_with_small_tables(directory.path());
+    commit_random_names(&store, 8);
+    let earlier_snapshot = store.snapshot();
+    store.commit(vec![("key".into(), Some("value".into()))]).unwrap();
+    // A node retains its latest snapshot for as long as it writes no checkpoint.
+    let latest_snapshot = store.snapshot();
+    let capacity_bytes = Arc::new(AtomicU64::new(count_file_bytes(directory.path())));
+    let measured_capacity = capacity_bytes.clone();
+    store.set_space_meter(move |path| {
+        Ok(measured_capacity
+            .load(Ordering::Relaxed)
+            .checked_sub(count_file_bytes(path))
+            .expect("the disk overflowed"))
+    });
+    assert!(!store.compact().unwrap());
+
+    capacity_bytes.fetch_add(store.get_usage().merge_reserve_bytes, Ordering::Relaxed);
+    while store.compact().unwrap() {}
+    assert!(store.get_lookup_depth() > 1, "the earlier snapshot must make the merge wait");
+    drop(earlier_snapshot);
+    while store.compact().unwrap() {}
+    assert_eq!(store.get_lookup_depth(), 1);
+    assert_eq!(latest_snapshot.scan(b""..&[0xff; 33], usize::MAX).unwrap().len(), 40_001);
 }
 
 /// The child process of `retain_acknowledged_commits_when_killed`.

@@ -289,6 +289,7 @@ impl Reporter {
         let stream_groups = &map.groups[..map.get_metadata_group().0 as usize];
         lost_replica_count +=
             stream_groups.iter().filter(is_sole_voter).count().saturating_sub(replica_count);
+        let disk_space = *shared.disk_space.lock();
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, &summaries).is_none(),
             awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
@@ -301,6 +302,9 @@ impl Reporter {
             missing_object_count: shared.tiering.count_missing_objects(),
             untiered_bytes: shared.store.get_stats().untiered_bytes,
             hot_budget_bytes: self.node.config.hot_budget_bytes,
+            row_bytes: disk_space.rows.live_bytes,
+            row_capacity_bytes: disk_space.get_row_capacity_bytes(),
+            is_disk_full: disk_space.is_full(),
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
         };
         let leaderless_groups = list_leaderless_groups(self.node.config.node_id, &map, &summaries);

@@ -85,13 +85,10 @@ impl HealthMonitor {
 
     pub(crate) fn get_fitness(&self) -> Fitness {
         let shared = &self.shared;
-        let faults = [
-            &shared.is_disk_full,
-            &shared.disk_health.is_checkpoint_stalled,
-            &shared.is_cut_off_from_store,
-            &self.is_stopping,
-        ];
+        let faults =
+            [&shared.disk_health.is_checkpoint_stalled, &shared.is_cut_off_from_store, &self.is_stopping];
         match self.get_impairment() {
+            _ if shared.disk_space.lock().is_full() => Fitness::Unfit,
             _ if faults.iter().any(|fault| fault.load(Ordering::Relaxed)) => Fitness::Unfit,
             None | Some(Impairment::Superseded | Impairment::AwaitingPermit) => Fitness::Fit,
             Some(_) => Fitness::Degraded,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tailwater_node::MemberChange;
 use tailwater_router::{ForkRequest, ProcedureError};
+use tailwater_storage::RowStore;
 use tailwater_types::{Bytes, NodeId, Operation, StreamError};
 use tokio::time::sleep;
 
@@ -33,9 +34,14 @@ fn remove_chain_of_soft_deleted_forks_through_the_release_queue() {
 #[test]
 fn purge_removed_replicas_in_consecutive_checkpoints() {
     run_test(async |mut launcher| {
-        launcher.tuning.store.maintenance_row_count = 10;
-        let (_machines, processes) = launcher.create_cluster().await;
-        create_streams(&processes[0], 0..500).await;
+        launcher.tuning.store.maintenance_row_count = 1;
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, processes) = launcher.create_cluster().await;
+        // Each checkpoint saves one fragment of each changed group.
+        for first_index in (0..700).step_by(50) {
+            create_streams(&processes[0], first_index..first_index + 50).await;
+            sleep(Duration::from_secs(5)).await;
+        }
         let _new_process = launcher.start_node(4, &Machine::default()).unwrap();
         wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 4).await;
         processes[0].node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
@@ -47,6 +53,7 @@ fn purge_removed_replicas_in_consecutive_checkpoints() {
         sleep(Duration::from_secs(5)).await;
         let stats = drained_node.get_stats().await;
         assert_eq!((stats.checkpoint_count, stats.store.live_bytes), (final_count, 0));
-        assert!(final_count - initial_count >= 100, "each checkpoint purges at most 10 of over 1,000 rows");
+        assert!(final_count - initial_count >= 100, "each checkpoint purges one of over 100 fragments");
+        assert_eq!(machines[2].rows.snapshot().scan(b"r"..b"s", 1).unwrap(), [], "replicated rows remain");
     });
 }

@@ -6,6 +6,7 @@ mod disk_faults;
 mod failover;
 mod forced_recovery;
 mod format_versions;
+mod full_disks;
 mod identity;
 mod interrupted_restarts;
 mod large_snapshots;

@@ -10,7 +10,7 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SnapshotConfig, SnapshotService,
     StagedSnapshot, StoreConfig, StoreError,
 };
-use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore};
+use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore, RowUsage};
 use tailwater_types::{
     Bytes, GroupId, InlineExecutor, LogIndex, Message, NodeId, RunId, SegmentId, UnixMillis,
 };
@@ -65,6 +65,16 @@ impl RowStore for Storage {
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
         Arc::new(CountingSnapshot(self.rows.snapshot(), self.scanned_row_count.clone()))
+    }
+
+    fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
+        self.disk.sync_directory("")?;
+        self.rows.drop_ranges(ranges)?;
+        self.disk.sync_directory("")
+    }
+
+    fn get_usage(&self) -> RowUsage {
+        self.rows.get_usage()
     }
 
     fn compact(&self) -> io::Result<bool> {

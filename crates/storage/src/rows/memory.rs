@@ -8,10 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{RowChange, RowSnapshot, RowStore, assert_valid_keys};
+use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
 
 #[derive(Clone, Default)]
-struct Rows(BTreeMap<Bytes, Bytes>);
+struct Rows {
+    values: BTreeMap<Bytes, Bytes>,
+    /// The size of all keys and values.
+    byte_count: usize,
+}
 
 /// A [`RowStore`] in memory. Commits count as durable: reuse the store to simulate a restart.
 #[derive(Default)]
@@ -35,14 +39,26 @@ impl RowStore for MemoryRowStore {
     fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
         assert_valid_keys(&changes);
         let mut shared_rows = self.rows.lock();
-        let Rows(rows) = Arc::make_mut(&mut shared_rows);
+        let Rows { values, byte_count } = Arc::make_mut(&mut shared_rows);
         for (key, value) in changes {
-            match value {
-                Some(value) => rows.insert(key, value),
-                None => rows.remove(&key),
-            };
+            *byte_count -= values.remove(&key).map_or(0, |previous| key.len() + previous.len());
+            if let Some(value) = value {
+                *byte_count += key.len() + value.len();
+                values.insert(key, value);
+            }
         }
         Ok(())
+    }
+
+    fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
+        ranges.iter().try_for_each(|range| {
+            let rows = self.snapshot().scan(&range.start..&range.end, usize::MAX)?;
+            self.commit(rows.into_iter().map(|(key, _)| (key, None)).collect())
+        })
+    }
+
+    fn get_usage(&self) -> RowUsage {
+        RowUsage { live_bytes: self.rows.lock().byte_count as u64, ..RowUsage::default() }
     }
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
@@ -56,14 +72,14 @@ impl RowStore for MemoryRowStore {
 
 impl RowSnapshot for Rows {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.0.get(key).cloned())
+        Ok(self.values.get(key).cloned())
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let rows = self.0.range::<[u8], _>((Bound::Included(range.start), Bound::Excluded(range.end)));
+        let rows = self.values.range::<[u8], _>((Bound::Included(range.start), Bound::Excluded(range.end)));
         Ok(rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 }

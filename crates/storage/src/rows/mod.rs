@@ -18,6 +18,17 @@ const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
 /// A key with its new value, or with `None` to delete the row.
 pub type RowChange = (Bytes, Option<Bytes>);
 
+/// The disk space of a [`RowStore`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RowUsage {
+    /// The size of the current rows, including the superseded versions that no merge has removed yet.
+    pub live_bytes: u64,
+    /// The size of dropped ranges and of the files that only snapshots retain. It is freed without a commit.
+    pub reclaimable_bytes: u64,
+    /// The free space that the widest possible merge needs. Other writers must leave it.
+    pub merge_reserve_bytes: u64,
+}
+
 /// The rows of a node. Corruption is reported as a [`crate::CorruptionError`], never as a missing row.
 pub trait RowStore: Send + Sync {
     /// Applies `changes`, whose keys must be strictly ascending, atomically and durably.
@@ -25,10 +36,18 @@ pub trait RowStore: Send + Sync {
     /// After an error the commit may or may not have taken effect.
     fn commit(&self, changes: Vec<RowChange>) -> io::Result<()>;
 
+    /// Durably deletes all rows of `ranges`, at a cost that does not depend on their number. No later commit
+    /// may change a key in them.
+    fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()>;
+
+    /// Returns the disk space in use. Never blocks on I/O.
+    fn get_usage(&self) -> RowUsage;
+
     /// Returns the state after the last commit. Never blocks on I/O.
     fn snapshot(&self) -> Arc<dyn RowSnapshot>;
 
-    /// Runs one compaction step, concurrently with commits. Returns whether it did any work.
+    /// Runs one compaction step, concurrently with commits. Returns false if none is due, or if the disk
+    /// has no space for it.
     fn compact(&self) -> io::Result<bool>;
 
     /// Makes later calls of [`Self::compact`] remove all overwritten and deleted rows from the disk.

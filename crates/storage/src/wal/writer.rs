@@ -8,7 +8,7 @@ use tailwater_types::RunId;
 use super::WalQueue;
 use super::files::FileName;
 use super::frame::{FrameBody, FrameHeader, FrameId};
-use crate::{AlignedBuffer, DiskFile, FreshnessMarker, WalPosition};
+use crate::{AlignedBuffer, DiskFile, FreshnessMarker, WalPosition, retry_while_disk_is_full};
 
 /// Buffers are freed after a frame larger than this.
 const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
@@ -97,13 +97,15 @@ impl WalWriter {
         let active = match &mut self.active_file {
             Some(active) if frame_bytes <= active.name.length - active.next_offset => active,
             slot => {
-                let (name, file) = self.queue.get_files().acquire_file(frame_bytes)?;
+                let (name, file) =
+                    retry_while_disk_is_full(|| self.queue.get_files().acquire_file(frame_bytes))?;
                 slot.insert(ActiveFile { name, file, next_offset: 0 })
             }
         };
         let sectors = self.sectors.get_slice(frame_bytes);
         self.body.encode_sectors(header, sectors);
-        active.file.write_and_sync(sectors, active.next_offset as u64)?;
+        retry_while_disk_is_full(|| active.file.write_all_at(sectors, active.next_offset as u64))?;
+        active.file.sync()?;
         active.next_offset += frame_bytes;
         Ok(active.name)
     }

@@ -1,15 +1,16 @@
 //! A data directory: files and a row store that fail, crash and roll back together.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tailwater_storage::{
     Disk, DiskOperation, FreshnessMarker, MemoryDisk, MemoryMarker, MemoryRowStore, RowChange, RowSnapshot,
-    RowStore, WalPosition,
+    RowStore, RowUsage, WalPosition,
 };
-use tailwater_types::{ClusterId, NodeId, RunId};
+use tailwater_types::{Bytes, ClusterId, NodeId, RunId};
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
 
@@ -101,6 +102,16 @@ impl RowStore for Drive {
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
         self.rows.snapshot()
+    }
+
+    fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
+        self.check_write()?;
+        self.rows.drop_ranges(ranges)?;
+        self.check_write()
+    }
+
+    fn get_usage(&self) -> RowUsage {
+        self.rows.get_usage()
     }
 
     fn compact(&self) -> io::Result<bool> {

@@ -1,28 +1,114 @@
 //! Size-tiered compaction in steps of one table. See journal/row-store.md.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use lsm_tree::Slice;
+use lsm_tree::{Slice, TableId};
 
+use super::dropped::{DroppedRanges, select_table_to_rewrite};
 use super::manifest::Manifest;
 use super::resident_filter::TableOrigin;
 use super::run::{PendingMerge, Run};
-use super::table::{TableDirectory, flatten_rows, get_row_bytes, merge_rows, skip_tables_before};
+use super::table::{TableDirectory, TableFile, flatten_rows, get_row_bytes, merge_rows, skip_tables_before};
 
 /// The number of runs of equal size that are merged into one.
 const MERGE_WIDTH: usize = 5;
 /// All runs are merged once the oldest is at most this many times as large as the others together.
 /// Superseded rows therefore add at most the reciprocal to the store's size.
 const OLDEST_RUN_RATIO: u64 = 4;
+/// A step starts only with this multiple of its output free, so that it leaves space for commits.
+const OUTPUT_RESERVE_FACTOR: u64 = 2;
+
+/// What a [`Step`] does to its run.
+enum StepKind {
+    /// Removes the tables that dropped ranges cover.
+    UnlinkDropped,
+    /// Rewrites one table without its dropped rows.
+    Rewrite(Arc<TableFile>),
+    AdvanceMerge,
+}
+
+/// The limits within which [`plan_step`] chooses.
+pub struct StepLimits {
+    /// The uncompressed size of a merge's output.
+    pub table_bytes: u64,
+    /// The free space that the step may count on.
+    pub available_bytes: u64,
+    /// Whether the step may free dropped rows, which reduces no lookup depth.
+    pub reclaims_space: bool,
+}
+
+/// Replaces one run, and writes at most one table.
+pub struct Step {
+    pub run: Arc<Run>,
+    kind: StepKind,
+    /// Whether no other run has older rows, so that a merge can drop tombstones.
+    is_oldest: bool,
+    table_bytes: u64,
+    /// Below the ID of any range that `dropped_ranges` lacks.
+    output_id: TableId,
+    dropped_ranges: DroppedRanges,
+}
+
+/// Returns the most urgent step whose output fits, among the runs that no other thread has claimed.
+pub fn plan_step(
+    manifest: &mut Manifest,
+    claimed_run_ids: &BTreeSet<u64>,
+    directory: &TableDirectory,
+    limits: &StepLimits,
+) -> Option<Step> {
+    start_due_merge(manifest, claimed_run_ids);
+    let runs = manifest.runs.iter().filter(|run| !claimed_run_ids.contains(&run.id));
+    let reclaimable_runs = runs.clone().filter(|_| limits.reclaims_space);
+    let has_space = |output_bytes: u64| OUTPUT_RESERVE_FACTOR * output_bytes <= limits.available_bytes;
+    let has_covered_table =
+        |run: &&Arc<Run>| run.list_tables().any(|file| manifest.dropped_ranges.covers_table(file));
+    let can_merge = |run: &&Arc<Run>| {
+        run.merge.as_ref().is_some_and(|merge| {
+            has_space(
+                limits.table_bytes.min(merge.inputs.iter().flatten().map(|file| file.get_byte_count()).sum()),
+            )
+        })
+    };
+    let (run, kind) = if let Some(run) = reclaimable_runs.clone().find(has_covered_table) {
+        (run, StepKind::UnlinkDropped)
+    } else if let Some((run, file)) = select_table_to_rewrite(reclaimable_runs, limits.available_bytes)
+        && has_space(file.get_byte_count() - file.get_dropped_bytes())
+    {
+        (run, StepKind::Rewrite(file.clone()))
+    } else {
+        // The newest merge goes first, so small merges overtake large ones between two steps.
+        (runs.clone().find(can_merge)?, StepKind::AdvanceMerge)
+    };
+    Some(Step {
+        run: run.clone(),
+        kind,
+        is_oldest: manifest.runs.last().is_some_and(|oldest| oldest.id == run.id),
+        table_bytes: limits.table_bytes,
+        output_id: directory.allocate_id(),
+        dropped_ranges: manifest.dropped_ranges.clone(),
+    })
+}
+
+/// Returns the free space with which a merge of all runs can finish. It holds one partly merged table of each.
+pub fn compute_merge_reserve(manifest: &Manifest, table_bytes: u64) -> u64 {
+    let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
+    let held_bytes: u64 =
+        sources.filter_map(|(tables, _)| tables.iter().map(|file| file.get_byte_count()).max()).sum();
+    held_bytes + OUTPUT_RESERVE_FACTOR * table_bytes.min(manifest.get_byte_count())
+}
 
 /// Replaces the newest runs with a pending merge of them, if one is due.
-pub fn start_due_merge(manifest: &mut Manifest) {
-    let complete_runs = manifest.runs.iter().take_while(|run| run.merge.is_none());
+fn start_due_merge(manifest: &mut Manifest, claimed_run_ids: &BTreeSet<u64>) {
+    let complete_runs =
+        manifest.runs.iter().take_while(|run| run.merge.is_none() && !claimed_run_ids.contains(&run.id));
     let sizes: Vec<_> = complete_runs.map(|run| RunSize::measure_run(run)).collect();
     let has_all_runs = sizes.len() == manifest.runs.len();
     let input_count = if has_all_runs && std::mem::take(&mut manifest.is_erasure_requested) {
-        let has_superseded_rows = sizes.len() > 1 || sizes.iter().any(|size| size.tombstone_count > 0);
+        let has_superseded_rows = sizes.len() > 1
+            || sizes.iter().any(|size| size.tombstone_count > 0)
+            || manifest.dropped_ranges.get_last_id().is_some();
         has_superseded_rows.then_some(sizes.len())
     } else if has_all_runs && is_full_merge_due(&sizes) {
         Some(sizes.len())
@@ -79,41 +165,57 @@ fn select_newest_runs(sizes: &[RunSize]) -> Option<usize> {
     input_count
 }
 
-/// Returns `run` after moving about `step_bytes` of rows from its merge's inputs into one new table.
-///
-/// `is_oldest` means that no other run has older rows, so that tombstones can be dropped.
-pub fn advance_merge(
-    run: &Run,
-    is_oldest: bool,
-    directory: &TableDirectory,
-    step_bytes: u64,
-) -> io::Result<Run> {
-    let merge = run.merge.as_ref().expect("only a run with a pending merge is advanced");
-    let sources = merge.inputs.iter().map(|tables| {
-        tables.iter().flat_map(|file| {
-            let start_key = Slice::from(merge.next_key.as_slice());
-            flatten_rows(file.open_uncached().map(|table| table.range(start_key..)))
-        })
-    });
-    let (mut merged_bytes, mut next_key) = (0, None);
-    let rows = merge_rows(sources).take_while(|row| {
-        let Ok(row) = row else { return true };
-        if merged_bytes >= step_bytes {
-            next_key = Some(row.key.user_key.to_vec());
+impl Step {
+    /// Returns the run that replaces `self.run`.
+    pub fn write_output(&self, directory: &TableDirectory) -> io::Result<Run> {
+        let origin = if self.is_oldest { TableOrigin::FullMerge } else { TableOrigin::PartialMerge };
+        match &self.kind {
+            StepKind::UnlinkDropped => Ok(self
+                .run
+                .replace_tables(|file| (!self.dropped_ranges.covers_table(file)).then(|| file.clone()))),
+            StepKind::Rewrite(input) => {
+                let output = self.dropped_ranges.rewrite_table(input, directory, self.output_id, origin)?;
+                Ok(self.run.replace_tables(|file| {
+                    if Arc::ptr_eq(file, input) { output.clone() } else { Some(file.clone()) }
+                }))
+            }
+            StepKind::AdvanceMerge => self.advance_merge(directory, origin),
         }
-        merged_bytes += get_row_bytes(row);
-        next_key.is_none()
-    });
-    let rows = rows.filter(|row| !(is_oldest && row.as_ref().is_ok_and(|row| row.is_tombstone())));
-    let origin = if is_oldest { TableOrigin::FullMerge } else { TableOrigin::PartialMerge };
-    let next_inputs = merge.inputs.iter().filter_map(|tables| tables.first());
-    let key_bytes = next_inputs.map(|file| file.get_index_key_bytes()).max().unwrap_or(0);
-    let table = directory.write_table(rows, origin, key_bytes)?;
-    let merge = next_key.map(|next_key| {
-        let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
-        PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }
-    });
-    Ok(Run { id: run.id, tables: run.tables.iter().cloned().chain(table).collect(), merge })
+    }
+
+    /// Moves about `table_bytes` of rows from the merge's inputs into one new table.
+    fn advance_merge(&self, directory: &TableDirectory, origin: TableOrigin) -> io::Result<Run> {
+        let run = &self.run;
+        let merge = run.merge.as_ref().expect("only a run with a pending merge is advanced");
+        let sources = merge.inputs.iter().map(|tables| {
+            tables.iter().flat_map(|file| {
+                let start_key = Slice::from(merge.next_key.as_slice());
+                flatten_rows(file.open_uncached().map(|table| table.range(start_key..)))
+            })
+        });
+        let (mut merged_bytes, mut next_key) = (0, None);
+        let rows = merge_rows(sources).take_while(|row| {
+            let Ok(row) = row else { return true };
+            if merged_bytes >= self.table_bytes {
+                next_key = Some(row.key.user_key.to_vec());
+            }
+            merged_bytes += get_row_bytes(row);
+            next_key.is_none()
+        });
+        let rows = rows.filter(|row| {
+            !row.as_ref().is_ok_and(|row| {
+                (self.is_oldest && row.is_tombstone()) || self.dropped_ranges.contains_key(&row.key.user_key)
+            })
+        });
+        let next_inputs = merge.inputs.iter().filter_map(|tables| tables.first());
+        let key_bytes = next_inputs.map(|file| file.get_index_key_bytes()).max().unwrap_or(0);
+        let table = directory.write_table(self.output_id, rows, origin, key_bytes)?;
+        let merge = next_key.map(|next_key| {
+            let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
+            PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }
+        });
+        Ok(Run { id: run.id, tables: run.tables.iter().cloned().chain(table).collect(), merge })
+    }
 }
 
 #[cfg(test)]

@@ -12,16 +12,19 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::dropped::DroppedRanges;
 use super::run::Run;
 use super::table::{TableFile, read_tables};
 use crate::CorruptionError;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
+use crate::full_disk::is_disk_full;
 
 pub const TABLES_DIRECTORY: &str = "tables";
 const MANIFEST_FILE: &str = "manifest";
 const TEMPORARY_FILE: &str = "manifest.tmp";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added the dropped ranges.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest<T = Arc<TableFile>> {
@@ -30,6 +33,7 @@ pub struct Manifest<T = Arc<TableFile>> {
     pub next_run_id: u64,
     /// All runs must be merged as soon as no merge is pending.
     pub is_erasure_requested: bool,
+    pub dropped_ranges: DroppedRanges,
 }
 
 impl<T> Manifest<T> {
@@ -45,11 +49,22 @@ impl<T> Manifest<T> {
     pub fn convert_tables<U, E>(&self, convert: impl Fn(&T) -> Result<U, E>) -> Result<Manifest<U>, E> {
         let runs = self.runs.iter().map(|run| run.convert_tables(&convert).map(Arc::new));
         let Self { next_run_id, is_erasure_requested, .. } = *self;
-        Ok(Manifest { runs: runs.collect::<Result<_, _>>()?, next_run_id, is_erasure_requested })
+        Ok(Manifest {
+            runs: runs.collect::<Result<_, _>>()?,
+            next_run_id,
+            is_erasure_requested,
+            dropped_ranges: self.dropped_ranges.clone(),
+        })
     }
 }
 
-/// Replaces the manifest in `directory` atomically and durably.
+impl Manifest {
+    pub fn get_byte_count(&self) -> u64 {
+        self.list_tables().map(|file| file.get_byte_count()).sum()
+    }
+}
+
+/// Replaces the manifest in `directory` atomically and durably. If the error is a full disk, nothing has changed.
 pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
     let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.table.id()));
     let mut content = codec::encode(&(FORMAT_VERSION, manifest));
@@ -59,7 +74,8 @@ pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(directory.join(TEMPORARY_FILE), directory.join(MANIFEST_FILE))?;
     drop(file);
-    retry_descriptor_shortage(|| File::open(directory))?.sync_all()
+    let result = retry_descriptor_shortage(|| File::open(directory))?.sync_all();
+    result.map_err(|error| if is_disk_full(&error) { io::Error::other(error) } else { error })
 }
 
 /// Creates the store or reads its manifest, makes that durable, and removes the files that it does not list.
@@ -69,7 +85,15 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
     let entries = fs::read_dir(&tables_directory)?.collect::<io::Result<Vec<_>>>()?;
     let path = directory.join(MANIFEST_FILE);
     if entries.is_empty() && !path.try_exists()? {
-        write_manifest(directory, &Manifest { runs: vec![], next_run_id: 0, is_erasure_requested: false })?;
+        write_manifest(
+            directory,
+            &Manifest {
+                runs: vec![],
+                next_run_id: 0,
+                is_erasure_requested: false,
+                dropped_ranges: DroppedRanges::default(),
+            },
+        )?;
     }
     let manifest = read_tables(&tables_directory, || read_manifest(&path))?;
     File::open(directory)?.sync_all()?;
@@ -93,10 +117,12 @@ fn read_manifest(path: &Path) -> io::Result<Manifest<TableId>> {
         .split_last_chunk()
         .filter(|(body, checksum)| xxh3_128(body) == u128::from_le_bytes(**checksum))
         .ok_or_else(|| build_error("does not match its checksum"))?;
-    match codec::decode_next(&mut body).map_err(|_| build_error("has no version"))? {
-        FORMAT_VERSION => codec::decode(body).map_err(|_| build_error("cannot be decoded")),
-        version => Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
-    }
+    let missing_fields = match codec::decode_next(&mut body).map_err(|_| build_error("has no version"))? {
+        1 => codec::encode(&DroppedRanges::default()),
+        FORMAT_VERSION => Vec::new(),
+        version => return Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
+    };
+    codec::decode(&[body, &missing_fields].concat()).map_err(|_| build_error("cannot be decoded"))
 }
 
 #[cfg(test)]
@@ -109,11 +135,11 @@ mod tests {
         recover_manifest(directory.path()).unwrap();
         let table_path = directory.path().join(TABLES_DIRECTORY).join("7");
         fs::write(&table_path, "rows").unwrap();
-        fs::write(directory.path().join(MANIFEST_FILE), [&[2][..], &xxh3_128(&[2]).to_le_bytes()].concat())
+        fs::write(directory.path().join(MANIFEST_FILE), [&[3][..], &xxh3_128(&[3]).to_le_bytes()].concat())
             .unwrap();
 
         let error = recover_manifest(directory.path()).err().unwrap();
-        assert_eq!(error.to_string(), "row store has format version 2; this build supports version 1");
+        assert_eq!(error.to_string(), "row store has format version 3; this build supports version 2");
         assert_eq!(error.kind(), ErrorKind::Unsupported, "InvalidData would quarantine the rows");
         assert!(table_path.exists());
     }

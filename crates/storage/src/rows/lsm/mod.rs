@@ -4,6 +4,7 @@
 //! `lsm-tree` provides the table format and the block cache. The manifest and compaction are ours.
 
 mod compaction;
+mod dropped;
 mod manifest;
 mod resident_filter;
 mod run;
@@ -12,30 +13,42 @@ mod table;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
+use self::compaction::{Step, StepLimits, compute_merge_reserve, plan_step};
 use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifest};
 use self::resident_filter::TableOrigin;
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
-use self::table::{TableDirectory, TableFile, build_row, get_row_bytes, read_tables};
-use super::{RowChange, RowSnapshot, RowStore, assert_valid_keys};
+use self::table::{TableDirectory, TableFile, build_row, read_tables};
+use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
 use crate::descriptors::retry_descriptor_shortage;
+use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
 
 /// If lookups consult this many tables, compaction is behind, and commits do a part of it.
 const MAX_LOOKUP_DEPTH: usize = 40;
 /// Such a commit merges this multiple of its own size, which is about the write amplification.
 const MERGED_BYTES_PER_COMMITTED_BYTE: u64 = 8;
+/// A table has at most the store's size plus the free space, divided by this. That keeps the reserve for merges
+/// to a small share of a small disk.
+const MIN_TABLES_PER_DISK: u64 = 128;
+/// The size below which a small disk does not reduce tables.
+const MIN_TABLE_BYTES: u64 = 2 << 20;
+
+type SpaceMeter = Box<dyn Fn(&Path) -> io::Result<u64> + Send + Sync>;
 
 /// Settings of an [`LsmRowStore`].
 #[derive(Debug, Clone, Copy)]
 pub struct LsmConfig {
     /// The budget for data, index and filter blocks, and for resident filters. Filters take 1.5 bytes per row.
     pub cache_bytes: u64,
-    /// The uncompressed size of a table, and so of a compaction step. Must not be zero.
+    /// The largest uncompressed size of a table, and so of a compaction step. Must not be zero.
     pub table_bytes: u64,
 }
 
@@ -49,7 +62,10 @@ impl Default for LsmConfig {
 pub struct LsmRowStore {
     directory: PathBuf,
     tables: TableDirectory,
-    table_bytes: u64,
+    max_table_bytes: u64,
+    measure_available_bytes: SpaceMeter,
+    /// The last result of `measure_available_bytes`.
+    available_bytes: AtomicU64,
     /// Held while the manifest is synced, but not while a table is written.
     state: Mutex<State>,
     latest_snapshot: Mutex<Arc<LsmSnapshot>>,
@@ -57,7 +73,7 @@ pub struct LsmRowStore {
 
 struct State {
     manifest: Manifest,
-    /// The runs whose merge a thread is advancing.
+    /// The runs on which a thread is performing a step.
     claimed_run_ids: BTreeSet<u64>,
 }
 
@@ -68,24 +84,34 @@ impl LsmRowStore {
         let directory = directory.as_ref().to_owned();
         let tables_directory: Arc<Path> = directory.join(TABLES_DIRECTORY).into();
         let manifest = recover_manifest(&directory)?;
-        let next_table_id = manifest.list_tables().max().map_or(0, |id| id + 1);
+        let next_table_id = manifest
+            .list_tables()
+            .copied()
+            .chain(manifest.dropped_ranges.get_last_id())
+            .max()
+            .map_or(0, |id| id + 1);
         let tables = TableDirectory::new(tables_directory.to_path_buf(), config.cache_bytes, next_table_id);
         let manifest =
             manifest.convert_tables(|&id| read_tables(&tables_directory, || tables.open_table(id)))?;
-        let snapshot =
-            LsmSnapshot { runs: manifest.runs.clone(), corruption: Arc::default(), tables_directory };
+        let snapshot = LsmSnapshot {
+            manifest: Mutex::new(Arc::new(manifest.clone())),
+            corruption: Arc::default(),
+            tables_directory,
+        };
         Ok(Self {
+            available_bytes: measure_available_bytes(&directory)?.into(),
+            measure_available_bytes: Box::new(measure_available_bytes),
             directory,
             tables,
-            table_bytes: config.table_bytes,
+            max_table_bytes: config.table_bytes,
             state: Mutex::new(State { manifest, claimed_run_ids: BTreeSet::new() }),
             latest_snapshot: Mutex::new(Arc::new(snapshot)),
         })
     }
 
-    /// Returns the size of the rows in the current table files.
-    pub fn get_disk_bytes(&self) -> u64 {
-        self.state.lock().manifest.list_tables().map(|file| file.table.metadata.file_size).sum()
+    /// Replaces the function that returns the free space of the store's directory.
+    pub fn set_space_meter(&mut self, meter: impl Fn(&Path) -> io::Result<u64> + Send + Sync + 'static) {
+        self.measure_available_bytes = Box::new(meter);
     }
 
     /// Returns the memory of the current tables' top-level indexes, which `cache_bytes` does not include.
@@ -95,71 +121,122 @@ impl LsmRowStore {
 
     /// Returns the most tables that one lookup consults.
     pub fn get_lookup_depth(&self) -> usize {
-        let snapshot = self.latest_snapshot.lock().clone();
-        snapshot.runs.iter().map(|run| run.get_lookup_depth()).sum()
+        self.get_visible_manifest().runs.iter().map(|run| run.get_lookup_depth()).sum()
+    }
+
+    fn get_visible_manifest(&self) -> Arc<Manifest> {
+        self.latest_snapshot.lock().manifest.lock().clone()
+    }
+
+    fn get_table_bytes(&self) -> u64 {
+        let available_bytes = self.available_bytes.load(Ordering::Relaxed);
+        let capacity_bytes = available_bytes.saturating_add(self.get_visible_manifest().get_byte_count());
+        (capacity_bytes / MIN_TABLES_PER_DISK).max(MIN_TABLE_BYTES).min(self.max_table_bytes)
     }
 
     /// Returns the tables of `changes` and their uncompressed size.
-    fn write_tables(&self, changes: &[RowChange]) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
-        let mut rows = changes.iter().cloned().map(build_row).peekable();
+    fn write_tables(
+        &self,
+        mut changes: &[RowChange],
+        table_bytes: u64,
+    ) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
         let (mut tables, mut byte_count) = (Vec::new(), 0);
         let key_bytes = changes.iter().map(|(key, _)| key.len()).sum::<usize>() / changes.len().max(1);
-        while rows.peek().is_some() {
-            let end_bytes = byte_count + self.table_bytes;
-            let table_rows = std::iter::from_fn(|| {
-                let row = rows.next_if(|_| byte_count < end_bytes)?;
-                byte_count += get_row_bytes(&row);
-                Some(Ok(row))
+        while !changes.is_empty() {
+            let end_bytes = byte_count + table_bytes;
+            let last_index = changes.iter().position(|(key, value)| {
+                byte_count += (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
+                byte_count >= end_bytes
             });
-            tables.extend(self.tables.write_table(table_rows, TableOrigin::Commit, key_bytes)?);
+            let table_changes;
+            (table_changes, changes) = changes.split_at(last_index.map_or(changes.len(), |index| index + 1));
+            let write_table = || {
+                let rows = table_changes.iter().cloned().map(build_row).map(Ok);
+                self.tables.write_table(self.tables.allocate_id(), rows, TableOrigin::Commit, key_bytes)
+            };
+            tables.extend(retry_while_disk_is_full(|| retry_descriptor_shortage(write_table))?);
         }
         Ok((tables, byte_count))
     }
 
-    /// Applies `change` durably, and then makes it visible.
-    fn update_manifest(&self, change: impl FnOnce(&mut Manifest)) -> io::Result<()> {
+    /// Applies `change` durably, and then makes it visible. Unless it `changes_rows`, the latest snapshot adopts
+    /// it too, and so retains no replaced table.
+    fn update_manifest(&self, changes_rows: bool, change: impl FnOnce(&mut Manifest)) -> io::Result<()> {
         let mut state = self.state.lock();
         let mut manifest = state.manifest.clone();
         change(&mut manifest);
+        manifest.dropped_ranges.remove_empty_ranges(&manifest.runs);
         write_manifest(&self.directory, &manifest)?;
-        let latest = self.latest_snapshot.lock().clone();
-        let (corruption, tables_directory) = (latest.corruption.clone(), latest.tables_directory.clone());
-        drop(latest);
-        let snapshot = Arc::new(LsmSnapshot { runs: manifest.runs.clone(), corruption, tables_directory });
-        let previous_snapshot = std::mem::replace(&mut *self.latest_snapshot.lock(), snapshot);
+        let (latest, visible_manifest) = (self.latest_snapshot.lock().clone(), Arc::new(manifest.clone()));
+        let previous_manifest = latest.manifest.lock().clone();
+        if changes_rows {
+            let (corruption, tables_directory) = (latest.corruption.clone(), latest.tables_directory.clone());
+            let snapshot =
+                LsmSnapshot { manifest: Mutex::new(visible_manifest), corruption, tables_directory };
+            *self.latest_snapshot.lock() = Arc::new(snapshot);
+        } else {
+            *latest.manifest.lock() = visible_manifest;
+        }
         state.manifest = manifest;
-        // Dropping a snapshot may unlink table files, so no lock may be held.
+        // Dropping a manifest may unlink table files, so no lock may be held.
         drop(state);
-        drop(previous_snapshot);
+        drop((latest, previous_manifest));
         Ok(())
     }
 
-    /// Claims the newest pending merge that no other thread is advancing. Small merges thus overtake
-    /// large ones between two steps. Also returns whether it is the oldest run.
-    fn claim_merge(&self) -> Option<(Arc<Run>, bool)> {
-        let State { manifest, claimed_run_ids } = &mut *self.state.lock();
-        compaction::start_due_merge(manifest);
-        let is_available = |run: &Arc<Run>| run.merge.is_some() && !claimed_run_ids.contains(&run.id);
-        let index = manifest.runs.iter().position(is_available)?;
-        claimed_run_ids.insert(manifest.runs[index].id);
-        Some((manifest.runs[index].clone(), index + 1 == manifest.runs.len()))
+    /// Runs one compaction step, if one is due and the disk has space for it. Returns whether it did.
+    fn run_step(&self, reclaims_space: bool) -> io::Result<bool> {
+        let available_bytes = (self.measure_available_bytes)(&self.directory)?;
+        self.available_bytes.store(available_bytes, Ordering::Relaxed);
+        let limits = StepLimits {
+            table_bytes: self.get_table_bytes(),
+            // A step frees nothing while an old snapshot retains its inputs. Such steps get half of the space.
+            available_bytes: available_bytes.saturating_sub(self.tables.get_obsolete_bytes()),
+            reclaims_space,
+        };
+        let mut state = self.state.lock();
+        let State { manifest, claimed_run_ids } = &mut *state;
+        let Some(step) = plan_step(manifest, claimed_run_ids, &self.tables, &limits) else {
+            return Ok(false);
+        };
+        claimed_run_ids.insert(step.run.id);
+        drop(state);
+        let result = self.commit_step(&step);
+        self.state.lock().claimed_run_ids.remove(&step.run.id);
+        match result {
+            // Another writer has taken the space.
+            Err(error) if is_disk_full(&error) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
-    fn advance_merge(&self, run: &Run, is_oldest: bool) -> io::Result<()> {
-        let next_run = Arc::new(read_tables(&self.directory.join(TABLES_DIRECTORY), || {
-            compaction::advance_merge(run, is_oldest, &self.tables, self.table_bytes)
-        })?);
-        self.update_manifest(|manifest| {
-            let index = manifest.runs.iter().position(|other| other.id == run.id);
-            let index = index.expect("a run with a pending merge is never the input of another");
+    fn commit_step(&self, step: &Step) -> io::Result<()> {
+        let next_run = Arc::new(self.read_tables(|| step.write_output(&self.tables))?);
+        let result = self.update_manifest(false, |manifest| {
+            let index = manifest.runs.iter().position(|run| run.id == step.run.id);
+            let index = index.expect("a claimed run is never the input of a merge");
             let is_empty = next_run.list_tables().next().is_none();
             manifest.runs.splice(index..=index, (!is_empty).then(|| next_run.clone()));
-        })?;
-        let remaining_ids: BTreeSet<_> = next_run.list_tables().map(|file| file.table.id()).collect();
-        let merged_files = run.list_tables().filter(|file| !remaining_ids.contains(&file.table.id()));
-        merged_files.for_each(|file| file.mark_obsolete());
-        Ok(())
+        });
+        let (listed_run, unlisted_run) = match &result {
+            Ok(()) => (&next_run, &step.run),
+            Err(error) if is_disk_full(error) => (&step.run, &next_run),
+            Err(_) => return result,
+        };
+        let listed_ids: BTreeSet<_> = listed_run.list_tables().map(|file| file.table.id()).collect();
+        let unlisted_files = unlisted_run.list_tables().filter(|file| !listed_ids.contains(&file.table.id()));
+        unlisted_files.for_each(|file| file.mark_obsolete());
+        result
     }
+
+    fn read_tables<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        read_tables(&self.directory.join(TABLES_DIRECTORY), read)
+    }
+}
+
+fn measure_available_bytes(directory: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 impl RowStore for LsmRowStore {
@@ -168,18 +245,48 @@ impl RowStore for LsmRowStore {
         if changes.is_empty() {
             return Ok(());
         }
-        let (tables, byte_count) = retry_descriptor_shortage(|| self.write_tables(&changes))?;
+        let table_bytes = self.get_table_bytes();
+        let (tables, byte_count) = self.write_tables(&changes, table_bytes)?;
         drop(changes);
         // This never waits for the compaction thread, which has a lower priority.
-        for _ in 0..(byte_count * MERGED_BYTES_PER_COMMITTED_BYTE).div_ceil(self.table_bytes) {
-            if self.get_lookup_depth() < MAX_LOOKUP_DEPTH || !self.compact()? {
+        for _ in 0..(byte_count * MERGED_BYTES_PER_COMMITTED_BYTE).div_ceil(table_bytes) {
+            if self.get_lookup_depth() < MAX_LOOKUP_DEPTH || !self.run_step(false)? {
                 break;
             }
         }
-        self.update_manifest(|manifest| {
-            let id = manifest.allocate_run_id();
-            manifest.runs.insert(0, Arc::new(Run { id, tables, merge: None }));
+        retry_while_disk_is_full(|| {
+            self.update_manifest(true, |manifest| {
+                let id = manifest.allocate_run_id();
+                manifest.runs.insert(0, Arc::new(Run { id, tables: tables.clone(), merge: None }));
+            })
         })
+    }
+
+    fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
+        let mut occupied_ranges = Vec::new();
+        for range in ranges {
+            occupied_ranges.extend(self.snapshot().scan(&range.start..&range.end, 1)?.first().map(|_| range));
+        }
+        if occupied_ranges.is_empty() {
+            return Ok(());
+        }
+        retry_while_disk_is_full(|| {
+            self.update_manifest(true, |manifest| {
+                for &range in &occupied_ranges {
+                    manifest.dropped_ranges.add_range(range.clone(), self.tables.allocate_id());
+                }
+            })
+        })
+    }
+
+    fn get_usage(&self) -> RowUsage {
+        let manifest = self.get_visible_manifest();
+        let dropped_bytes: u64 = manifest.list_tables().map(|file| file.get_dropped_bytes()).sum();
+        RowUsage {
+            live_bytes: manifest.get_byte_count() - dropped_bytes,
+            reclaimable_bytes: dropped_bytes + self.tables.get_obsolete_bytes(),
+            merge_reserve_bytes: compute_merge_reserve(&manifest, self.get_table_bytes()),
+        }
     }
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
@@ -192,15 +299,17 @@ impl RowStore for LsmRowStore {
     }
 
     fn compact(&self) -> io::Result<bool> {
-        let Some((run, is_oldest)) = self.claim_merge() else {
-            return Ok(false);
-        };
-        let result = self.advance_merge(&run, is_oldest);
-        self.state.lock().claimed_run_ids.remove(&run.id);
-        result.map(|()| true)
+        let manifest = self.get_visible_manifest();
+        self.read_tables(|| {
+            manifest.list_tables().try_for_each(|file| manifest.dropped_ranges.count_dropped_rows(file))
+        })?;
+        drop(manifest);
+        self.run_step(true)
     }
 
     fn request_erasure(&self) -> io::Result<()> {
-        self.update_manifest(|manifest| manifest.is_erasure_requested = true)
+        retry_while_disk_is_full(|| {
+            self.update_manifest(false, |manifest| manifest.is_erasure_requested = true)
+        })
     }
 }

@@ -52,3 +52,19 @@ impl<T> Run<T> {
         Ok(Run { id: self.id, tables: convert_all(&self.tables)?, merge: merge.transpose()? })
     }
 }
+
+impl Run {
+    /// Returns this run with the result of `replace` in place of each table.
+    pub fn replace_tables(&self, replace: impl Fn(&Arc<TableFile>) -> Option<Arc<TableFile>>) -> Self {
+        let replace_all = |tables: &Vec<_>| tables.iter().filter_map(&replace).collect::<Vec<_>>();
+        let merge = self.merge.as_ref().map(|merge| PendingMerge {
+            next_key: merge.next_key.clone(),
+            inputs: merge.inputs.iter().map(replace_all).filter(|tables| !tables.is_empty()).collect(),
+        });
+        Self {
+            id: self.id,
+            tables: replace_all(&self.tables),
+            merge: merge.filter(|merge| !merge.inputs.is_empty()),
+        }
+    }
+}

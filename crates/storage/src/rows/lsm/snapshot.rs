@@ -1,4 +1,4 @@
-//! Reads from a fixed set of runs.
+//! Reads from the rows of one commit.
 
 use std::io;
 use std::ops::Range;
@@ -8,15 +8,15 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{SeqNo, Slice};
+use parking_lot::Mutex;
 
-use super::run::Run;
+use super::manifest::Manifest;
 use super::table::{convert_error, flatten_rows, merge_rows, read_tables, skip_tables_before};
 use crate::RowSnapshot;
 
-/// Holding a run keeps its files on disk after compaction has replaced them.
 pub struct LsmSnapshot {
-    /// Newest first.
-    pub runs: Vec<Arc<Run>>,
+    /// Keeps its files on disk. Compaction changes no row, so it replaces this in the latest snapshot.
+    pub manifest: Mutex<Arc<Manifest>>,
     /// The first corruption that a read has found. All snapshots of a store share it.
     pub corruption: Arc<OnceLock<String>>,
     pub tables_directory: Arc<Path>,
@@ -39,7 +39,11 @@ impl LsmSnapshot {
 impl RowSnapshot for LsmSnapshot {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         let key_hash = BloomBuilder::get_hash(key);
-        let sources = self.runs.iter().flat_map(|run| run.list_sources());
+        let manifest = self.manifest.lock().clone();
+        if manifest.dropped_ranges.contains_key(key) {
+            return Ok(None);
+        }
+        let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
         let files = sources
             .filter(|(_, start_key)| *start_key <= key)
             .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
@@ -54,8 +58,9 @@ impl RowSnapshot for LsmSnapshot {
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+        let manifest = self.manifest.lock().clone();
         self.run_read(|| {
-            let sources = self.runs.iter().flat_map(|run| run.list_sources());
+            let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
             let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
             let readers =
                 sources.filter(|(_, start_key)| *start_key < range.end).map(|(tables, start_key)| {
@@ -67,7 +72,11 @@ impl RowSnapshot for LsmSnapshot {
                     })
                 });
             merge_rows(readers)
-                .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
+                .filter(|row| {
+                    !row.as_ref().is_ok_and(|row| {
+                        row.is_tombstone() || manifest.dropped_ranges.contains_key(&row.key.user_key)
+                    })
+                })
                 .take(limit)
                 .map(|row| {
                     let row = row?;

@@ -13,11 +13,13 @@ use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{
     Cache, Checksum, CompressionType, DescriptorTable, GlobalTableId, InternalValue, Slice, Table, TableId,
 };
+use parking_lot::Mutex;
 
 use super::resident_filter::{FilterBudget, ResidentFilter, TableOrigin};
 use crate::CorruptionError;
 use crate::descriptors::{is_descriptor_shortage, retry_descriptor_shortage};
 use crate::device_errors::{detect_bad_sector, is_device_error};
+use crate::full_disk::is_disk_full;
 
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
 /// Resident filters get the cache budget divided by this.
@@ -42,9 +44,22 @@ pub struct TableFile {
     path: PathBuf,
     descriptors: Arc<DescriptorTable>,
     is_obsolete: AtomicBool,
+    obsolete_bytes: Arc<AtomicU64>,
+    /// The ID of the last dropped range that has been counted, and this table's rows in all counted ones.
+    pub dropped_rows: Mutex<(TableId, u64)>,
 }
 
 impl TableFile {
+    pub fn get_byte_count(&self) -> u64 {
+        self.table.metadata.file_size
+    }
+
+    /// Estimates the size of the rows in dropped ranges.
+    pub fn get_dropped_bytes(&self) -> u64 {
+        let row_count = self.table.metadata.item_count.max(1);
+        self.get_byte_count() * self.dropped_rows.lock().1.min(row_count) / row_count
+    }
+
     pub fn get_first_key(&self) -> &[u8] {
         self.table.metadata.key_range.min()
     }
@@ -63,9 +78,11 @@ impl TableFile {
         self.resident_filter.as_ref().is_some_and(|filter| filter.excludes_hash(key_hash))
     }
 
-    /// Call only after a manifest without this table is durable.
+    /// Call only if the durable manifest does not list this table.
     pub fn mark_obsolete(&self) {
-        self.is_obsolete.store(true, Ordering::Relaxed);
+        if !self.is_obsolete.swap(true, Ordering::Relaxed) {
+            self.obsolete_bytes.fetch_add(self.get_byte_count(), Ordering::Relaxed);
+        }
     }
 
     /// Opens the file again, for a merge whose blocks must not evict those of lookups.
@@ -122,6 +139,7 @@ impl Drop for TableFile {
             self.descriptors.remove_for_table(&GlobalTableId::from((TREE_ID, self.table.id())));
             // If this fails, the next start removes the file.
             fs::remove_file(&self.path).ok();
+            self.obsolete_bytes.fetch_sub(self.get_byte_count(), Ordering::Relaxed);
         }
     }
 }
@@ -133,6 +151,7 @@ pub struct TableDirectory {
     filter_budget: Arc<FilterBudget>,
     descriptors: Arc<DescriptorTable>,
     next_id: AtomicU64,
+    obsolete_bytes: Arc<AtomicU64>,
 }
 
 impl TableDirectory {
@@ -144,7 +163,17 @@ impl TableDirectory {
             filter_budget: FilterBudget::new(filter_bytes as usize),
             descriptors: Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_FILES)),
             next_id: next_id.into(),
+            obsolete_bytes: Arc::default(),
         }
+    }
+
+    pub fn allocate_id(&self) -> TableId {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Returns the size of the obsolete tables that snapshots still retain.
+    pub fn get_obsolete_bytes(&self) -> u64 {
+        self.obsolete_bytes.load(Ordering::Relaxed)
     }
 
     pub fn open_table(&self, id: TableId) -> io::Result<Arc<TableFile>> {
@@ -172,6 +201,8 @@ impl TableDirectory {
             path,
             descriptors,
             is_obsolete: false.into(),
+            obsolete_bytes: self.obsolete_bytes.clone(),
+            dropped_rows: Mutex::new((id, 0)),
         }))
     }
 
@@ -179,11 +210,11 @@ impl TableDirectory {
     /// `key_bytes` is the expected length of a key.
     pub fn write_table(
         &self,
+        id: TableId,
         rows: impl Iterator<Item = io::Result<InternalValue>>,
         origin: TableOrigin,
         key_bytes: usize,
     ) -> io::Result<Option<Arc<TableFile>>> {
-        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let path = self.path.join(id.to_string());
         let block_bytes = (key_bytes * MIN_KEYS_PER_BLOCK).max(MIN_BLOCK_BYTES) as u32;
         let write_rows = || {
@@ -213,7 +244,11 @@ impl TableDirectory {
             let filter = self.filter_budget.build_filter(&key_hashes, origin);
             writer.finish().map_err(convert_error)?.map(|_| self.open_with_filter(id, filter)).transpose()
         };
-        write_rows().inspect_err(|_| drop(fs::remove_file(&path)))
+        write_rows().inspect_err(|_| {
+            // A retry uses the same ID.
+            self.descriptors.remove_for_table(&GlobalTableId::from((TREE_ID, id)));
+            fs::remove_file(&path).ok();
+        })
     }
 }
 
@@ -276,7 +311,11 @@ pub fn read_tables<T>(directory: &Path, read: impl Fn() -> io::Result<T>) -> io:
 /// Reports failed verification and missing or truncated files as corruption.
 pub fn convert_error(error: lsm_tree::Error) -> io::Error {
     match error {
-        lsm_tree::Error::Io(error) if is_descriptor_shortage(&error) || is_device_error(&error) => error,
+        lsm_tree::Error::Io(error)
+            if is_descriptor_shortage(&error) || is_device_error(&error) || is_disk_full(&error) =>
+        {
+            error
+        }
         lsm_tree::Error::Io(error) => match error.kind() {
             // `InvalidInput` results from seeking before the start of a truncated file.
             ErrorKind::NotFound

@@ -1,0 +1,48 @@
+//! The free space of the data directory, and the limits that follow from it. See `journal/full-disks.md`.
+
+use tailwater_storage::RowUsage;
+
+/// All writes are refused below the reserve divided by this.
+const EXHAUSTED_RESERVE_DIVISOR: u64 = 4;
+
+/// One measurement of the disk.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct DiskSpace {
+    pub available_bytes: u64,
+    /// See [`crate::Budgets::reserved_disk_bytes`].
+    pub reserved_bytes: u64,
+    pub rows: RowUsage,
+    /// The size of the hot files, which uploads free.
+    pub hot_file_bytes: u64,
+}
+
+impl Default for DiskSpace {
+    /// Imposes no limit.
+    fn default() -> Self {
+        Self { available_bytes: u64::MAX, reserved_bytes: 0, rows: RowUsage::default(), hot_file_bytes: 0 }
+    }
+}
+
+impl DiskSpace {
+    /// Returns the free space below which the node refuses appends and creations.
+    pub fn get_append_limit_bytes(&self) -> u64 {
+        self.reserved_bytes + self.rows.merge_reserve_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.available_bytes < self.get_append_limit_bytes()
+    }
+
+    /// Returns whether the node also refuses deletions and closures. They write new versions of existing rows,
+    /// and so take space until a merge has run.
+    pub fn is_exhausted(&self) -> bool {
+        let margin_bytes = self.rows.live_bytes.min(self.reserved_bytes / EXHAUSTED_RESERVE_DIVISOR);
+        self.available_bytes < self.rows.merge_reserve_bytes + margin_bytes
+    }
+
+    /// Returns the size of the rows at which they alone make the disk full.
+    pub fn get_row_capacity_bytes(&self) -> u64 {
+        let used_bytes = self.rows.live_bytes + self.rows.reclaimable_bytes + self.hot_file_bytes;
+        self.available_bytes.saturating_add(used_bytes).saturating_sub(self.get_append_limit_bytes())
+    }
+}
