@@ -10,6 +10,8 @@ switched on by adding a condition that always holds to a client's write.
 
 ## Decisions
 
+The gate is commit 62085891.
+
 | Question | Chosen | Rejected |
 |---|---|---|
 | Where is the version committed? | The same `ActivateVersion` entry as in every group, in the metadata group. Nodes pass on the highest version that they have saved, in reports and their answers | A field of the cluster map. A forced recovery can take the map back, and the version must never go back. It would also have changed the map's format |
@@ -39,3 +41,6 @@ file but `LOCK` kept its content and modification time, and the old binary then 
 
 The simulator found one mistake. A repeated finalization wrote the same key in the bucket twice, in 9 of 200 seeds, which
 breaks the rule that no key is reused. The key now ends in a random attempt number.
+
+A later test found a second one. The coordinator's cached status became JSON, so that it is extensible, but its receiver
+still decoded postcard. No test failed, because a cluster of more than 32 nodes then fell back to polling every node.

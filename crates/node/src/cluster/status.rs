@@ -292,7 +292,8 @@ impl StatusCollector {
     async fn fetch_cached_status(&self, reporter: Option<&Reporter>) -> Option<ClusterStatus> {
         let address = self.node.addresses.find_address(self.cluster.find_coordinator()?)?;
         let request = ControlRequest::GetCachedStatus(self.cluster.descriptor.cluster_id);
-        let mut status = self.node.call_node::<Option<ClusterStatus>>(&address, &request).await.ok()??;
+        let text: String = self.node.call_node(&address, &request).await.ok()?;
+        let mut status = serde_json::from_str::<Option<ClusterStatus>>(&text).ok()??;
         let silent_nodes = status.nodes.iter().filter(|node| !node.is_reachable).map(|node| NodeId(node.id));
         let errors = self.poll_nodes(silent_nodes.collect(), reporter).await.errors;
         for node in &mut status.nodes {

@@ -203,3 +203,21 @@ fn advise_no_recovery_while_only_control_calls_fail() {
         assert_eq!((status.groups_unavailable, status.remedies), (0, Vec::new()));
     });
 }
+
+#[test]
+fn name_connection_error_in_cached_status_of_large_cluster() {
+    run_test(async |mut launcher| {
+        (launcher.seed_count, launcher.worker_count) = (33, 1);
+        let mut processes: Vec<_> =
+            (1..=33).map(|id| launcher.start_node(id, &Machine::default()).unwrap()).collect();
+        processes[0].node.initialize_cluster(8, None).await.unwrap();
+        processes.pop();
+        sleep(Duration::from_secs(6)).await;
+        // A direct poll would find this node unreachable too.
+        launcher.add_faults(|faults| faults.hung_control_nodes.extend([32]));
+        let nodes = processes[0].node.get_cluster_status().await.nodes;
+        let errors: Vec<_> =
+            nodes.iter().filter_map(|node| Some((node.id, node.connection_error.as_deref()?))).collect();
+        assert_eq!(errors, [(33, "connection refused")]);
+    });
+}

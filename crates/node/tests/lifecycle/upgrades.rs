@@ -222,3 +222,40 @@ fn restore_with_old_release_only_before_finalization() {
         });
     }
 }
+
+#[test]
+fn apply_nothing_of_new_version_on_node_that_is_rolled_back_during_finalization() {
+    for is_wiped in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = create_upgraded_cluster(&mut launcher).await;
+            // A paused node answers control calls, and learns nothing.
+            launcher.add_faults(|faults| faults.paused_nodes.extend([3]));
+            let machine = if is_wiped { Machine::default() } else { machines[2].clone() };
+            processes.pop();
+            let paused_process = launcher.start_node(3, &machine).unwrap();
+            wait_until(async || processes[0].node.finalize_upgrade().await.is_ok()).await;
+            drop(paused_process);
+            launcher.clear_faults();
+
+            // No probe is answered, so only its log entries or snapshots show the version.
+            launcher.add_faults(|faults| faults.hung_control_nodes.extend([1, 2]));
+            let mut process = start_release(&mut launcher, 3, &machine, OLD_RELEASE).await.unwrap();
+            if !is_wiped {
+                process.wait_for_router().await;
+                wait_until(async || {
+                    let statuses = process.node.list_group_statuses().await;
+                    assert!(statuses.iter().all(|status| status.cluster_version <= OLD_VERSION));
+                    statuses.iter().all(|status| status.commit_index > status.applied_index)
+                })
+                .await;
+                launcher.clear_faults();
+            }
+            assert_refusal((&mut process.task).await.unwrap(), ["has cluster version", "newer release"]);
+            drop(process);
+            launcher.clear_faults();
+            processes.push(start_release(&mut launcher, 3, &machine, NEW_RELEASE).await.unwrap());
+            wait_for_activation(&processes, NEW_VERSION).await;
+            check_streams(&processes[2], 10).await;
+        });
+    }
+}
