@@ -1,6 +1,6 @@
 # An ignored resumption leaves the output for a loaded message unsent
 
-**Status: open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model), in two of two runs. The parent of d997dc5 passed both.
 

@@ -1,6 +1,6 @@
 # With older versions of the AI SDK, a resumption showed the received text twice
 
-**Status: fixed; other faults of those versions are open.**
+**Status: unsupported.** The code and tests for those versions were removed with [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Returning to a chat lost a client tool's output
 
-**Status: partly fixed.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # With two copies of `ai`, a resumption loses an output or repeats a step
 
-**Status: open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). With two copies, a resumption needs `extendChat`, and otherwise fails. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

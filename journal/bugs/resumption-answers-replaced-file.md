@@ -1,6 +1,6 @@
 # A resumption showed the answer to a replaced file
 
-**Status: partly fixed.**
+**Status: fixed** for `extendChat`, which gives an edit a new ID: see [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). Without it, the open case is a limit. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # A resumption before the first text ignores the response to a loaded message
 
-**Status: open.**
+**Status: specified** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b): a resumption during a response does nothing. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

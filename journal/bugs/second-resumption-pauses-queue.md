@@ -1,6 +1,6 @@
 # A second resumption pauses AI SDK 7's message queue
 
-**Status: open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # With two copies of `ai`, a second component's resumption truncates the sending chat
 
-**Status: open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

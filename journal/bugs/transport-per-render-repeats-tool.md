@@ -1,6 +1,6 @@
 # A transport that is created at each render repeats a tool call
 
-**Status: open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model), as a lead.
 

@@ -1,6 +1,6 @@
 # With two copies of `ai`, every resumption under `@ai-sdk/react` 3 failed
 
-**Status: fixed; another fault with two copies is open.**
+**Status: fixed** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b). With two copies, a resumption needs `extendChat`, and otherwise fails. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

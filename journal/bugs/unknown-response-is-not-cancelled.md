@@ -1,6 +1,6 @@
 # `cancelResponse` misses a response that another device has started since the last request
 
-**Status: partly fixed.**
+**Status: specified** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b): a call closes the chat's own response, and the next call the other one. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

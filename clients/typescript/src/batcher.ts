@@ -10,6 +10,7 @@ import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
+import { CAN_SHARE_WORK } from "./runtime.js";
 import { sleep } from "./signals.js";
 import type { Transport } from "./transport.js";
 
@@ -52,7 +53,7 @@ export class Batcher {
   constructor(private readonly transport: Transport) {}
 
   hasOtherProducers(source: AppendSource): boolean {
-    return this.#pendingCount > source.pendingCount;
+    return CAN_SHARE_WORK && this.#pendingCount > source.pendingCount;
   }
 
   submitAppend(append: Append): void {

@@ -2,6 +2,7 @@ import { Attempt } from "./attempt.js";
 import type { ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
+import { CAN_SHARE_WORK } from "./runtime.js";
 import { raceWithSignal } from "./signals.js";
 import type { HttpRequest, Transport } from "./transport.js";
 
@@ -44,6 +45,7 @@ export class Connection implements RoutedStream {
 
   async loadToken(signal: AbortSignal | undefined): Promise<void> {
     if (!this.needsToken) return;
+    if (!CAN_SHARE_WORK) return raceWithSignal(this.#callTokenProvider(), signal);
     this.#tokenRequest ??= this.#callTokenProvider().finally(() => {
       this.#tokenRequest = undefined;
     });

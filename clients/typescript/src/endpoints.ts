@@ -1,8 +1,10 @@
 /** The destinations of requests, with their health and their limits of concurrent requests. */
 
+import { CAN_SHARE_WORK } from "./runtime.js";
+
 /** The limits are separate, so that a burst of creations does not delay appends. */
-const MAX_APPEND_REQUEST_COUNT = 32;
-const MAX_OTHER_REQUEST_COUNT = 64;
+const MAX_APPEND_REQUEST_COUNT = CAN_SHARE_WORK ? 32 : Number.POSITIVE_INFINITY;
+const MAX_OTHER_REQUEST_COUNT = CAN_SHARE_WORK ? 64 : Number.POSITIVE_INFINITY;
 /** Time for which failover prefers other endpoints to one that has failed. */
 const FAILURE_PENALTY_MS = 10_000;
 

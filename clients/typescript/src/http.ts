@@ -36,10 +36,10 @@ export async function sendWithFetch(
   options: HttpOptions,
   signal: AbortSignal,
 ): Promise<HttpResponse> {
-  // A followed redirect can turn an append into a successful GET.
-  const { status, headers, body } = await sendFetch(url, { ...options, signal, redirect: "error" });
+  // A followed redirect can turn an append into a successful GET. Cloudflare's runtime refuses the mode `error`.
+  const { status, headers, body } = await sendFetch(url, { ...options, signal, redirect: "manual" });
   const reader = body?.getReader();
-  // With this redirect mode, the `fetch` of Node.js 20 ignores `signal` for the body after a garbage collection.
+  // The `fetch` of Node.js 20 can ignore `signal` for the body after a garbage collection.
   const cancelBody = () => void reader?.cancel().catch(() => {});
   if (signal.aborted) cancelBody();
   else signal.addEventListener("abort", cancelBody);

@@ -6,6 +6,7 @@ import { isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
 import { hasPendingFences } from "./fences.js";
 import { parseIncarnation } from "./incarnation.js";
 import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
+import { CAN_SHARE_WORK } from "./runtime.js";
 import { Abortable, startBackgroundTimer } from "./signals.js";
 
 const MAX_PROBE_INTERVAL_MS = 1000;
@@ -21,6 +22,10 @@ const TICK_MS = 32;
 const schedules = new WeakMap<Batcher, Map<number, IdleMonitor[]>>();
 
 function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): void {
+  if (!CAN_SHARE_WORK) {
+    startBackgroundTimer(() => monitor.checkActivity(), time - performance.now());
+    return;
+  }
   const schedule = schedules.get(batcher) ?? new Map<number, IdleMonitor[]>();
   const tickTime = time - (time % TICK_MS);
   if (schedule.get(tickTime)?.push(monitor)) return;

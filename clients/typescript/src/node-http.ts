@@ -85,7 +85,6 @@ export async function sendWithNodeHttp(
   const { status, headers, readBytes } =
     (mayUseHttp2 && (await sendWithHttp2(url, options, attempt, prefersWorker))) ||
     (await sendWithHttp1(url, options, attempt));
-  if ([301, 302, 303, 307, 308].includes(status)) throw new TypeError(`unexpected redirect ${status}`);
   return {
     status,
     headers: { get: (name) => headers[name.toLowerCase()] ?? null },

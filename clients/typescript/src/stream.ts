@@ -16,6 +16,7 @@ import {
   parseStartOffset,
 } from "./protocol.js";
 import { type Chunk, type ReadOptions, readBytes, readMessages, readText } from "./reader.js";
+import { CAN_SHARE_WORK } from "./runtime.js";
 import type { Transport } from "./transport.js";
 
 const DEFAULT_CONTENT_TYPE = "text/plain";
@@ -135,7 +136,8 @@ export class Stream {
   async delete(): Promise<void> {
     const { connection } = this;
     // An earlier producer must not bind itself to the incarnation that the caller creates next.
-    await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
+    if (CAN_SHARE_WORK)
+      await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
     connection.incarnation = undefined;
     try {
       await sendToIncarnation(

@@ -23,6 +23,8 @@ const MIN_IDLE_TIMEOUT_MS = 2500;
 const UPLOAD_BYTES_PER_MS = 100;
 const MAX_UPLOAD_FACTOR = 8;
 const BUSY_REQUEST_COUNT = 8;
+/** A browser reports every redirect as 0. */
+const REDIRECT_STATUSES = [0, 301, 302, 303, 307, 308];
 /** Error codes that concern the responding node, and not the stream's group or the cluster. */
 const ENDPOINT_ERROR_CODES = ["not_ready", "not_initialized", "shutting_down"];
 
@@ -123,6 +125,8 @@ export class Transport {
         ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
         : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal),
     );
+    if (REDIRECT_STATUSES.includes(response.status))
+      throw new TypeError(`unexpected redirect ${response.status}`);
     if (response.status < 200 || response.status >= 300) {
       const text = await attempt.readText(response);
       const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";

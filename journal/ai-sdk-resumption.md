@@ -1,0 +1,58 @@
+# Resuming an AI SDK response as a send
+
+## Problem
+
+The SDK's resume path gives a transport no messages, empties the continued message, repeats `onToolCall`, and runs beside an active request.
+The transport repaired that from inside the running request, through seven private members and getters that counted reads. Its state belonged
+to a transport and a chat ID, so it had to guess which chat was calling. Fixing one race at a time grew it from 484 to 1,660 lines, and twelve
+bugs stayed open.
+
+## Options
+
+An independent tester (a model) built prototypes, and compared disturbed chats with `DefaultChatTransport` over an unbroken connection.
+
+| Wrong chats of 100 | Resume while streaming | Stop, resume | Reload |
+|---|---|---|---|
+| `DefaultChatTransport` with a replaying route | 94 | 95 | 91 |
+| The earlier transport, one copy of `ai` | 0 | 2-5 | 0 |
+| The same with two copies, the default installation of SDK 6 | 29-48 | 11-31 | 0 |
+| A thin, stateless transport | 91-93 | 36-47 | 0 (SDK 6: 39) |
+| A controller for each chat that resumes as a send | 0 | 0 | 0 |
+
+## Decision (d4eba46b)
+
+The controller looks up the response before any SDK request exists. Without a further `await`, it checks the stream's header against the messages,
+rewinds them, and calls `sendMessage`. That request is answered with the stored stream, so the SDK runs the code path of the original request.
+
+`extendChat` installs the controller through public members. For `useChat({ transport })`, an adapter does so through private ones. With two copies
+of `ai` the adapter finds no chat, and a resumption fails with `chat_not_found`. That breaks programs that were mostly right: the earlier transport
+passed 74 of 100 such chats below. An unchecked replay can show an answer below the wrong question, so the error was preferred.
+
+## Measurements
+
+`clients/typescript/test/ai-sdk/differential.js` mixes stops, remounts, reloads and failed lookups, about 3.7 for each chat, with approvals,
+denials and repeated call IDs. These are stress rates in virtual time.
+
+| Wrong chats | Earlier transport, SDK 6.0.359 and 7.1.30 | Controller, SDK 6.0.304 and 7.1.30 |
+|---|---|---|
+| A `Chat` with only the transport | 20 and 20 of 100 | 0 of 400 each |
+| Rendered `useChat({ transport })` | 15 and 12 of 100 | 0 of 400 each |
+| Rendered, with two copies | 26 and 26 of 100, without `getMessages` | 0 of 400 each, with `extendChat` |
+
+The source went from 1,660 lines and 74.6 KB to 1,186 lines and 52.9 KB. The estimate from the prototype was 550 lines. The prototype lacked
+cancellation, lost answers, routes without a header, and the comparison of files.
+
+## What failed, and what differs from the prototype
+
+- **The prototype recorded outputs by replacing `addToolOutput`.** `useChat` hands out a chat's methods before the adapter sees the chat, and
+  effects depend on their identity. The controller instead reads results from the messages. It fetches all stored chunks before it rewinds, so the
+  calls return within the same task and no output finds its call missing. A data schema whose validation does I/O would break that assumption.
+- **Only a stopped chat passed its calls on to its successor.** That passed with three SDK versions. `@ai-sdk/react` 3.0.307 does not stop a chat
+  at its unmount, so the first seed ran tools twice. A remount is then the same as a second view. Now all chats of a transport and ID share their
+  responses, and a chat joins a request that another has already posted.
+- **Restoring every saved output** corrupted messages with repeated call IDs, because `addToolOutput` overwrites all parts with that ID. Outputs that
+  the stream contains are no longer restored.
+- **A flag for "read to the end" in each chat** missed a `stop` that preceded the route's answer, and the chat stalled. The differential test found these three faults.
+- **A new ID for every edit** would have made the hashes of files unnecessary, but silently breaks unchanged routes that store messages by ID.
+  Only `extendChat` does it, so the hashes stay.
+- **A cache of chats by ID** was planned so that a chat outlives its component. Shared responses make it unnecessary.
