@@ -39,8 +39,10 @@ The golden log's first 23 entries were also run on the source of release 0.2 (fe
 equal, apart from the header's new first byte. Beside two running nodes of that release, the new binary exited, every
 file but `LOCK` kept its content and modification time, and the old binary then served from that directory again.
 
-The simulator found one mistake. A repeated finalization wrote the same key in the bucket twice, in 9 of 200 seeds, which
-breaks the rule that no key is reused. The key now ends in a random attempt number.
+The simulator found two mistakes. A repeated finalization wrote the same key in the bucket twice, in 9 of 200 seeds, which
+breaks the rule that no key is reused. The key now ends in a random attempt number. And in 6 of 1,200 seeds, the command
+reached a node with a wrong `object_store.url`, which wrote the record there, so that an older release could have restored
+the cluster. The node now looks for the catalog first.
 
-A later test found a second one. The coordinator's cached status became JSON, so that it is extensible, but its receiver
+A later test found a third. The coordinator's cached status became JSON, so that it is extensible, but its receiver
 still decoded postcard. No test failed, because a cluster of more than 32 nodes then fell back to polling every node.

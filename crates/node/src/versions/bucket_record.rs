@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tailwater_placement::ClusterDescriptor;
-use tailwater_tiering::CatalogError;
+use tailwater_tiering::{CatalogError, find_catalog};
 use tailwater_types::{ClusterId, ClusterVersion};
 use tokio::time::timeout;
 
@@ -37,12 +37,19 @@ impl LocalNode {
         cluster_id: ClusterId,
         version: ClusterVersion,
     ) -> Result<(), CatalogError> {
-        if version > ClusterVersion::FIRST_GATED {
-            let path =
-                build_prefix(cluster_id).join(format!("{version}-{:016x}", self.generate_random_number()));
-            await_store(self.environment.object_store.put(&path, Vec::new().into())).await?;
+        if version <= ClusterVersion::FIRST_GATED {
+            return Ok(());
         }
-        Ok(())
+        let store = &*self.environment.object_store;
+        let path = build_prefix(cluster_id).join(format!("{version}-{:016x}", self.generate_random_number()));
+        match find_catalog(store, cluster_id, REQUEST_TIMEOUT).await {
+            Some(true) => await_store(store.put(&path, Vec::new().into())).await.map(drop),
+            Some(false) => Err(CatalogError::Refused(format!(
+                "the bucket of node {} has no {cluster_id}/cluster.json",
+                self.config.node_id
+            ))),
+            None => Err(CatalogError::Unavailable(format!("cannot read {cluster_id}/cluster.json"))),
+        }
     }
 
     async fn find_published_version(
