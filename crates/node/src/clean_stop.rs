@@ -20,16 +20,17 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::ClusterDescriptor;
-use tailwater_replication::{ReplicaGenerations, encode_empty_batch};
-use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, WalWriter};
+use tailwater_replication::encode_empty_batch;
+use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalWriter};
 use tailwater_tiering::get_transfer_timeout;
-use tailwater_types::{Bytes, Priority, RunId, Trust};
+use tailwater_trust::{ReplicaGenerations, StopClaim};
+use tailwater_types::{Bytes, Priority, RunId};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
-use crate::cluster::{ClusterView, retry_request};
+use crate::cluster::{ClusterView, DirectoryReport, retry_request};
 use crate::control::ControlRequest;
+use crate::fingerprint::{Fingerprints, load_fingerprint_record};
 use crate::local_node::LocalNode;
 use crate::run_history::{OUTDATED_PATH, PositionRecords, RunHistory};
 use crate::store_binding::StoreBinding;
@@ -53,7 +54,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const WAIT_MESSAGE: &str = "not starting until the object store or every other voter answers";
 
 /// Until the last WAL frame is durable, `position.sequence` is zero. Earlier releases saved `None` instead.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct StopRecord {
     position: WalPosition,
     /// A claim in any other store, such as a copy of the bucket, would not be exclusive.
@@ -69,32 +70,6 @@ struct Predecessors {
     positions: Vec<WalPosition>,
 }
 
-/// The result of [`crate::JoinedNode::run_startup_checks`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StopClaim {
-    /// The data directory records no clean stop.
-    Absent,
-    /// This process is the only successor of the process that stopped at this position.
-    Won(WalPosition),
-    /// Another process has claimed the stop.
-    Lost,
-    /// Another process may still claim the stop.
-    Failed,
-}
-
-impl StopClaim {
-    /// Returns the trust of a data directory whose WAL recovery had `outcome`.
-    pub(crate) fn decide_trust(self, outcome: &WalRecovery) -> Trust {
-        match self {
-            Self::Absent => outcome.trust,
-            // An interrupted stop or start leaves a WAL that ends after `position`.
-            Self::Won(_) if outcome.trust == Trust::Verified => Trust::Verified,
-            Self::Won(position) if position == outcome.tip && outcome.trust != Trust::Lost => Trust::Verified,
-            Self::Won(_) | Self::Lost | Self::Failed => outcome.trust.max(Trust::Unverified),
-        }
-    }
-}
-
 #[derive(Debug, thiserror::Error)]
 enum CleanStopClaimError {
     #[error("{0}")]
@@ -105,6 +80,8 @@ enum CleanStopClaimError {
     Taken(Path, Bytes),
     #[error("the bucket has a WAL position that this directory lacks")]
     Outdated,
+    #[error("the data directory is a copy, and the bucket may be one too")]
+    CopiedBucket,
 }
 
 fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option<String>) {
@@ -112,24 +89,15 @@ fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option
     (normalize(url), endpoint.map(normalize))
 }
 
-/// Returns the position of the stop, and the directory's predecessors.
-fn decode_stop_record(
-    content: &[u8],
-    url: &str,
-    endpoint: Option<&str>,
-) -> Result<(WalPosition, Predecessors), String> {
-    let (StopRecord { position, store_address }, predecessors) =
-        if let Ok(record) = FORMAT_V1.decode::<Option<StopRecord>>(content) {
-            (record.ok_or("the stop was interrupted")?, Predecessors::default())
-        } else if let Ok((record, generations)) = FORMAT_V2.decode(content) {
-            (record, Predecessors { generations, positions: Vec::new() })
-        } else {
-            FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?
-        };
-    if store_address != normalize_store_address(url, endpoint) {
-        return Err(format!("object_store.url and object_store.endpoint were {store_address:?} at the stop"));
+/// Returns `None` for a damaged file, and for an interrupted stop of version 1.
+fn decode_stop_record(content: &[u8]) -> Option<(StopRecord, Predecessors)> {
+    if let Ok(record) = FORMAT_V1.decode::<Option<StopRecord>>(content) {
+        Some((record?, Predecessors::default()))
+    } else if let Ok((record, generations)) = FORMAT_V2.decode(content) {
+        Some((record, Predecessors { generations, positions: Vec::new() }))
+    } else {
+        FORMAT.decode(content).ok()
     }
-    Ok((position, predecessors))
 }
 
 /// Returns whether `published` is of a directory that the one with `own` generations has replaced by a rejoin.
@@ -209,6 +177,7 @@ pub(crate) struct StopClaims {
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
     position_records: Arc<PositionRecords>,
+    fingerprints: Arc<Fingerprints>,
     /// Set by the first PUT of a claim or by [`Self::cancel_claim`], whichever is first.
     is_cancelled: OnceLock<bool>,
     /// Why the last request to the object store has failed.
@@ -221,12 +190,14 @@ impl StopClaims {
         cluster: &Arc<ClusterView>,
         binding: &Arc<StoreBinding>,
         position_records: &Arc<PositionRecords>,
+        fingerprints: &Arc<Fingerprints>,
     ) -> Self {
         Self {
             node: node.clone(),
             cluster: cluster.clone(),
             binding: binding.clone(),
             position_records: position_records.clone(),
+            fingerprints: fingerprints.clone(),
             is_cancelled: OnceLock::new(),
             last_error: Mutex::default(),
         }
@@ -246,7 +217,9 @@ impl StopClaims {
         // Without either list, every position that the directory lacks counts as a successor's.
         let generations = timeout(STOP_TIMEOUT, self.position_records.list_own_generations());
         let positions = timeout(STOP_TIMEOUT, self.position_records.list_own_positions());
-        let (result, generations, positions) = futures::join!(probe, generations, positions);
+        let stop_object = timeout(STOP_TIMEOUT, self.fingerprints.create_stop_object(&self.binding));
+        let (result, generations, positions, stop_object) =
+            futures::join!(probe, generations, positions, stop_object);
         let predecessors = Predecessors {
             generations: generations.unwrap_or_default(),
             positions: positions.ok().and_then(Result::ok).unwrap_or_default(),
@@ -258,11 +231,13 @@ impl StopClaims {
         let (disk, queue) = (self.node.environment.disk.clone(), wal.queue.clone());
         let (run_id, store_address) = (self.node.environment.run_id, normalize_store_address(url, endpoint));
         let (sender, receiver) = oneshot::channel();
+        let fingerprints = self.fingerprints.clone();
         wal.close_writer(move |writer| {
             match save_stop_record(&*disk, &queue, writer, run_id, store_address, &predecessors) {
                 Ok(()) => tracing::info!("recorded a clean stop"),
                 Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
             }
+            fingerprints.save_record(|record| record.stop_object = stop_object.ok().flatten());
             sender.send(()).ok();
         });
         if timeout(STOP_TIMEOUT, receiver).await.is_err() {
@@ -277,68 +252,93 @@ impl StopClaims {
         endpoint: Option<&str>,
         marker_id: RunId,
     ) -> Result<StopClaim, NodeError> {
-        let disk = self.node.environment.disk.clone();
-        let content =
-            self.node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
-        let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
+        let Some(content) =
+            self.access_disk("read the file `clean-stop`", |disk| disk.read_file(PATH)).await?
+        else {
             return Ok(StopClaim::Absent);
         };
-        let (position, predecessors) = match decode_stop_record(&content, url, endpoint) {
-            Ok(record) => record,
-            Err(cause) => {
+        let (fingerprint_record, is_copy) =
+            self.access_disk("read the file `fingerprint`", load_fingerprint_record).await?;
+        let (position, predecessors) = match decode_stop_record(&content) {
+            Some((record, predecessors))
+                if record.store_address == normalize_store_address(url, endpoint) =>
+            {
+                (record.position, predecessors)
+            }
+            result => {
+                let record = result.map(|(record, _)| record);
+                let cause = record.as_ref().map_or("the file `clean-stop` is unusable".into(), |record| {
+                    format!(
+                        "object_store.url and object_store.endpoint were {:?} at the stop",
+                        record.store_address
+                    )
+                });
                 // The settings may be mistyped, and a run with the right ones could still claim the stop.
-                while !self.binding.verify_catalog(CLAIM_TIMEOUT).await && !self.can_reach_all_voters().await
-                {
+                while !self.binding.verify_catalog(CLAIM_TIMEOUT).await && !self.can_rejoin(is_copy).await {
                     tracing::warn!(cause, "{WAIT_MESSAGE}");
                     sleep(STOP_TIMEOUT).await;
                 }
                 tracing::warn!(cause, "cannot claim the clean stop; replicas must rejoin");
-                return Ok(StopClaim::Failed);
+                return Ok(
+                    record.map_or(StopClaim::Failed, |record| StopClaim::Inconclusive(record.position))
+                );
             }
         };
         let name = format!("{}-{}", self.node.config.node_id, position.run_id);
-        let (disk, token) = (self.node.environment.disk.clone(), format!("{marker_id} {marker_id}"));
+        let token = format!("{marker_id} {marker_id}");
         let attempt = (name.clone(), token.clone());
-        let save_attempt = move || record_attempt(&*disk, &attempt.0, &attempt.1);
-        let own_tokens = self.node.environment.executor.run(Priority::Checkpoint, save_attempt).await;
-        let own_tokens = own_tokens.map_err(NodeError::wrap_io_error("update the file `claim-attempts`"))?;
-        let disk = self.node.environment.disk.clone();
-        let history = self
-            .node
-            .environment
-            .executor
-            .run(Priority::Checkpoint, move || RunHistory::load_earlier_runs(&*disk));
-        let history = history.await.map_err(NodeError::wrap_io_error("read the file `runs`"))?;
+        let own_tokens = self
+            .access_disk("update the file `claim-attempts`", move |disk| {
+                record_attempt(disk, &attempt.0, &attempt.1)
+            })
+            .await?;
+        let history = self.access_disk("read the file `runs`", RunHistory::load_earlier_runs).await?;
+        // An original directory is the latest one whatever has happened to the bucket, unless a claim shows another.
+        let check_bucket = async {
+            let expected = fingerprint_record.stop_object;
+            let is_exclusive = !is_copy
+                || (expected.is_some()
+                    && self.fingerprints.read_stop_object(position.run_id).await == expected);
+            is_exclusive.then_some(()).ok_or(CleanStopClaimError::CopiedBucket)
+        };
         // The requests continue while the node looks for voters, so that a slow store only delays the claim.
-        // A lost claim takes precedence over the result of the position check.
-        let claim = futures::future::try_join(
+        // A lost claim takes precedence over the results of the checks.
+        let claim = futures::future::try_join3(
             self.create_claim(&name, &token),
             self.check_positions(&history, position.run_id, &predecessors).map(Ok),
+            check_bucket.map(Ok),
         );
         let result = tokio::select! {
             biased;
-            result = claim => result.and_then(|((), check_result)| check_result),
-            cause = self.wait_for_claim_timeout() => Err(cause),
+            result = claim => result.and_then(|((), position_result, bucket_result)| position_result.and(bucket_result)),
+            cause = self.wait_for_claim_timeout(is_copy) => Err(cause),
         };
-        if let Err(cause) = result {
-            tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
-            return Ok(match cause {
-                CleanStopClaimError::Taken(_, content)
-                    if own_tokens.iter().all(|token| content != *token) =>
-                {
-                    let (disk, path) =
-                        (self.node.environment.disk.clone(), format_attempt_path(&name, &content));
-                    let read_attempt = move || disk.read_file(&path);
-                    let attempt =
-                        self.node.environment.executor.run(Priority::Checkpoint, read_attempt).await;
-                    let attempt =
-                        attempt.map_err(NodeError::wrap_io_error("read a file `claim-attempts-*`"))?;
-                    if attempt.is_some() { StopClaim::Failed } else { StopClaim::Lost }
-                }
-                _ => StopClaim::Failed,
-            });
-        }
-        Ok(StopClaim::Won(position))
+        let Err(cause) = result else { return Ok(StopClaim::Won(position)) };
+        tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
+        Ok(match cause {
+            CleanStopClaimError::Taken(_, content) if own_tokens.iter().all(|token| content != *token) => {
+                let path = format_attempt_path(&name, &content);
+                let attempt = self
+                    .access_disk("read a file `claim-attempts-*`", move |disk| disk.read_file(&path))
+                    .await?;
+                if attempt.is_some() { StopClaim::Failed } else { StopClaim::Lost }
+            }
+            CleanStopClaimError::CopiedBucket | CleanStopClaimError::NotEnforced => {
+                StopClaim::Inconclusive(position)
+            }
+            _ => StopClaim::Failed,
+        })
+    }
+
+    /// Runs `access` on the executor. `operation` describes it in an error.
+    async fn access_disk<T: Send + 'static>(
+        &self,
+        operation: &'static str,
+        access: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let disk = self.node.environment.disk.clone();
+        let result = self.node.environment.executor.run(Priority::Checkpoint, move || access(&*disk)).await;
+        result.map_err(NodeError::wrap_io_error(operation))
     }
 
     fn build_timeout_error(&self, duration: Duration) -> CleanStopClaimError {
@@ -347,11 +347,11 @@ impl StopClaims {
     }
 
     /// Returns after the first multiple of [`CLAIM_TIMEOUT`] at which the node can rejoin instead.
-    async fn wait_for_claim_timeout(&self) -> CleanStopClaimError {
+    async fn wait_for_claim_timeout(&self, is_copy: bool) -> CleanStopClaimError {
         loop {
             sleep(CLAIM_TIMEOUT).await;
             let cause = self.build_timeout_error(CLAIM_TIMEOUT);
-            if self.can_reach_all_voters().await {
+            if self.can_rejoin(is_copy).await {
                 return cause;
             }
             tracing::warn!(%cause, "{WAIT_MESSAGE}");
@@ -391,14 +391,16 @@ impl StopClaims {
         }
     }
 
-    /// Giving up a claim is final, and a rejoin may need every other voter.
-    async fn can_reach_all_voters(&self) -> bool {
+    /// Giving up a claim is final, and a rejoin may need every other voter. A copy is then lost, so it needs voters
+    /// that have finished their own start.
+    async fn can_rejoin(&self, is_copy: bool) -> bool {
         let addresses = self.cluster.list_replication_peers();
-        let results = self
-            .node
-            .call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor)
-            .await;
-        results.iter().all(Result::is_ok)
+        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
+        let results = self.node.call_nodes::<Option<DirectoryReport>>(&addresses, &request).await;
+        match is_copy {
+            true => !results.is_empty() && results.iter().all(|result| matches!(result, Ok(Some(_)))),
+            false => results.iter().all(Result::is_ok),
+        }
     }
 
     /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.
@@ -453,8 +455,8 @@ mod tests {
         for content in
             [FORMAT_V1.encode(&Some(&record)), FORMAT_V2.encode(&(&record, ReplicaGenerations::new()))]
         {
-            let result = decode_stop_record(&content, "s3://bucket", None);
-            assert_eq!(result, Ok((position, Predecessors::default())));
+            let (decoded, predecessors) = decode_stop_record(&content).unwrap();
+            assert_eq!((&decoded, predecessors), (&record, Predecessors::default()));
         }
     }
 }

@@ -8,6 +8,7 @@ use tailwater_placement::ClusterDescriptor;
 use crate::clean_stop::StopClaims;
 use crate::cluster::{BucketOwnership, CachedMap, ClusterView, StatusCollector};
 use crate::duplicates::DuplicateDetector;
+use crate::fingerprint::Fingerprints;
 use crate::forced_recovery::RecoveryRecords;
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
@@ -26,6 +27,7 @@ pub struct JoinedNode {
     pub(crate) ownership: Arc<BucketOwnership>,
     pub(crate) recovery_records: Arc<RecoveryRecords>,
     pub(crate) duplicate_detector: DuplicateDetector,
+    pub(crate) fingerprints: Arc<Fingerprints>,
     pub(crate) stop_claims: StopClaims,
     pub(crate) status_collector: StatusCollector,
     pub(crate) position_records: Arc<PositionRecords>,
@@ -42,13 +44,15 @@ impl JoinedNode {
         let ownership = Arc::new(BucketOwnership::new(node, &cluster, &binding));
         let recovery_records = Arc::new(RecoveryRecords::new(node, &cluster, &binding));
         let position_records = Arc::new(PositionRecords::new(node, &cluster, &binding));
+        let fingerprints = Arc::new(Fingerprints::new(node, identity.descriptor.cluster_id));
         Arc::new(Self {
             duplicate_detector: DuplicateDetector::new(node, &cluster),
-            stop_claims: StopClaims::new(node, &cluster, &binding, &position_records),
+            stop_claims: StopClaims::new(node, &cluster, &binding, &position_records, &fingerprints),
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
             is_store_local: AtomicBool::new(false),
             binding,
+            fingerprints,
             ownership,
             recovery_records,
             position_records,

@@ -24,6 +24,7 @@ mod dispatch;
 mod duplicates;
 mod erasure;
 mod error;
+mod fingerprint;
 mod forced_recovery;
 mod founder;
 mod handover;
@@ -56,7 +57,6 @@ mod worker;
 mod worker_request;
 
 pub use bootstrap::InitError;
-pub use clean_stop::StopClaim;
 pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
@@ -80,6 +80,7 @@ pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig};
 pub use tailwater_replica_store::StoreConfig;
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
+pub use tailwater_trust::StopClaim;
 pub use trust_disk::TrustDiskError;
 pub use versions::{
     Finalization, RELEASE, UngatedPeerError, UpgradeError, VersionError, VersionGate, VersionProbe,

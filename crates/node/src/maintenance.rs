@@ -46,6 +46,9 @@ pub(crate) async fn run_maintenance(
         (running.directory_check.check_directory())
             .then(|()| running.position_publisher.publish_wal_positions())
             .map(Ok),
+        running.directory_check.resolve_origin().map(Ok),
+        joined.fingerprints.delete_stop_objects(&joined.binding).map(Ok),
+        joined.fingerprints.rotate_periodically(&shared.wal).map(Ok),
         crate::recovery::discard_displaced_position(node, running.cluster.get_map().get_metadata_group())
             .map(Ok),
         snapshot_server.run().map(Ok),

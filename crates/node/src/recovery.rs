@@ -11,11 +11,13 @@ use tailwater_replication::{
     FormatError, RecoveredGroup, Recovery, encode_checkpoint_batch, encode_distrust_batch,
     encode_empty_batch, encode_initial_voter_state,
 };
-use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
+use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalWriter};
+use tailwater_trust::{Evidence, StartupEvidence, Verdict, decide_replica_trust};
 use tailwater_types::{GroupId, LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
+use crate::fingerprint::load_fingerprint_record;
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
@@ -37,7 +39,7 @@ pub struct NodeParts {
     pub services: Vec<Service>,
     /// The writer of the WAL.
     pub wal_committer: WalCommitter,
-    /// What the WAL, the freshness marker and the claim of a clean stop showed about the disk.
+    /// What the WAL, the freshness marker, the fingerprint and the claim of a clean stop showed about the disk.
     pub trust: Trust,
 }
 
@@ -49,6 +51,7 @@ struct ReplayedWal {
     trust: Trust,
     rejoin_progress: RejoinProgress,
     run_history: RunHistory,
+    evidence: Evidence,
 }
 
 /// Once a replica of this directory votes, the directory that it has displaced on this machine counts as rolled back.
@@ -99,7 +102,7 @@ impl JoinedNode {
             checkpoint.minimum_next_sequence = FIRST_CHECKPOINT_SEQUENCE;
         }
         let is_session_file_absent = self.ownership.load_local_sessions();
-        let ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history } =
+        let ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history, evidence } =
             self.replay_wal(identity, checkpoint, claim)?;
         self.ownership.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
         if identity.needs_bootstrap {
@@ -114,7 +117,7 @@ impl JoinedNode {
             mailboxes: self.node.workers.mailboxes.clone(),
         };
         let (shared, tasks) = Shared::create_with_tasks(&self.node, &identity.descriptor, store, wal);
-        let node = RunningNode::new(self, shared, rejoin_progress, run_history);
+        let node = RunningNode::new(self, shared, rejoin_progress, run_history, evidence);
         let services = tasks.into_iter().map(|task| Service::new(self, &node, task)).collect();
         let mut workers: Vec<_> =
             (0..self.node.config.worker_count).map(|index| WorkerParts::new(self, &node, index)).collect();
@@ -190,13 +193,22 @@ impl JoinedNode {
         let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
             .map_err(NodeError::wrap_io_error("update the file `runs`"))?;
 
-        let mut trust = self.decide_trust(identity, &outcome, claim);
-        let mut loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
+        let (fingerprint_record, has_other_fingerprint) =
+            load_fingerprint_record(&*self.node.environment.disk)
+                .map_err(NodeError::wrap_io_error("read the file `fingerprint`"))?;
         let is_lacked = |position| run_history.lacks_position(self.node.environment.run_id, position);
-        if trust == Trust::Unverified && outcome.earlier_marker.is_some_and(is_lacked) {
-            (trust, loss_reason) =
-                (Trust::Lost, Some("no run of the directory has the freshness marker's position"));
-        }
+        let startup = StartupEvidence {
+            is_initial_voter: self.node.is_initial_voter_of(&identity.descriptor),
+            wal_trust: (!identity.needs_bootstrap || !outcome.is_new).then_some(outcome.trust),
+            wal_tip: outcome.tip,
+            lacks_marker_position: outcome.earlier_marker.is_some_and(is_lacked),
+            claim,
+            has_other_fingerprint,
+            saved_origin: fingerprint_record.origin,
+        };
+        let was_outdated = run_history.was_outdated || claim == StopClaim::Lost;
+        let evidence = Evidence { startup, was_outdated, ..Evidence::default() };
+        let Verdict { trust, origin, .. } = decide_replica_trust(&evidence);
         let may_be_refused =
             trust == Trust::Lost || (trust == Trust::Unverified && marker.load_position().is_none());
         if may_be_refused && marker.load_displaced_position().is_none() {
@@ -204,7 +216,9 @@ impl JoinedNode {
         }
         tracing::info!(
             ?trust,
-            loss_reason,
+            ?origin,
+            loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost),
+            lacks_marker_position = startup.lacks_marker_position,
             replayed_batch_count = outcome.replayed_batch_count,
             "recovered the WAL"
         );
@@ -219,6 +233,7 @@ impl JoinedNode {
         // The previous run may have ended between a checkpoint that replaces a replica and its WAL record.
         let may_lack_checkpoint_record = checkpoint.wal_replay_from < checkpoint.minimum_next_sequence;
         if outcome.trust != Trust::Verified
+            || has_other_fingerprint
             || claim != StopClaim::Absent
             || queue.has_found_corruption()
             || may_lack_checkpoint_record
@@ -237,11 +252,10 @@ impl JoinedNode {
                 }
             }
         }
+        // The new fingerprint no longer reveals a copy, so the WAL must have recorded the trust.
+        self.fingerprints.save_record(|record| record.origin = origin);
         if claim != StopClaim::Absent {
             remove_stop_record(&*self.node.environment.disk, claim)?;
-        }
-        if claim == StopClaim::Lost {
-            run_history.mark_outdated();
         }
         if queue.has_found_corruption() {
             queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
@@ -256,17 +270,6 @@ impl JoinedNode {
         } else {
             RejoinProgress::Finished
         };
-        Ok(ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history })
-    }
-
-    fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery, claim: StopClaim) -> Trust {
-        if self.node.is_initial_voter_of(&identity.descriptor) {
-            Trust::Verified
-        } else if identity.needs_bootstrap && outcome.is_new {
-            // Either an initial voter crashed before its first batch, or its disk was rolled back to then.
-            Trust::Unverified
-        } else {
-            claim.decide_trust(outcome)
-        }
+        Ok(ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history, evidence })
     }
 }

@@ -15,9 +15,9 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use tailwater_placement::MemberState;
-use tailwater_replication::ReplicaGenerations;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{BranchId, Ownership, WriteAccess, get_transfer_timeout, retry_with_limit};
+use tailwater_trust::ReplicaGenerations;
 use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,6 +60,7 @@ const LAST_PUBLICATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const LAST_PUBLICATION_CONCURRENCY: u32 = 4;
 
 /// What the data directory records about its earlier runs.
+#[derive(Default)]
 pub(crate) struct RunHistory {
     /// The last WAL position of each, and the adopted positions of replaced directories.
     tips: Mutex<Vec<WalPosition>>,
@@ -67,8 +68,8 @@ pub(crate) struct RunHistory {
     pub obsolete_positions: Vec<WalPosition>,
     /// The content of [`OUTDATED_PATH`] at the start of this run.
     pub outdated_generations: Option<ReplicaGenerations>,
-    /// Whether [`OUTDATED_PATH`] exists, or should.
-    is_outdated: AtomicBool,
+    /// Whether [`OUTDATED_PATH`] existed at the start of this run.
+    pub was_outdated: bool,
 }
 
 /// Creates or durably removes the empty file `path`. Blocks on disk. A node must run on a full disk, so it only logs errors.
@@ -114,7 +115,7 @@ impl RunHistory {
             obsolete_positions: (disk.read_file(OBSOLETE_POSITIONS_PATH)?)
                 .and_then(|content| OBSOLETE_POSITIONS_FORMAT.decode(&content).ok())
                 .unwrap_or_default(),
-            is_outdated: flag.is_some().into(),
+            was_outdated: flag.is_some(),
             outdated_generations: flag.and_then(|content| GENERATIONS_FORMAT.decode(&content).ok()),
         };
         if tip.sequence == 0 {
@@ -135,37 +136,21 @@ impl RunHistory {
     /// Returns the runs that the file has before this run's recovery, which omit the last one. Blocks on disk.
     pub fn load_earlier_runs(disk: &dyn Disk) -> io::Result<Self> {
         let content = disk.read_file(PATH)?.unwrap_or_default();
-        Ok(Self {
-            tips: Mutex::new(content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect()),
-            obsolete_positions: Vec::new(),
-            outdated_generations: None,
-            is_outdated: false.into(),
-        })
-    }
-
-    /// Returns whether this run or an earlier one has found evidence of a later directory, which still matters.
-    pub fn is_outdated(&self) -> bool {
-        self.is_outdated.load(Ordering::Relaxed)
-    }
-
-    /// Notes that the caller has created [`OUTDATED_PATH`].
-    pub fn mark_outdated(&self) {
-        self.is_outdated.store(true, Ordering::Relaxed);
+        let tips = Mutex::new(content.chunks_exact(SLOT_BYTES).filter_map(decode_slot).collect());
+        Ok(Self { tips, ..Self::default() })
     }
 
     /// Saves for later runs that the replicas with `generations` are outdated, or that none is.
-    pub async fn save_outdated(&self, node: &LocalNode, generations: Option<&ReplicaGenerations>) {
-        if self.is_outdated.swap(generations.is_some(), Ordering::Relaxed) != generations.is_some() {
-            let disk = node.environment.disk.clone();
-            let content = generations.map(|generations| GENERATIONS_FORMAT.encode(generations));
-            let save = move || {
-                // An empty file still fits on a full disk.
-                if content.as_ref().is_none_or(|content| disk.replace_file(OUTDATED_PATH, content).is_err()) {
-                    set_flag_file(&*disk, OUTDATED_PATH, content.is_some());
-                }
-            };
-            node.environment.executor.run(Priority::Checkpoint, save).await;
-        }
+    pub async fn save_outdated(node: &LocalNode, generations: Option<&ReplicaGenerations>) {
+        let disk = node.environment.disk.clone();
+        let content = generations.map(|generations| GENERATIONS_FORMAT.encode(generations));
+        let save = move || {
+            // An empty file still fits on a full disk.
+            if content.as_ref().is_none_or(|content| disk.replace_file(OUTDATED_PATH, content).is_err()) {
+                set_flag_file(&*disk, OUTDATED_PATH, content.is_some());
+            }
+        };
+        node.environment.executor.run(Priority::Checkpoint, save).await;
     }
 
     /// Saves that this directory has replaced the one with `position`, and so no longer lacks it.

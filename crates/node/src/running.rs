@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tailwater_trust::Evidence;
+
 use crate::JoinedNode;
 use crate::cluster::{
     ClusterAgent, ClusterView, CoordinatorService, OwnershipService, RejoinProgress, Reporter, RoutePublisher,
@@ -42,11 +44,12 @@ impl RunningNode {
         shared: Arc<Shared>,
         rejoin_progress: RejoinProgress,
         run_history: RunHistory,
+        evidence: Evidence,
     ) -> Arc<Self> {
         let routes = Arc::new(RoutePublisher::new(joined));
         let health = Arc::new(HealthMonitor::new(joined, &shared, &routes));
         let run_history = Arc::new(run_history);
-        let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history));
+        let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history, evidence));
         let retention = Arc::new(RetentionAgreement::new(joined));
         let reporter =
             Arc::new(Reporter::new(joined, &shared, &health, &directory_check, &retention, rejoin_progress));
@@ -57,7 +60,7 @@ impl RunningNode {
             forced_recovery: ForcedRecovery::new(joined, &shared.tiering, &directory_check),
             store_monitor: StoreMonitor::new(joined, &shared),
             disk_monitor: DiskMonitor::new(joined, &shared),
-            disk_trust: DiskTrust::new(joined, &run_history),
+            disk_trust: DiskTrust::new(joined, &directory_check, &run_history),
             position_publisher: PositionPublisher::new(joined, &shared, &run_history),
             retention,
             directory_check,

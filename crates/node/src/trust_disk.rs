@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailwater_storage::WalPosition;
+use tailwater_trust::DirectoryOrigin;
 use tailwater_types::{GroupId, MemberGeneration, NodeId, NodeList};
 
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
+use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
@@ -36,7 +38,7 @@ pub enum TrustDiskError {
     StoreUnavailable(String),
     /// There is evidence that the directory is outdated.
     #[error(
-        "node {0} has run on another directory since this one was written: {1}; start it on its latest data, \
+        "node {0} has, or may have, run on another directory since this one was written: {1}; start it on its latest data, \
          start the unreachable nodes, or run `tailwater cluster recover`"
     )]
     Superseded(NodeId, String),
@@ -102,13 +104,21 @@ impl TrustRequester {
 /// Answers a [`TrustRequester`] from this node's replicas.
 pub(crate) struct DiskTrust {
     node: Arc<LocalNode>,
-    cluster: Arc<ClusterView>,
+    directory_check: Arc<DirectoryCheck>,
     run_history: Arc<RunHistory>,
 }
 
 impl DiskTrust {
-    pub(crate) fn new(joined: &JoinedNode, run_history: &Arc<RunHistory>) -> Self {
-        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), run_history: run_history.clone() }
+    pub(crate) fn new(
+        joined: &JoinedNode,
+        directory_check: &Arc<DirectoryCheck>,
+        run_history: &Arc<RunHistory>,
+    ) -> Self {
+        Self {
+            node: joined.node.clone(),
+            directory_check: directory_check.clone(),
+            run_history: run_history.clone(),
+        }
     }
 
     /// Returns the generation of `node` in each of this node's logs.
@@ -133,7 +143,10 @@ impl DiskTrust {
         let mut causes = Vec::from_iter(position.map(|WalPosition { sequence, run_id }| {
             format!("it lacks WAL batch {sequence} of run {run_id}, which the bucket records")
         }));
-        if self.run_history.is_outdated() {
+        if self.directory_check.get_origin() == DirectoryOrigin::Copy {
+            causes.push("its files are a copy, and not the only successor of a clean stop".into());
+        }
+        if self.directory_check.has_known_successor() {
             causes.push(
                 "a start has found that another process claimed its clean stop, or that the bucket or a peer has \
                  heard of a later position"
@@ -164,9 +177,12 @@ impl DiskTrust {
             }
         }
         if let Some(WalPosition { sequence, run_id }) =
-            self.cluster.find_lacked_position(&self.run_history).await
+            self.directory_check.list_observed_positions().await.first()
         {
             return Err(format!("it lacks WAL batch {sequence} of run {run_id}, which a peer has heard of"));
+        }
+        if self.directory_check.is_copy() {
+            self.directory_check.accept_origin().await;
         }
         let replica_count = self.node.workers.call_all(WorkerRequest::TrustDisk).await.into_iter().sum();
         tracing::warn!(replica_count, "an operator has stated that this disk is current");

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::channel::oneshot::{self, Sender};
 use tailwater_placement::ClusterMap;
 use tailwater_replication::{
-    DependentCounts, DirectoryState, GroupStatus, ReplicaGenerations, ReplicaReport, ShardHealth, ShardStats,
-    UncommittedPage, VoteRestriction, ZoneMap,
+    DependentCounts, GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage, ZoneMap,
 };
 use tailwater_router::RouterStats;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime};
 use tailwater_tiering::ProposalResult;
+use tailwater_trust::{DirectoryState, ReplicaGenerations, VoteRestriction};
 use tailwater_types::{GroupId, LogIndex, MemberGeneration, Message, NodeId, RouteMap, Term, VersionRange};
 
 use crate::checkpoint::{Capture, capture_next_groups};

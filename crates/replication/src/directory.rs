@@ -6,46 +6,14 @@
 //! because a verified candidate's log shows whether it is superseded. That vote is marked as suspected, and counts
 //! only for a candidate that has known a leader in its own run.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use rustc_hash::FxHashSet;
 use tailwater_raft::{HardState, get_epoch, has_quorum};
+use tailwater_trust::{DirectoryState, ReplicaGenerations, VoteRestriction};
 use tailwater_types::{Generation, GroupId, Trust};
 
 use crate::Shard;
 use crate::group::{Context, Group};
 use crate::leadership::Timers;
-
-/// What the bucket shows about the data directory that this run started from.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum DirectoryState {
-    /// The check has not ended. No sole voter campaigns.
-    #[default]
-    Unchecked,
-    /// The bucket does not answer. Sole voters campaign only on an operator's statement, because a freshness marker
-    /// also verifies the old machine of a moved node.
-    Unknown,
-    /// The node has served from a later directory. The replicas are reported as lost, and no sole voter campaigns.
-    Outdated,
-    /// Nothing shows a later directory.
-    Current,
-}
-
-/// The epoch and generation of each replica and tombstone of one directory. They order a node's directories.
-pub type ReplicaGenerations = BTreeMap<GroupId, (u32, Generation)>;
-
-/// Which unverified replicas vote as lost, so that a majority of outdated ones cannot win a unanimous election.
-#[derive(Debug, Clone, Default)]
-pub enum VoteRestriction {
-    /// The bucket has not shown which of them are current.
-    #[default]
-    All,
-    /// Those that have not rejoined since another directory had these generations.
-    UpTo(Arc<ReplicaGenerations>),
-    /// None does.
-    None,
-}
 
 fn get_generation(hard_state: &HardState) -> (u32, Generation) {
     (get_epoch(hard_state.term), hard_state.generation)

@@ -60,7 +60,7 @@ mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
-pub use directory::{DependentCounts, DirectoryState, ReplicaGenerations, VoteRestriction};
+pub use directory::DependentCounts;
 pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};

@@ -16,18 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, NodeId, RunId};
+use tailwater_types::{ClusterId, NodeId, RunId, WalPosition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
-
-/// The last batch of a group commit. Run IDs are random, so it also identifies the WAL.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WalPosition {
-    /// The batch's sequence number. Zero precedes all batches.
-    pub sequence: u64,
-    /// The process run that wrote the batch.
-    pub run_id: RunId,
-}
 
 /// Holds one [`WalPosition`] until the machine reboots. It has a single writer.
 pub trait FreshnessMarker: Send + Sync {

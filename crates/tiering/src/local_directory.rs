@@ -18,6 +18,8 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use tailwater_storage::FileFingerprint;
+use tailwater_types::codec;
 
 use crate::catalog::build_catalog_path;
 use crate::parse_object_path;
@@ -105,8 +107,19 @@ impl ObjectStore for LocalDirectory {
         self.0.put_multipart_opts(path, options).await
     }
 
+    /// A copy of a file can have its modification time and inode number, so HEAD returns its fingerprint as the version.
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.0.get_opts(path, options).await
+        let is_head = options.head;
+        let mut result = self.0.get_opts(path, options).await?;
+        if is_head {
+            let file_path = self.0.path_to_filesystem(path)?;
+            let fingerprint =
+                tokio::task::spawn_blocking(move || FileFingerprint::read_from_path(&file_path)).await?;
+            result.meta.version = fingerprint
+                .ok()
+                .map(|fingerprint| codec::compute_checksum(&codec::encode(&fingerprint)).to_string());
+        }
+        Ok(result)
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

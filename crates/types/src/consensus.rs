@@ -88,6 +88,15 @@ pub struct Entry {
     pub payload: Payload,
 }
 
+/// The last batch of a group commit. Run IDs are random, so it also identifies the WAL.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WalPosition {
+    /// The batch's sequence number. Zero precedes all batches.
+    pub sequence: u64,
+    /// The process run that wrote the batch.
+    pub run_id: RunId,
+}
+
 /// Whether a replica's disk is known to hold everything that the replica ever promised.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Trust {

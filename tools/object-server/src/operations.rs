@@ -223,12 +223,12 @@ impl S3 for Operations {
         self.counts.head.fetch_add(1, Ordering::Relaxed);
         let input = request.input;
         let name = (input.bucket, input.key);
-        let info = self
-            .access_store(move |store| store.find_object(&name).ok_or_else(|| s3_error!(NoSuchKey)))
-            .await?;
+        let object = self.access_store(move |store| store.describe_object(&name).map_err(convert_io_error));
+        let (info, version_id) = object.await?.ok_or_else(|| s3_error!(NoSuchKey))?;
         check_read_conditions(input.if_match.as_ref(), input.if_none_match.as_ref(), info)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(info.size as i64),
+            version_id: Some(version_id),
             e_tag: Some(build_etag(&info)),
             last_modified: Some(info.modification_time.into()),
             ..Default::default()

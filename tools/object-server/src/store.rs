@@ -116,6 +116,15 @@ impl Store {
         Ok(Some((file, info)))
     }
 
+    /// Also returns a version ID that differs in a copy of the server's directory, as it does in a copy of an S3 bucket.
+    pub fn describe_object(&self, name: &ObjectName) -> io::Result<Option<(ObjectInfo, String)>> {
+        let (_guard, path) = self.lock_object(name);
+        let Some(info) = self.find_object(name) else { return Ok(None) };
+        let fingerprint =
+            postcard::to_stdvec(&self.disk.read_fingerprint(&path)?).map_err(io::Error::other)?;
+        Ok(Some((info, format!("{:032x}", xxh3_128(&fingerprint)))))
+    }
+
     /// Deletes those of `names` that exist.
     pub fn delete_objects(&self, names: &[ObjectName]) -> io::Result<()> {
         let mut directories = BTreeSet::new();

@@ -1,5 +1,7 @@
 //! Clean stops, and restarts without a freshness marker beside a dead node.
 
+mod backups;
+
 use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::{

@@ -243,7 +243,7 @@ fn delete_objects_after_all_directories_have_moved_only_once_the_bucket_is_claim
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     stream.append_generated_bytes(0, 1000);
     wait_until_tiered(&cluster, ALL_NODES);
-    cluster.kill_all_nodes();
+    ALL_NODES.iter().for_each(|&index| cluster.terminate_node(index));
     for &index in ALL_NODES {
         let directory = cluster.get_data_directory(index).to_owned();
         let old_directory = directory.with_extension("old");

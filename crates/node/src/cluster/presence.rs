@@ -96,12 +96,7 @@ impl ClusterView {
         (sender_version >= admission_version).then_some(positions)
     }
 
-    /// Returns a position of this node that a reachable observer knows, and that `history` lacks.
-    pub(crate) async fn find_lacked_position(&self, history: &RunHistory) -> Option<WalPosition> {
-        self.collect_lacked_positions(history).await.first().copied()
-    }
-
-    /// Like [`Self::find_lacked_position`], for all such positions.
+    /// Returns the positions of this node that a reachable observer knows, and that `history` lacks.
     pub(crate) async fn collect_lacked_positions(&self, history: &RunHistory) -> Vec<WalPosition> {
         let request = ControlRequest::GetObservedPosition {
             cluster_id: self.descriptor.cluster_id,
@@ -133,8 +128,8 @@ pub(super) async fn send_presence(running: &RunningNode) {
     };
     // Any member may have been an observer of a replaced directory, and become one again.
     let notify_former_observers = async {
-        let (predecessor, ()) =
-            futures::join!(running.directory_check.find_observed_position(), wait_for_vote);
+        let (earlier_positions, ()) =
+            futures::join!(running.directory_check.list_observed_positions(), wait_for_vote);
         let message = ClusterMessage::Presence(Presence {
             run_id,
             admission_version,
@@ -143,7 +138,7 @@ pub(super) async fn send_presence(running: &RunningNode) {
             replaces_heartbeat: false,
         });
         let observers = cluster.collect_observers();
-        for member in node.addresses.list_nodes().into_iter().filter(|_| predecessor.is_some()) {
+        for member in node.addresses.list_nodes().into_iter().filter(|_| !earlier_positions.is_empty()) {
             if member != node.config.node_id && !observers.contains(&member) {
                 cluster.send_cluster_message(member, &message);
             }

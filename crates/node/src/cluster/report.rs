@@ -243,6 +243,7 @@ impl Reporter {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
             _ if self.health.is_stopping() => Some("the node is shutting down".into()),
+            _ if let Some(remedy) = self.directory_check.describe_copy() => Some(remedy),
             // Unverified replicas wait for the same cause as the permit.
             _ if matches!(impairment, Some(Impairment::AwaitingPermit | Impairment::Superseded)) => {
                 impairment.map(|cause| cause.to_string())

@@ -170,7 +170,6 @@ impl Machine {
     }
 
     /// Returns another machine with a copy of each file, as `cp -a` makes it.
-    #[allow(dead_code)]
     pub fn copy_files(&self) -> Self {
         Self { disk: Arc::new(self.disk.copy_files()), marker: Arc::default(), ..self.snapshot_disk() }
     }

@@ -304,13 +304,12 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
     });
 }
 
-/// Expected to fail. See journal/bugs/copy-after-last-publication.md.
+/// See journal/bugs/copy-after-last-publication.md.
 #[test]
-#[should_panic(expected = "is_available: true")]
 fn lead_no_group_on_copy_from_after_last_publication() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = snapshot_to_new_machine(&machines[index]);
+        let backup = machines[index].copy_files();
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         assert_no_quorum(&[&processes[index]]).await;
@@ -346,13 +345,12 @@ fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
     });
 }
 
-/// Expected to fail. See journal/bugs/copy-outdates-sole-voter.md.
+/// See journal/bugs/copy-outdates-sole-voter.md.
 #[test]
-#[should_panic(expected = "the original leads no group")]
 fn lead_on_original_directory_after_unused_copy_has_run() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        restart_node(&mut launcher, &mut processes, index, &snapshot_to_new_machine(&machines[index]));
+        restart_node(&mut launcher, &mut processes, index, &machines[index].copy_files());
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         sleep(Duration::from_secs(30)).await;

@@ -162,6 +162,8 @@ fn write_release_archive() {
     command.arg("-czf").arg(format!("{RELEASES_DIRECTORY}/{}.tar.gz", env!("CARGO_PKG_VERSION")));
     // Settings and process logs name paths of the machine that wrote them.
     command.args(["--anchored", "--no-wildcards-match-slash", "--exclude=./*.log", "--exclude=./*.toml"]);
+    // With their fingerprints, the extracted directories would be refused as a restored backup.
+    command.arg("--exclude=./*/fingerprint");
     command.args(["--exclude=./cluster.json", "--numeric-owner", "-C"]).arg(directory).arg(".");
     assert!(command.status().unwrap().success());
 }

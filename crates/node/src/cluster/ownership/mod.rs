@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub(crate) use self::claim::{ClaimChecks, ClaimResponse};
+pub(crate) use self::outdated_copy::DirectoryReport;
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};
 use self::session_file::LocalSessions;

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::undetected::append_text;
 use super::{STREAM_COUNT, snapshot_machines, wait_for_ownership};
-use crate::cluster::{Launcher, Process, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::create_streams;
 use crate::restore::copy_objects;
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
@@ -27,6 +27,8 @@ pub enum Contact {
     ResetsLinks,
     /// The same, after the original of node 3 has stopped.
     ReplacesStoppedNode,
+    /// The same, with copies of the files instead of snapshots.
+    FileCopyReplacesStoppedNode,
 }
 
 /// Returns the originals, their view of the store, and copies whose links are still cut.
@@ -46,7 +48,10 @@ pub async fn start_copies_with_contact(
     launcher.lifecycle.gc_interval = Duration::from_millis(100);
     let links = (1..=3).flat_map(|source| (1..=3).map(move |destination| (source, destination)));
     launcher.add_faults(|faults| faults.cut_links.extend(links));
-    let copies = launcher.start_nodes(&snapshot_machines(&machines));
+    let copies = launcher.start_nodes(&match contact {
+        Contact::FileCopyReplacesStoppedNode => machines.each_ref().map(Machine::copy_files),
+        _ => snapshot_machines(&machines),
+    });
     if contact == Contact::Announcements {
         for index in (0..3).filter(|&index| Some(index as u32 + 1) != status.coordinator) {
             original_network.route_address(&copies[index]);
@@ -56,7 +61,7 @@ pub async fn start_copies_with_contact(
         }
         return (originals, store, copies);
     }
-    if contact == Contact::ReplacesStoppedNode {
+    if matches!(contact, Contact::ReplacesStoppedNode | Contact::FileCopyReplacesStoppedNode) {
         originals.pop();
     }
     sleep(Duration::from_secs(2)).await;

@@ -1,4 +1,5 @@
-//! Known issues: each test is expected to fail. journal/bugs/undetectable-copies.md shows why.
+//! Copies that leave no evidence in the bucket or on a peer. Only a fingerprint reveals them.
+//! The tests without one are expected to fail, and journal/bugs/undetectable-copies.md shows why.
 
 use std::time::Duration;
 
@@ -12,10 +13,9 @@ use super::{
     STREAM_COUNT, create_cluster_without_heartbeats, create_tiered_cluster, snapshot_machines,
     wait_for_ownership,
 };
-use crate::cluster::{Process, run_test, wait_until};
+use crate::cluster::{Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
-use crate::identity::snapshot_to_new_machine;
 use crate::restore::copy_objects;
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
@@ -26,21 +26,6 @@ pub async fn append_text(process: &Process, text: &'static str) -> Option<Offset
         Ok(Outcome::Appended(acknowledgement)) => Some(acknowledgement.end),
         _ => None,
     }
-}
-
-#[test]
-#[should_panic(expected = "an offset has two values")]
-fn refuse_appends_on_running_old_machines_without_bucket() {
-    run_test(async |mut launcher| {
-        let store = connect_faulty_store(&mut launcher);
-        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
-        store.state.lock().is_down = true;
-        launcher.switch_to_new_network();
-        launcher.node_stores.clear();
-        let moved = launcher.start_nodes(&snapshot_machines(&machines));
-        let end = append_text(&moved[0], "new").await.unwrap();
-        assert_ne!(append_text(&originals[0], "old").await, Some(end), "an offset has two values");
-    });
 }
 
 #[test]
@@ -57,11 +42,36 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_copies_of_running_machines_without_bucket() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
+        store.state.lock().is_down = true;
+        launcher.switch_to_new_network();
+        launcher.node_stores.clear();
+        let moved = launcher.start_nodes(&machines.each_ref().map(Machine::copy_files));
+        assert_eq!(append_text(&moved[0], "new").await, None, "an offset has two values");
+        append_text(&originals[0], "old").await.unwrap();
+    });
+}
+
+#[test]
+fn refuse_appends_on_copies_newer_than_all_evidence_in_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
+        let backups = machines.each_ref().map(Machine::copy_files);
+        let end = append_text(&originals[0], "new").await.unwrap();
+        drop(originals);
+        let copies = launcher.start_nodes(&backups);
+        assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
+    });
+}
+
+#[test]
 fn refuse_appends_on_copy_that_has_replaced_stopped_node_of_original() {
     run_test(async |mut launcher| {
         let (originals, _, copies) =
-            start_copies_with_contact(&mut launcher, Contact::ReplacesStoppedNode).await;
+            start_copies_with_contact(&mut launcher, Contact::FileCopyReplacesStoppedNode).await;
         let end = append_text(&originals[0], "new").await.unwrap();
         launcher.clear_faults();
         assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
@@ -150,7 +160,6 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
 
 /// See journal/bugs/recovery-beside-undetected-copy.md.
 #[test]
-#[should_panic(expected = "an offset has two values")]
 fn cut_overwritten_append_beside_undetected_copy_of_voter() {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
@@ -166,7 +175,7 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
         // No position is published after the copy.
         store.state.lock().is_down = true;
         let copied_id = processes[0].node.get_config().node_id.0;
-        let copy = snapshot_to_new_machine(&machines[copied_id as usize - 1]);
+        let copy = machines[copied_id as usize - 1].copy_files();
         let links = (1..=3).filter(|&id| id != leader_id).flat_map(|id| [(id, leader_id), (leader_id, id)]);
         launcher.add_faults(|faults| faults.cut_links.extend(links));
         timeout(Duration::from_secs(5), append_text(&leader, "old")).await.ok();
@@ -188,7 +197,6 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
 
 /// See journal/bugs/copy-after-last-publication.md.
 #[test]
-#[should_panic(expected = "an offset has two values")]
 fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
@@ -198,7 +206,7 @@ fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
         survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         create_streams(&survivor, 0..1).await;
         sleep(Duration::from_secs(20)).await;
-        let copy = snapshot_to_new_machine(&machines[0]);
+        let copy = machines[0].copy_files();
         let end = append_text(&survivor, "new").await.unwrap();
         drop(survivor);
         let copy = launcher.start_node(1, &copy).unwrap();
