@@ -217,6 +217,7 @@ impl JoinedNode {
         tracing::info!(
             ?trust,
             ?origin,
+            has_other_fingerprint,
             loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost),
             lacks_marker_position = startup.lacks_marker_position,
             replayed_batch_count = outcome.replayed_batch_count,

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
+use tailwater_model_check::copies::{CopyBudget, CopyModel};
 use tailwater_model_check::restart::{Budget, RestartModel};
 use tailwater_model_check::tiering::TieringModel;
 use tailwater_model_check::{Report, explore_model};
@@ -119,6 +120,21 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
     ]
 }
 
+fn list_copy_models() -> Vec<(&'static str, CopyModel)> {
+    let create_model = |restore_count| CopyModel {
+        budget: CopyBudget {
+            campaign_count: 2,
+            proposal_count: 2,
+            restore_count,
+            move_count: 1,
+            trust_disk_count: 1,
+        },
+        are_backups_clean: true,
+        missing_fingerprint: None,
+    };
+    vec![("copies/two-backups", create_model(2)), ("copies/three-backups", create_model(3))]
+}
+
 fn list_tiering_models() -> Vec<(&'static str, TieringModel)> {
     let base = TieringModel {
         segment_count: 2,
@@ -153,6 +169,9 @@ fn main() -> ExitCode {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let mut results = Vec::new();
     for (name, model) in list_restart_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+        results.push(run_check(name, || explore_model(model, thread_count)));
+    }
+    for (name, model) in list_copy_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     for (name, model) in list_tiering_models().into_iter().filter(|(name, _)| name.contains(&filter)) {

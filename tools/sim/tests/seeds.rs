@@ -162,6 +162,11 @@ fn stop_one_of_two_processes_with_the_same_node_id() {
 }
 
 #[test]
+fn keep_promises_while_any_nodes_run_on_copied_files() {
+    assert_seeds_pass("file-copies", 0..12);
+}
+
+#[test]
 fn serve_appends_and_other_readers_while_cold_reads_overload_a_slow_store() {
     assert_seeds_pass("slow-store", 0..3);
 }

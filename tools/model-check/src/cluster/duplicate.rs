@@ -3,6 +3,7 @@
 //! One of the two processes is *active*. The other keeps its memory and its disk, but neither runs nor
 //! receives, so it stands for both an old data directory and a process that is cut off.
 
+use tailwater_raft::SavedReplica;
 use tailwater_types::{NodeId, Trust};
 
 use super::{Cluster, Weakness};
@@ -48,6 +49,11 @@ impl Cluster {
     pub fn start_duplicate(&mut self, id: NodeId, disk: DuplicateDisk) {
         let weakness = self.weakness;
         self.get_node_mut(id).start_duplicate(id, disk, weakness);
+    }
+
+    /// Restarts a node on `disk`, with at most `trust`. The operator takes that disk for the latest one.
+    pub fn start_on_disk(&mut self, id: NodeId, disk: SavedReplica, trust: Trust) {
+        self.get_node_mut(id).start_on_disk(id, disk, trust);
     }
 
     /// Exchanges the active and the inactive process of a node, if it has two.

@@ -170,6 +170,11 @@ impl Node {
         (self.backup, self.stop_claim) = (self.disk.clone(), None);
     }
 
+    pub(super) fn start_on_disk(&mut self, id: NodeId, disk: SavedReplica, trust: Trust) {
+        self.disk = disk;
+        self.open_replica(id, trust);
+    }
+
     pub(super) fn discard_stop_claim(&mut self) {
         self.stop_claim = None;
     }

@@ -33,6 +33,12 @@ impl Drive {
         Self { files, rows: self.rows.copy_contents(), corrupt_paths, ..Self::default() }
     }
 
+    /// Returns a copy of each file, which has another fingerprint.
+    pub fn copy_files(&self) -> Self {
+        let snapshot = self.create_snapshot();
+        Self { files: Arc::new(snapshot.files.copy_files()), ..snapshot }
+    }
+
     /// Returns what remains after the server has quarantined a corrupt row store.
     pub fn copy_identity(&self) -> Self {
         let (source, copy) = (self.files.create_snapshot(), Self::default());

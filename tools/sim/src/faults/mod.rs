@@ -23,7 +23,7 @@ pub(crate) use self::disk::hang_disk;
 pub(crate) use self::duplicate::move_and_return;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
-pub(crate) use self::process::pause_process;
+pub(crate) use self::process::{pause_process, stop_cleanly};
 pub(crate) use self::slowness::{Resource, slow_down_resource};
 use crate::cluster::Cluster;
 use crate::machine::Machine;

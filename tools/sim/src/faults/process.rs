@@ -63,7 +63,7 @@ pub(super) async fn pause_node(cluster: Rc<Cluster>) {
 }
 
 /// Hands over leadership and records a clean stop before the exit, as on SIGTERM.
-pub(super) async fn stop_cleanly(machine: &Machine) {
+pub(crate) async fn stop_cleanly(machine: &Machine) {
     let Some(process) = machine.get_serving_process() else { return };
     machine.unclaimed_stops.borrow_mut().insert(process.run_id, process.distrust_count.get());
     let node = process.get_node().clone();

@@ -3,6 +3,7 @@
 mod catch_up;
 mod duplicate;
 mod fan_out;
+mod file_copies;
 mod forced_recovery;
 mod forks;
 mod large_cluster;
@@ -58,6 +59,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "catch-up", run: || catch_up::run_catch_up(48).boxed_local() },
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
+    Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
