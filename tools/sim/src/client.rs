@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_router::{RouteError, RouterHandle, UnavailableCause};
+use tailwater_router::{ClientClass, RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::{
-    Append, Bytes, CloseReason, Create, Expiry, Operation, Outcome, ProducerTuple, ReadRequest, ReadResult,
-    ReadStart, RequestContext, codec,
+    Append, Bytes, CloseReason, Create, Expiry, IncarnationCondition, Operation, Outcome, ProducerTuple,
+    ReadRequest, ReadResult, ReadStart, RequestContext, codec,
 };
 use tokio::time::{Instant, timeout};
 
@@ -78,13 +78,24 @@ impl Client {
     }
 
     pub async fn submit_write(&self, stream: &Stream, operation: Operation) -> Result<Outcome, RouteError> {
+        self.submit_conditional_write(stream, operation, None).await
+    }
+
+    pub async fn submit_conditional_write(
+        &self,
+        stream: &Stream,
+        operation: Operation,
+        condition: Option<IncarnationCondition>,
+    ) -> Result<Outcome, RouteError> {
         let (process, router) = self.draw_router().ok_or(UNREACHABLE)?;
         let invocation = stream.model.borrow_mut().begin_write(&operation);
+        stream.model.borrow_mut().record_barrier_request(&operation, condition);
         let start_time = Instant::now();
         let (name, sent_operation) = (stream.name.clone(), operation.clone());
-        let result =
-            self.send_request(&process, async move { router.submit_write(name, sent_operation).await }).await;
-        let result = result.unwrap_or(Err(RouteError::Unknown));
+        let write = async move {
+            router.submit_conditional_write(name, sent_operation, condition, ClientClass::Busy).await.0
+        };
+        let result = self.send_request(&process, write).await.unwrap_or(Err(RouteError::Unknown));
         let (byte_count, producer) = (operation.get_byte_count(), operation.get_producer());
         tracing::debug!(name = %stream.name, via = %process.node_id, byte_count, ?producer, ?result, "write");
         extend_trace(&codec::encode(&result.as_ref().ok()));
@@ -99,7 +110,7 @@ impl Client {
                 stream.name
             );
         }
-        stream.model.borrow_mut().finish_write(&invocation, &operation, &result);
+        stream.model.borrow_mut().finish_conditional_write(&invocation, &operation, condition, &result);
         result.inspect_err(|error| check_error(*error))
     }
 

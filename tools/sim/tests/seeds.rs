@@ -98,6 +98,14 @@ fn keep_promises_while_small_messages_overtake_large_ones() {
 }
 
 #[test]
+fn store_no_abandoned_attempt_after_a_barrier() {
+    let coverage = assert_seeds_pass("barriers", 0..40).coverage;
+    for path in ["abandoned attempt excluded", "barrier acknowledged", "barrier index adopted"] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
 fn keep_promises_with_large_records_on_slow_links() {
     // One at a time, because a seed can need gigabytes.
     for seed in 0..3 {

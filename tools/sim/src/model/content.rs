@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tailwater_types::StreamOffset;
+use tailwater_types::{BarrierIndex, StreamOffset};
 
 use super::{ORDER, Version};
 use crate::run_state::verify;
@@ -17,6 +17,10 @@ pub(super) struct Incarnation {
     pub record_offsets: BTreeMap<usize, StreamOffset>,
     pub max_tail_offset: StreamOffset,
     pub max_trim_offset: StreamOffset,
+    /// The highest index that a barrier has requested.
+    pub max_barrier_index: BarrierIndex,
+    /// The lowest tail that a barrier has reported with each index.
+    pub barrier_offsets: BTreeMap<BarrierIndex, StreamOffset>,
     closed_offset: Option<StreamOffset>,
 }
 

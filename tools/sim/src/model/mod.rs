@@ -5,6 +5,7 @@
 //! agree on one content for each incarnation, and no response is older than the *floor*, the newest
 //! state that any client had seen when the request started.
 
+mod barriers;
 mod content;
 mod outages;
 mod reads;
@@ -31,6 +32,7 @@ pub(crate) const IDEMPOTENCE: &str = "promise 3: stored at most once";
 pub(crate) const FRESHNESS: &str = "promise 4: reads see acknowledged writes";
 pub(crate) const REFUSAL: &str = "promise 5: refusals are clean";
 pub(crate) const REJOIN: &str = "promise 6: catch up before voting";
+pub(crate) const BARRIER: &str = "no earlier attempt follows a barrier";
 pub(crate) const PROTOCOL: &str = "unjustified response";
 
 /// Nodes learn each other's clocks from heartbeats, so a deadline can start early by their delay.

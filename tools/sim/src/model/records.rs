@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use tailwater_types::{Bytes, ProducerTuple, StreamOffset};
+use tailwater_types::{BarrierIndex, Bytes, ProducerTuple, StreamOffset};
 
 use super::content::Incarnation;
 use super::{IDEMPOTENCE, ORDER, REFUSAL, StreamModel};
@@ -19,6 +19,8 @@ pub(super) struct Record {
     producer: Option<ProducerTuple>,
     /// Requests with this record that were not reported as having no effect.
     pub possible_attempt_count: u32,
+    /// The highest barrier index of a request with this record.
+    pub barrier_index: Option<BarrierIndex>,
 }
 
 impl StreamModel {
@@ -29,7 +31,12 @@ impl StreamModel {
         data[..4].copy_from_slice(&(self.records.len() as u32).to_le_bytes());
         data[4..HEADER_BYTES].copy_from_slice(&self.index.to_le_bytes());
         let data = Bytes::from(data);
-        self.records.push(Record { data: data.clone(), producer, possible_attempt_count: 0 });
+        self.records.push(Record {
+            data: data.clone(),
+            producer,
+            possible_attempt_count: 0,
+            barrier_index: None,
+        });
         data
     }
 
@@ -110,6 +117,7 @@ impl StreamModel {
                 report_violation(ORDER, format!("{name}: no client sent the bytes at offset {offset}"));
                 break;
             };
+            self.check_barrier_order(incarnation, index, offset);
             indexes.push(index);
             offset += self.records[index].data.len() as u64;
         }

@@ -7,7 +7,7 @@ use super::{FRESHNESS, IDEMPOTENCE, Invocation, ORDER, PROTOCOL, StreamModel, Ve
 use crate::run_state::{count_path, report_violation, verify};
 
 impl StreamModel {
-    fn find_operation_record(&self, operation: &Operation) -> Option<usize> {
+    pub(super) fn find_operation_record(&self, operation: &Operation) -> Option<usize> {
         match operation {
             Operation::Create(create) => self.find_record(&create.data),
             Operation::Append(append) => self.find_record(&append.data),
@@ -41,7 +41,11 @@ impl StreamModel {
             return;
         }
         let record = self.find_operation_record(operation);
-        if let (Some(index), Err(_) | Ok(Outcome::Rejected(_) | Outcome::Exists(_))) = (record, result) {
+        if let (
+            Some(index),
+            Err(_) | Ok(Outcome::Rejected(_) | Outcome::Exists(_) | Outcome::ExistsAfterBarrier(..)),
+        ) = (record, result)
+        {
             self.records[index].possible_attempt_count -= 1;
         }
         self.open_delete_count -= u32::from(matches!(operation, Operation::Delete));
@@ -62,7 +66,8 @@ impl StreamModel {
                 );
                 self.floor.write_time = self.get_write_time(invocation, info.stream_id);
             }
-            (Operation::Create(_), Outcome::Exists(info)) | (Operation::Trim(_), Outcome::Trimmed(info)) => {
+            (Operation::Create(_), Outcome::Exists(info) | Outcome::ExistsAfterBarrier(info, _))
+            | (Operation::Trim(_), Outcome::Trimmed(info)) => {
                 self.observe_info(invocation, info);
             }
             (Operation::Append(append), Outcome::Appended(acknowledgement)) => {
@@ -149,7 +154,7 @@ impl StreamModel {
                 | StreamError::EpochMustStartAtZero,
             ) => {}
             (Operation::Trim(token), _) => self.check_rejection(invocation, Some(*token), rejection),
-            (Operation::Append(_) | Operation::Delete, _) => {
+            (Operation::Append(_) | Operation::Delete | Operation::Barrier(_), _) => {
                 self.check_rejection(invocation, None, rejection)
             }
             _ => report_violation(PROTOCOL, format!("{}: {operation:?} gave {rejection:?}", self.name)),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::Expiry;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::time::sleep;
 
@@ -16,7 +17,9 @@ use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, dra
 use crate::run_state::count_path;
 use crate::settings::{BulkRate, Settings};
 use crate::signal::FaultGuard;
-use crate::workloads::{append_record, retry_until_answered, run_fork_tree, start_random_workloads};
+use crate::workloads::{
+    append_record, retry_until_answered, run_abandoned_producers, run_fork_tree, start_random_workloads,
+};
 
 /// How long an append may take when a minority has just failed.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -50,8 +53,21 @@ pub(super) async fn run_large_records() {
     .await;
 }
 
+/// The swarm, with producers that are abandoned and replaced after a barrier.
+pub(super) async fn run_barriers() {
+    let cluster = Cluster::bootstrap(Settings::draw_swarm()).await;
+    cluster.add_stream(Expiry::Retention, false);
+    for _ in 0..draw_range(2..=4) {
+        cluster.spawn_client(run_abandoned_producers(Client::new(&cluster)));
+    }
+    run_in_cluster(cluster).await;
+}
+
 async fn run_with_settings(settings: Settings) {
-    let cluster = Cluster::bootstrap(settings).await;
+    run_in_cluster(Cluster::bootstrap(settings).await).await;
+}
+
+async fn run_in_cluster(cluster: Rc<Cluster>) {
     start_random_workloads(&cluster);
     if cluster.settings.omits_fork_offsets {
         cluster.spawn_client(run_fork_tree(Client::new(&cluster)));

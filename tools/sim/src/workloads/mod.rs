@@ -1,6 +1,7 @@
 //! What clients do. A workload is an async function that sends requests until `wait_for_turn` returns false.
 
 mod appends;
+mod barriers;
 mod forks;
 mod lifecycle;
 mod producers;
@@ -15,6 +16,7 @@ use futures::future::LocalBoxFuture;
 use tailwater_types::Expiry;
 
 pub(crate) use self::appends::{append_record, run_appender};
+pub(crate) use self::barriers::run_abandoned_producers;
 pub(crate) use self::forks::run_fork_tree;
 pub(crate) use self::producers::run_producer;
 pub(crate) use self::read_back::{append_to_every_stream, read_back_every_stream, retry_until_answered};
