@@ -17,6 +17,13 @@ from yarl import URL
 from tailwater import AsyncClient
 
 PROGRAM = os.environ.get("TEST_PROGRAM", Path(__file__).parents[3] / "target/debug/tailwater")
+# Suffices as a mock's answer to a lookup, a creation or an append.
+NODE_HEADERS = {
+    "Stream-Next-Offset": "1_1",
+    "Stream-Incarnation": "1",
+    "Stream-Barrier-Index": "0",
+    "Stream-Creation-Token": "1",
+}
 ALL_OPERATIONS = "read,write,close,delete,admin,routes"
 
 

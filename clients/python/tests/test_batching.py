@@ -6,6 +6,7 @@ import httpx
 import pytest
 from aiohttp import web
 from support import (
+    NODE_HEADERS,
     HttpProxy,
     collect_text,
     create_streams,
@@ -128,7 +129,7 @@ async def test_bound_concurrent_requests(operation):
             max_request_counts[pool] = max(max_request_counts[pool], request_counts[pool])
             await asyncio.sleep(0.01)
             request_counts[pool] -= 1
-        return httpx.Response(200, headers={"Stream-Next-Offset": "1_1"})
+        return httpx.Response(200, headers=NODE_HEADERS)
 
     async def get_token(name):
         return name

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import httpx
 import pytest
-from support import FaultProxy, collect_text, read_text
+from support import NODE_HEADERS, FaultProxy, collect_text, read_text
 
 from tailwater import (
     AsyncClient,
@@ -238,9 +238,6 @@ def test_close_although_exit_of_block_is_cancelled(endpoints, stream):
     assert (asyncio.run(read_until_closure()), read_text(stream)) == ("cancelled", "queued")
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/python-cancelled-exit-leaves-stream-open.md"
-)
 def test_close_stream_before_client_after_cancelled_exit(endpoints, stream):
     async def cancel_exit():
         async with AsyncClient(endpoints) as client, client.get_stream(stream.name).create_producer():
@@ -300,7 +297,7 @@ def test_retry_after_upload_time_exceeds_retry_timeout():
     async def answer_request(request):
         status = statuses.pop(0) if request.content else 200
         await asyncio.sleep(0.2 if status == 502 else 0)
-        return httpx.Response(status, headers={"Stream-Next-Offset": "1_1"})
+        return httpx.Response(status, headers=NODE_HEADERS)
 
     http_client = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
     with Client(["http://node.invalid"], policy=RetryPolicy(0.1), http_client=http_client) as client:

@@ -3,7 +3,7 @@ import json
 
 import pytest
 from aiohttp import web
-from support import FaultProxy, HttpProxy, collect_text, create_streams, read_streams
+from support import NODE_HEADERS, FaultProxy, HttpProxy, collect_text, create_streams, read_streams
 
 from tailwater import AsyncClient, ResponseError, RetryPolicy, RetryTimeoutError
 
@@ -56,11 +56,7 @@ async def test_prefer_retry_after_ms_and_report_connection_states(endpoints):
 
     async def refuse_request(request, forward_request):
         headers = request.method == "POST" and delays.pop(0)
-        return (
-            build_problem(503, "overloaded", headers)
-            if headers
-            else web.Response(headers={"Stream-Next-Offset": "1_1"})
-        )
+        return build_problem(503, "overloaded", headers) if headers else web.Response(headers=NODE_HEADERS)
 
     states = []
     async with HttpProxy(endpoints[0], refuse_request) as proxy, AsyncClient([proxy.url]) as client:

@@ -1,7 +1,7 @@
 """Attempts that a node executes after the client has abandoned them, and names that are used again."""
 
 import asyncio
-from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
+from contextlib import AsyncExitStack, asynccontextmanager
 from urllib.parse import quote
 
 import httpx
@@ -16,7 +16,7 @@ from tailwater import (
     RetryTimeoutError,
     TailwaterError,
 )
-from tailwater._fences import get_fences
+from tailwater._barriers import get_barriers
 
 pytestmark = pytest.mark.anyio
 
@@ -249,54 +249,43 @@ async def test_fence_append_whose_copy_was_refused(endpoints, transport, handles
 
 
 @pytest.mark.parametrize("is_copy_early", [False, True])
-async def test_repeat_no_copy_after_read_without_write_token(endpoints, transport, handles, is_copy_early):
+async def test_fail_read_until_refused_copy_is_fenced(endpoints, transport, handles, is_copy_early):
     stream, other_stream = handles
     transport.refusal = (401, "token_expired")
+    http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
     async with fail_write(endpoints, transport, stream.name):
-        assert await read_state(stream) == ("old text one", None)
+        async with AsyncClient(endpoints, http_client=http_client, policy=RetryPolicy(0.2)) as reader_client:
+            with pytest.raises(RetryTimeoutError):
+                await read_state(reader_client.get_stream(stream.name))
         if is_copy_early:
             await transport.deliver_first_request()
-        await other_stream.create()
-        with pytest.raises(TailwaterError, match="stale_read") if is_copy_early else nullcontext():
-            await other_stream.create_producer().append(" two")
-        if is_copy_early:
-            with pytest.raises(TailwaterError, match="stale_read"):
-                await other_stream.create_producer().append(" two")
-            await read_state(stream)
-        await other_stream.create_producer().append(" three")
+        await other_stream.fence_appends()
+        text, _ = await read_state(stream)
         await transport.deliver_first_request()
+        await other_stream.create_producer().append("old text one two three"[len(text) :])
         assert await read_state(stream) == ("old text one two three", None)
 
 
-@pytest.mark.parametrize(
-    "reads_in_new_task",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, strict=True, reason="journal/bugs/refused-copy-skips-fence.md"
-            ),
-        ),
-    ],
-)
-async def test_report_stale_read_after_read_of_other_task(endpoints, transport, handles, reads_in_new_task):
-    stream, other_stream = handles
-    transport.refusal = (401, "token_expired")
+async def test_require_no_barrier_if_token_may_not_write(endpoints, transport, handles):
+    transport.refusal = (401, "token_insufficient")
+    async with fail_write(endpoints, transport, handles[0].name):
+        assert await read_state(handles[0]) == ("old text one", None)
 
-    async def append_after_stale_read(value):
-        with pytest.raises(TailwaterError, match="stale_read"):
-            await other_stream.create_producer().append(value)
-        await read_state(stream)
-        await other_stream.create_producer().append(value)
 
-    async with fail_write(endpoints, transport, stream.name):
-        read = asyncio.shield(read_state(stream)) if reads_in_new_task else read_state(stream)
-        assert await read == ("old text one", None)
-        await transport.deliver_first_request()
-        await asyncio.create_task(append_after_stale_read(" other"))
-        await append_after_stale_read(" three")
-        assert await read_state(stream) == ("old text one two other three", None)
+@pytest.mark.parametrize("header_name", ["Stream-Barrier-Index", "Stream-Creation-Token"])
+async def test_send_no_write_after_incomplete_lookup(endpoints, handles, header_name):
+    async def remove_header(_, forward_request):
+        response = await forward_request()
+        response.headers.pop(header_name, None)
+        # Like the answer to a plain `HEAD` or `GET`.
+        response.headers["Stream-Next-Offset"] = "1_1"
+        return response
+
+    async with HttpProxy(endpoints[0], remove_header) as proxy, AsyncClient([proxy.url]) as client:
+        for send_write, _ in WRITES.values():
+            with pytest.raises(TailwaterError, match=f"unsupported_node: .*{header_name}"):
+                await send_write(client.get_stream(handles[0].name))
+    assert await read_state(handles[1]) == ("old text", None)
 
 
 async def test_leave_no_gap_after_refused_value(handles):
@@ -309,32 +298,18 @@ async def test_leave_no_gap_after_refused_value(handles):
     assert await read_state(handles[1]) == ("old text one two", None)
 
 
-async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles):
-    producer, semaphore = handles[1].create_producer(), asyncio.Semaphore(1)
+@pytest.mark.parametrize("uses_new_task", [False, True])
+async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles, uses_new_task):
+    producer, semaphore = handles[1].create_producer(fails_on_refused_value=True), asyncio.Semaphore(1)
 
     async def append_value(value):
         async with semaphore:
-            await producer.append(value)
+            await (asyncio.shield(producer.append(value)) if uses_new_task else producer.append(value))
 
-    await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
-    assert await read_state(handles[1]) == ("old text one", None)
     with pytest.raises(TailwaterError, match="previous_value_refused"):
-        await producer.append(" two")
-    await producer.append(" two")
-    await asyncio.create_task(producer.append(" three"))
-    assert await read_state(handles[1]) == ("old text one two three", None)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/waiting-task-leaves-gap.md")
-async def test_leave_no_gap_if_later_task_appends_through_new_task(handles):
-    producer, semaphore = handles[1].create_producer(), asyncio.Semaphore(1)
-
-    async def append_value(value):
-        async with semaphore:
-            await asyncio.shield(producer.append(value))
-
-    await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
-    assert await read_state(handles[1]) == ("old text one", None)
+        async with producer:
+            await asyncio.gather(*map(append_value, [" one", 2, " three"]), return_exceptions=True)
+    assert await read_state(handles[1]) == ("old text one", "failed")
 
 
 async def test_continue_after_refused_value_with_task_for_each_call(handles):
@@ -346,17 +321,16 @@ async def test_continue_after_refused_value_with_task_for_each_call(handles):
     assert await read_state(handles[1]) == ("old text two three", None)
 
 
-async def test_refuse_producer_after_skipped_fence_that_proxy_refuses(endpoints, transport, handles):
+async def test_refuse_producer_after_barrier_that_proxy_refuses(endpoints, transport, handles):
     stream = handles[0]
     transport.refusal = (401, "token_expired")
     async with fail_write(endpoints, transport, stream.name):
-        await read_state(stream)
-        # The refusal of the fence alone must keep the append from being sent.
+        # The refusal of the barrier alone must keep the append from being sent.
         transport.refusal = (403, "http_error")
         transport.delayed_requests.clear()
         with pytest.raises(ResponseError):
             await stream.create_producer().append(" two")
-        assert all("producer-fence" in request.headers for request in transport.delayed_requests)
+        assert all("stream-barrier" in request.headers for request in transport.delayed_requests)
 
 
 async def test_fence_failed_producer_before_listing(endpoints, transport, handles):
@@ -370,8 +344,9 @@ async def test_fence_failed_producer_before_listing(endpoints, transport, handle
 async def test_fence_failed_closure_in_background(endpoints, transport, handles):
     async with fail_write(endpoints, transport, handles[0].name, lambda producer: producer.close()):
         transport.delay_count = 0
-        for fence in get_fences(handles[0].name):
-            await asyncio.gather(*fence.background_tasks)
+        async with asyncio.timeout(120):
+            while get_barriers(handles[0].name):  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
         await transport.deliver_first_request()
         assert await read_state(handles[1]) == ("old text one", None)
 
@@ -384,8 +359,7 @@ async def test_repeat_failed_closure(endpoints, transport, handles, case):
     ) as producer:
         if case == "stored":
             await transport.deliver_first_request()
-        if case != "identity":
-            await read_state(handles[1])
+        await read_state(handles[1])
         transport.delay_count = 0
         await producer.close()
         assert await read_state(handles[1]) == ("old text one", "completed")

@@ -172,7 +172,6 @@ async def test_renew_repeatedly_with_explicit_identity(endpoints, values):
 
 
 @pytest.mark.parametrize("values", [[], ["before"]])
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/fenced-idle-producer-renews.md")
 async def test_stop_renewals_when_idle_producer_is_fenced(endpoints, values):
     anonymous_renewals = []
 

@@ -2,6 +2,7 @@ import asyncio
 
 import httpx
 import pytest
+from support import NODE_HEADERS
 
 from tailwater import AsyncClient
 from tailwater._routing import RouteTable, hash_stream_name
@@ -29,7 +30,7 @@ class MockCluster:
         if request.url.host in self.failed_hosts:
             raise httpx.ConnectError("connection refused")
         if request.url.path != "/v1/routes":
-            return httpx.Response(200, headers={"Stream-Next-Offset": "1_1"})
+            return httpx.Response(200, headers=NODE_HEADERS)
         nodes = [
             {
                 "id": node_id,

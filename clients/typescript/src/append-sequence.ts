@@ -9,12 +9,12 @@
  */
 
 import { Append, AppendSource, MAX_ITEM_BYTES, type ProducerIdentity } from "./append.js";
+import { startBarrier } from "./barriers.js";
 import { BatchResult } from "./batch.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, type Encoding, type EncodingState } from "./encoding.js";
-import { ResponseError, TailwaterError } from "./errors.js";
-import { startFence } from "./fences.js";
+import { excludesAllAttempts, ResponseError, TailwaterError } from "./errors.js";
 import {
   type CloseReason,
   formatOffset,
@@ -28,7 +28,7 @@ import { createDeferred, type Deferred } from "./signals.js";
 const MAX_IN_FLIGHT_COUNT = 4;
 const MAX_MERGED_BYTES = 1024 * 1024;
 
-export function isSequenceGap(error: unknown): error is ResponseError {
+function isSequenceGap(error: unknown): error is ResponseError {
   return (
     error instanceof ResponseError && ["producer_seq_gap", "epoch_must_start_at_zero"].includes(error.code)
   );
@@ -66,13 +66,13 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   #firstWaiter: Waiter | undefined;
   /** The appends that have finished before a predecessor, by sequence number. */
   #earlyAppends: Map<number | undefined, Append> | undefined;
-  /** Whether a node may yet execute an unacknowledged request, so that a failure needs a fence. */
-  #needsFence = false;
+  /** Whether a node may yet execute an unacknowledged request, so that a failure needs a barrier. */
+  #needsBarrier = false;
   /** The error of a refused value, until the handlers of its promise can run. */
   #unobservedRefusal: { error: unknown } | undefined;
   #handleCallerAbort: (() => void) | undefined;
   /** If set, the first append waits for its result. */
-  checkEpoch: ((content: Content) => Promise<void>) | undefined;
+  checkEpoch: (() => Promise<void>) | undefined;
 
   constructor(
     connection: Connection,
@@ -140,7 +140,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     const { promise, resolve } = createDeferred<ResultHeaders>();
     const handleResult = (append: Append) => {
       if (!append.result) return this.#applyFailure(append);
-      this.#setNeedsFence(false);
+      this.#setNeedsBarrier(false);
       resolve(append.result);
     };
     this.#submitAppend(new Append(this, this.acknowledgedCount, "", 0, reason, { handleResult }));
@@ -159,7 +159,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
       append = this.#earlyAppends?.get(this.acknowledgedCount);
       this.#earlyAppends?.delete(this.acknowledgedCount);
     }
-    if (this.acknowledgedCount === this.#sentCount) this.#setNeedsFence(false);
+    if (this.acknowledgedCount === this.#sentCount) this.#setNeedsBarrier(false);
     if (append?.failure) {
       if (append.mayOvertake && isSequenceGap(append.failure.error)) {
         append.mayOvertake = false;
@@ -173,37 +173,34 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   override abort(reason: unknown): void {
-    if (this.#needsFence && this.incarnation) startFence(this.connection, this.buildFenceRequest());
-    this.#setNeedsFence(false);
+    if (this.#needsBarrier && this.incarnation) startBarrier(this.connection, this.incarnation);
+    this.#setNeedsBarrier(false);
     super.abort(reason);
     for (let waiter = this.#firstWaiter; waiter; waiter = waiter.next)
       waiter.acknowledgement.reject(this.signal.reason);
   }
 
-  #setNeedsFence(needsFence: boolean): void {
-    if (needsFence === this.#needsFence) return;
-    this.#needsFence = needsFence;
+  #setNeedsBarrier(needsBarrier: boolean): void {
+    if (needsBarrier === this.#needsBarrier) return;
+    this.#needsBarrier = needsBarrier;
     if (!this.callerSignal) return;
     // A permanent listener would keep this producer in memory for as long as the caller's signal.
     this.#handleCallerAbort ??= () => this.abort(this.signal.reason);
-    if (needsFence) this.signal.addEventListener("abort", this.#handleCallerAbort);
+    if (needsBarrier) this.signal.addEventListener("abort", this.#handleCallerAbort);
     else this.signal.removeEventListener("abort", this.#handleCallerAbort);
   }
 
   /** `append` is the first unacknowledged one. If it can never be stored, neither can its successors. */
   #applyFailure(append: Append): void {
-    const { retryState } = append;
-    if (!retryState?.isOutcomeUnknown) {
-      if (this.#needsFence && retryState?.mayHaveAcceptedCopy)
-        startFence(this.connection, this.buildFenceRequest(), append.sequence);
-      this.#setNeedsFence(false);
-    }
-    this.abort(append.failure?.error);
+    const { retryState, failure } = append;
+    const mayBeStored = this.isAborted() || retryState?.isOutcomeUnknown || retryState?.mayHaveAcceptedCopy;
+    if (!mayBeStored || excludesAllAttempts(failure?.error)) this.#setNeedsBarrier(false);
+    this.abort(failure?.error);
   }
 
   #submitAppend(append: Append): void {
     if (this.isAborted()) return;
-    this.#setNeedsFence(true);
+    this.#setNeedsBarrier(true);
     this.batcher.submitAppend(append);
   }
 
@@ -280,7 +277,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     const sequence = this.#sentCount++;
     const append = new Append(this, sequence, content, byteCount, undefined, this);
     append.mayOvertake = sequence > this.acknowledgedCount;
-    if (sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(content), append);
+    if (sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(), append);
     else this.#submitAppend(append);
   }
 

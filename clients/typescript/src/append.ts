@@ -1,11 +1,11 @@
 /** An append, and its form as a request of its own. */
 
+import { completeBarriers, hasPendingBarriers } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, encodeContents } from "./encoding.js";
-import { hasErrorCode, TailwaterError } from "./errors.js";
-import { completeFences, hasPendingFences, rejectStaleRead } from "./fences.js";
+import { hasErrorCode, ResponseError } from "./errors.js";
 import { normalizeHeaderValue } from "./http.js";
-import { buildCondition, fetchIncarnation } from "./incarnation.js";
+import { fetchIncarnation, type Incarnation, parseBarrierIndex } from "./incarnation.js";
 import {
   buildCloseHeaders,
   buildStreamPath,
@@ -17,9 +17,6 @@ import type { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
 import { Abortable } from "./signals.js";
 import type { HttpRequest } from "./transport.js";
-
-/** A node holds an append with this sequence number for 1 s, and then refuses it. */
-export const UNREACHABLE_SEQUENCE = Number.MAX_SAFE_INTEGER;
 
 /** A larger append is a request of its own. */
 export const MAX_ITEM_BYTES = 256 * 1024;
@@ -41,8 +38,8 @@ export class AppendSource extends Abortable implements RoutedStream {
   /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
   linePrefix: string | undefined;
   linePrefixBytes = 0;
-  /** The incarnation that every request names. It is set before the first request, and never changes. */
-  incarnation: string | undefined;
+  /** The incarnation that every request names. It is set before the first request, and keeps its ID. */
+  incarnation: Incarnation | undefined;
   readonly name: string;
   readonly headers: Record<string, string>;
   #binding: Promise<void> | undefined;
@@ -63,8 +60,7 @@ export class AppendSource extends Abortable implements RoutedStream {
     };
     const { createdIncarnation } = connection;
     connection.createdIncarnation = undefined;
-    if (createdIncarnation && createdIncarnation === connection.incarnation && !hasPendingFences(this.name))
-      this.setIncarnation(createdIncarnation);
+    if (createdIncarnation && !hasPendingBarriers(this.name)) this.#setIncarnation(createdIncarnation);
   }
 
   /**
@@ -87,13 +83,8 @@ export class AppendSource extends Abortable implements RoutedStream {
   async #selectIncarnation(): Promise<void> {
     const signal = this.callerSignal && this.signal;
     const incarnation = await fetchIncarnation(this.connection, this.name, signal);
-    await completeFences(this.connection, signal);
-    await rejectStaleRead(this.connection, signal).catch((error) => {
-      // A later binding would succeed after any read.
-      if (error instanceof TailwaterError && error.code === "stale_read") this.abort(error);
-      throw error;
-    });
-    this.setIncarnation(incarnation);
+    await completeBarriers(this.connection, signal);
+    this.#setIncarnation(incarnation);
   }
 
   /** Resolves when `incarnation` is set. */
@@ -103,27 +94,29 @@ export class AppendSource extends Abortable implements RoutedStream {
       if (!hasErrorCode(error, "stream_not_found")) throw error;
     });
     if (this.incarnation === undefined) await this.startBinding();
-    // A producer that was aborted before it had an incarnation has no fence, so it must send nothing.
+    // A producer that was aborted before it had an incarnation has no barrier, so it must send nothing.
     this.throwIfAborted();
   }
 
-  /** Has no effect once the producer is bound. */
-  setIncarnation(incarnation: string): void {
-    if (this.incarnation !== undefined) return;
+  /** Returns `false`, without any effect, if the producer has failed: its barrier must exclude all its attempts. */
+  adoptBarrierIndex(barrierIndex: number): boolean {
+    if (this.isAborted() || !this.incarnation) return false;
+    if (barrierIndex > this.incarnation.barrierIndex)
+      this.#setIncarnation({ id: this.incarnation.id, barrierIndex });
+    return true;
+  }
+
+  #setIncarnation(incarnation: Incarnation): void {
     this.incarnation = incarnation;
-    Object.assign(this.headers, buildCondition("Stream-Incarnation", incarnation));
+    this.headers["Stream-Incarnation"] = incarnation.id;
+    this.headers["Stream-Barrier-Index"] = `${incarnation.barrierIndex}`;
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
       const fields = entries.map(([name, value]) => `"${name.toLowerCase()}":${JSON.stringify(value)}`);
       const nameField = `{"stream":${JSON.stringify(getStoredName(this.name))}`;
-      this.linePrefix = [nameField, ...fields, '"producer-seq":'].join();
+      this.linePrefix = [nameField, ...fields].join();
     }
     this.linePrefixBytes = countBytes(this.linePrefix ?? "");
-  }
-
-  buildFenceRequest(): HttpRequest {
-    const headers = { ...this.headers, "Producer-Fence": "true" };
-    return { method: "POST", path: buildStreamPath(this.name), headers };
   }
 
   recordActivity(sendTime: number): void {
@@ -140,10 +133,12 @@ export class Append {
   failure: { error: unknown } | undefined;
   /** Whether a predecessor was unacknowledged when it was submitted. */
   mayOvertake = false;
+  /** The barrier index in the last refusal of this append. */
+  #reportedBarrierIndex = 0;
 
   constructor(
     readonly source: AppendSource,
-    /** Absent in a renewal of the writer timeout, which has no content. */
+    /** Absent in a keep-alive, which has no content. */
     readonly sequence: number | undefined,
     readonly content: Content,
     readonly byteCount: number,
@@ -151,6 +146,16 @@ export class Append {
     /** Called after `result` or `failure` is set. */
     readonly listener: { handleResult(append: Append): void },
   ) {}
+
+  /** Returns whether `error` reports a new barrier, and the producer has adopted its index for the next attempt. */
+  tryAdoptBarrier(error: unknown): boolean {
+    if (!(error instanceof ResponseError && error.code === "stale_barrier_index")) return false;
+    const previousIndex = this.#reportedBarrierIndex;
+    this.#reportedBarrierIndex = parseBarrierIndex(error.headers) ?? 0;
+    return (
+      this.#reportedBarrierIndex > previousIndex && this.source.adoptBarrierIndex(this.#reportedBarrierIndex)
+    );
+  }
 
   isBatchable(): boolean {
     const hasValidReason = this.closeReason === undefined || /^[a-z]{1,16}$/.test(this.closeReason);
@@ -168,7 +173,7 @@ export function buildSingleRequest({
   const closeHeaders = closeReason && buildCloseHeaders(closeReason);
   const headers: Record<string, string> =
     sequence === undefined
-      ? { "Stream-Keep-Alive": "true", ...buildCondition("Stream-Incarnation", source.incarnation) }
+      ? { ...source.headers, "Stream-Keep-Alive": "true" }
       : { ...source.headers, "Producer-Seq": `${sequence}`, ...closeHeaders };
   return {
     method: "POST",

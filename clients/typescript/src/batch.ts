@@ -3,8 +3,7 @@
 import type { Append } from "./append.js";
 import { type Content, encodeContents } from "./encoding.js";
 import { buildResponseError, type Problem, type ResponseError } from "./errors.js";
-import { buildCondition } from "./incarnation.js";
-import { formatOffset, getStoredName, OFFSET_DIGIT_COUNT, type ResultHeaders } from "./protocol.js";
+import { formatOffset, OFFSET_DIGIT_COUNT, type ResultHeaders } from "./protocol.js";
 import type { HttpRequest } from "./transport.js";
 
 /** The server's limit. */
@@ -12,7 +11,7 @@ const MAX_ITEM_COUNT = 1000;
 /** A node delays a larger batch as bulk work, so that a backlog would never end. */
 const MAX_BATCH_BYTES = 512 * 1024;
 /** An upper bound of an item's line without its `linePrefix`. */
-const MAX_LINE_SUFFIX_BYTES = 128;
+const MAX_LINE_SUFFIX_BYTES = 144;
 /** V8 maps new pages for each string above 128 KiB, and unmaps them afterwards. */
 const MAX_JOINED_BYTES = 32 * 1024;
 
@@ -36,13 +35,8 @@ export class Batch {
     this.#maxByteCount = maxByteCount;
     if (retryState) this.timeoutCount = Math.max(this.timeoutCount, retryState.timeoutCount);
     const parts = this.#textParts;
-    if (sequence === undefined) {
-      const condition = buildCondition("stream-incarnation", source.incarnation);
-      const stream = getStoredName(source.name);
-      parts.push(JSON.stringify({ stream, "stream-keep-alive": true, ...condition }).slice(0, -1));
-    } else {
-      parts.push(source.linePrefix ?? "", sequence);
-    }
+    if (sequence === undefined) parts.push(source.linePrefix ?? "", ',"stream-keep-alive":true');
+    else parts.push(source.linePrefix ?? "", ',"producer-seq":', sequence);
     if (closeReason) parts.push(`,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
     parts.push(',"length":', byteCount, "}\n");
     if (typeof content === "string") {

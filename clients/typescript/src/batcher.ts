@@ -3,9 +3,8 @@
  * one producer is active, each append is a request of its own. Otherwise they are batched by leader and token.
  */
 
-import { Append, type AppendSource, buildSingleRequest, UNREACHABLE_SEQUENCE } from "./append.js";
+import { Append, type AppendSource, buildSingleRequest } from "./append.js";
 import { Batch, type BatchResult, BatchResultParser } from "./batch.js";
-import { type Content, countBytes } from "./encoding.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { parseOffset, type ResultHeaders } from "./protocol.js";
@@ -45,8 +44,6 @@ export class Batcher {
   readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
   /** A batch occupies its connection until its last result, so appends that may be slow share fewer. */
   readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
-  /** A server that does not support renewals refuses their whole batch. */
-  readonly #renewalQueues = new WeakMap<Endpoint, QueuesByToken>();
   #pendingCount = 0;
   #suspensionEndTime = 0;
 
@@ -62,12 +59,12 @@ export class Batcher {
     this.#dispatchAppend(append);
   }
 
-  /** Sends an append that stores nothing: a renewal, or one with `UNREACHABLE_SEQUENCE`. */
-  sendAppend(source: AppendSource, sequence: Append["sequence"], content: Content): Promise<ResultHeaders> {
+  /** Renews the writer timeout. The result has the `Producer-Expected-Seq` of the producer's epoch. */
+  sendKeepAlive(source: AppendSource): Promise<ResultHeaders> {
     return new Promise((resolve, reject) => {
       const handleResult = ({ result, failure }: Append) =>
         result ? resolve(result) : reject(failure?.error);
-      const append = new Append(source, sequence, content, countBytes(content), undefined, { handleResult });
+      const append = new Append(source, undefined, "", 0, undefined, { handleResult });
       this.submitAppend(append);
     });
   }
@@ -119,9 +116,7 @@ export class Batcher {
   }
 
   #enqueueAppend(append: Append, endpoint: Endpoint, token: string | undefined): void {
-    let queues = this.#queues;
-    if (append.sequence === undefined) queues = this.#renewalQueues;
-    else if (append.retryState || append.sequence === UNREACHABLE_SEQUENCE) queues = this.#delayedQueues;
+    const queues = append.retryState || append.sequence === undefined ? this.#delayedQueues : this.#queues;
     let owner = queues.get(endpoint);
     if (!owner) {
       owner = new Map();
@@ -224,7 +219,6 @@ export class Batcher {
     } catch (error) {
       if (!(error instanceof ResponseError) || isRetryable(error) || error.code.startsWith("token_"))
         throw error;
-      if (error.status === 400 && appends[0]?.sequence === undefined) throw error;
       this.#suspensionEndTime = performance.now() + BATCH_SUSPENSION_MS;
       for (const append of appends) this.#dispatchAppend(append);
     } finally {
@@ -258,6 +252,10 @@ export class Batcher {
   }
 
   #retryAppend(append: Append, error: unknown, endpoint: Endpoint, startTime: number): void {
+    if (append.tryAdoptBarrier(error)) {
+      this.#dispatchAppend(append);
+      return;
+    }
     const { connection, signal } = append.source;
     append.retryState ??= new RetryState(connection, signal, startTime);
     append.retryState.prepareRetry(error, endpoint).then(

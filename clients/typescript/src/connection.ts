@@ -1,4 +1,5 @@
 import { Attempt } from "./attempt.js";
+import type { Incarnation } from "./incarnation.js";
 import type { ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
@@ -19,10 +20,8 @@ export class Connection implements RoutedStream {
   groupIndex: number | undefined;
   /** Known only if this handle has created the stream. */
   writerTimeoutSeconds: number | undefined;
-  /** The last incarnation that this handle has seen. Another handle may have replaced it since. */
-  incarnation: string | undefined;
-  /** The incarnation of this handle's last creation, until a producer is made. That producer is bound to it. */
-  createdIncarnation: string | undefined;
+  /** The incarnation of this handle's last creation, until a producer is bound to it or the handle finds it gone. */
+  createdIncarnation: Incarnation | undefined;
   token: string | undefined;
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;

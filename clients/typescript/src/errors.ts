@@ -59,6 +59,11 @@ export function isAbsentStream(error: unknown): boolean {
   );
 }
 
+/** Whether this refusal of an append shows that no attempt of its producer can be stored any more. */
+export function excludesAllAttempts(error: unknown): boolean {
+  return isAbsentStream(error) || error instanceof StreamClosedError || error instanceof FencedError;
+}
+
 /** The body of a node's error response. */
 export interface Problem {
   code?: string;

@@ -2,10 +2,15 @@
 
 import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
-import { isAbsentStream, ResponseError, StreamClosedError } from "./errors.js";
-import { hasPendingFences } from "./fences.js";
-import { parseIncarnation } from "./incarnation.js";
-import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
+import { excludesAllAttempts, ResponseError, StreamClosedError } from "./errors.js";
+import { getIncarnationId } from "./incarnation.js";
+import {
+  buildCloseHeaders,
+  buildStreamPath,
+  parseClosure,
+  parseOffset,
+  type ResultHeaders,
+} from "./protocol.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { Abortable, startBackgroundTimer } from "./signals.js";
 
@@ -39,11 +44,7 @@ function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): vo
 }
 
 function rejectReplacement(source: AppendSource, headers: ResultHeaders): void {
-  const incarnation = parseIncarnation(headers);
-  if (!incarnation) return;
-  // Otherwise the producer's binding must complete the fences first.
-  if (!hasPendingFences(source.name)) source.setIncarnation(incarnation);
-  if (source.incarnation && source.incarnation !== incarnation)
+  if (source.incarnation?.id !== getIncarnationId(parseOffset(headers)))
     throw new ResponseError(
       "stream_recreated",
       "the stream was deleted and created again",
@@ -59,7 +60,7 @@ function rejectClosure(headers: ResultHeaders): void {
   throw new StreamClosedError("stream_closed", "the stream is closed", 409, closureHeaders);
 }
 
-/** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which aborts `source`. */
+/** A probe is a renewal or a `HEAD` request. A closure aborts `source`, and so does a fence, which only a renewal reveals. */
 export class IdleMonitor {
   readonly #startTime = Math.floor(performance.now());
   #lastProbeTime = this.#startTime;
@@ -67,8 +68,6 @@ export class IdleMonitor {
   #knownActivityTime = 0;
   #probeCount = 0;
   #renewerCount = 0;
-  /** The number of next probes that are `HEAD` requests, because a renewal was refused as invalid. */
-  #skippedRenewalCount = 0;
   #isClosureWatched = false;
   #isScheduled = false;
   readonly #stop = new Abortable();
@@ -145,10 +144,10 @@ export class IdleMonitor {
       this.#scheduleProbe();
     };
     try {
-      if (this.#renewerCount > 0 && this.#skippedRenewalCount === 0) {
-        await this.batcher.sendAppend(source, undefined, "");
+      if (this.#renewerCount > 0) {
+        await this.batcher.sendKeepAlive(source);
       } else {
-        if (this.#skippedRenewalCount > 0) this.#skippedRenewalCount--;
+        await source.completeBinding();
         const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
         await source.connection.sendRequest(request, (headers) => {
           rejectReplacement(source, headers);
@@ -158,10 +157,7 @@ export class IdleMonitor {
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
       if (!(error instanceof ResponseError) || this.#stop.isAborted()) return;
-      // Only a node's refusal shows that the cluster does not support renewals.
-      if (error.status === 400)
-        this.#skippedRenewalCount = error.code === "http_error" ? 1 : Number.POSITIVE_INFINITY;
-      if (isAbsentStream(error) || error instanceof StreamClosedError) source.abort(error);
+      if (excludesAllAttempts(error)) source.abort(error);
     }
   }
 }

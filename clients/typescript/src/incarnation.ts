@@ -4,37 +4,53 @@
  */
 
 import type { Connection, RetriedRequest } from "./connection.js";
-import { hasErrorCode, ResponseError } from "./errors.js";
+import { hasErrorCode, ResponseError, TailwaterError } from "./errors.js";
 import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { sleep } from "./signals.js";
 
-/** Stands for the incarnation at a node that does not support conditions. */
-const UNNAMED_INCARNATION = "";
 const CREATION_RETRY_DELAY_MS = 50;
+
+/** One stream among those that have had a name. */
+export interface Incarnation {
+  /** `Stream-Incarnation`. */
+  readonly id: string;
+  /** At most the current `Stream-Barrier-Index`. */
+  readonly barrierIndex: number;
+}
 
 interface NameState {
   /** `undefined` if the name is free. */
-  incarnation: string | undefined;
-  creationToken: string | undefined;
+  incarnation: Incarnation | undefined;
+  creationToken: string;
 }
 
-/** Returns no header if `value` is empty or absent. */
-export function buildCondition(headerName: string, value: string | undefined): Record<string, string> {
-  return value ? { [headerName]: value } : {};
+/** Returns the ID of the incarnation that has issued the token `offset`. */
+export function getIncarnationId(offset: string): string {
+  return offset.replace(/^0+|_.*/g, "");
 }
 
-export function parseIncarnation(headers: ResultHeaders): string | undefined {
-  return headers.get("stream-incarnation") ?? undefined;
+export function parseBarrierIndex(headers: ResultHeaders): number | undefined {
+  const text = headers.get("stream-barrier-index") ?? "";
+  return /^\d+$/.test(text) ? Number(text) : undefined;
+}
+
+function parseIncarnation(headers: ResultHeaders): Incarnation | undefined {
+  const id = headers.get("stream-incarnation");
+  const barrierIndex = parseBarrierIndex(headers);
+  return id && barrierIndex !== undefined ? { id, barrierIndex } : undefined;
 }
 
 function parseNameState(headers: ResultHeaders): NameState {
   const incarnation = parseIncarnation(headers);
-  const creationToken = headers.get("stream-creation-token") ?? undefined;
-  if (creationToken) return { incarnation, creationToken };
-  // An older node answers as for a plain `HEAD`. A response without an offset is not a node's.
-  parseOffset(headers);
-  return { incarnation: incarnation ?? UNNAMED_INCARNATION, creationToken };
+  const creationToken = headers.get("stream-creation-token");
+  if (creationToken && (incarnation || !headers.get("stream-incarnation")))
+    return { incarnation, creationToken };
+  // A response without a token or an offset is not a node's, and is retried.
+  if (!creationToken) parseOffset(headers);
+  const cause = "the node is older than release 0.3, or a proxy has changed the request or its answer";
+  const headerName = creationToken ? "Stream-Barrier-Index" : "Stream-Creation-Token";
+  throw new TailwaterError("unsupported_node", `the lookup has no ${headerName} header; ${cause}`);
 }
 
 export async function fetchNameState(
@@ -51,7 +67,7 @@ export async function fetchIncarnation(
   connection: Connection,
   name = connection.name,
   signal?: AbortSignal,
-): Promise<string> {
+): Promise<Incarnation> {
   const { incarnation } = await fetchNameState(connection, name, signal);
   if (incarnation !== undefined) return incarnation;
   const detail = `stream ${JSON.stringify(name)} does not exist`;
@@ -67,7 +83,7 @@ export async function sendToIncarnation<T>(
   request: RetriedRequest,
   parseResponse: (headers: ResultHeaders) => T,
 ): Promise<T> {
-  const condition = buildCondition("Stream-Incarnation", await fetchIncarnation(connection));
+  const condition = { "Stream-Incarnation": (await fetchIncarnation(connection)).id };
   return connection.sendRequest({ ...request, headers: { ...request.headers, ...condition } }, parseResponse);
 }
 
@@ -80,11 +96,10 @@ export async function sendCreation(
   const { name } = connection;
   let [nameState, sourceIncarnation] = await Promise.all([
     fetchNameState(connection, name),
-    sourceName && fetchIncarnation(connection, sourceName),
+    sourceName ? fetchIncarnation(connection, sourceName) : undefined,
   ]);
   const parseResponse = (headers: ResultHeaders) => {
-    connection.incarnation = parseIncarnation(headers);
-    connection.createdIncarnation = connection.incarnation;
+    connection.createdIncarnation = parseIncarnation(headers);
     return parseOffset(headers);
   };
   const retryState = new RetryState(connection, undefined);
@@ -92,8 +107,8 @@ export async function sendCreation(
   for (;;) {
     const headers = {
       ...creationHeaders,
-      ...buildCondition("Stream-Creation-Token", nameState.creationToken),
-      ...buildCondition("Stream-Source-Incarnation", sourceIncarnation),
+      "Stream-Creation-Token": nameState.creationToken,
+      ...(sourceIncarnation && { "Stream-Source-Incarnation": sourceIncarnation.id }),
     };
     const request = {
       method: "PUT",

@@ -1,9 +1,9 @@
 /** The metadata of streams, from `HEAD` and from listings. */
 
+import { completeBarriers, completePrefixBarriers } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import { isAbsentStream } from "./errors.js";
-import { completePrefixFences, prepareRead } from "./fences.js";
-import { parseIncarnation } from "./incarnation.js";
+import { getIncarnationId } from "./incarnation.js";
 import {
   buildStreamPath,
   type CloseReason,
@@ -65,17 +65,18 @@ export async function fetchMetadata(connection: Connection, signal: AbortSignal 
     expiresAt: parseTime(headers.get("Stream-Expires-At")),
     writerTimeoutSeconds: parseSeconds(headers.get("Stream-Writer-Timeout")),
   });
-  await prepareRead(connection, signal);
+  await completeBarriers(connection, signal);
   try {
     return await connection.sendRequest(
       { method: "HEAD", path: buildStreamPath(name), signal },
       (headers) => {
-        connection.incarnation = parseIncarnation(headers);
+        if (getIncarnationId(parseOffset(headers)) !== connection.createdIncarnation?.id)
+          connection.createdIncarnation = undefined;
         return parseMetadata(headers);
       },
     );
   } catch (error) {
-    connection.incarnation = undefined;
+    connection.createdIncarnation = undefined;
     if (isAbsentStream(error)) return undefined;
     throw error;
   }
@@ -87,7 +88,7 @@ export async function* listStreams(
 ): AsyncGenerator<StreamMetadata> {
   let cursor = after?.endsWith("//") ? getStoredName(after) : (after ?? null);
   do {
-    await completePrefixFences(connection, prefix, signal);
+    await completePrefixBarriers(connection, prefix, signal);
     const query = { prefix, limit: `${pageSize}`, ...(cursor && { after: cursor }) };
     const page: { streams: ListEntry[]; next_after: string | null } = await connection.sendRequest(
       { method: "GET", path: "/v1/streams", query, signal, isLongRunning: true },

@@ -1,14 +1,14 @@
 /** The exactly-once producer. */
 
-import { type ProducerIdentity, UNREACHABLE_SEQUENCE } from "./append.js";
-import { AppendSequence, isSequenceGap } from "./append-sequence.js";
+import type { ProducerIdentity } from "./append.js";
+import { AppendSequence } from "./append-sequence.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
-import type { Content, Encoding } from "./encoding.js";
+import type { Encoding } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
 import { IdleMonitor } from "./idle-monitor.js";
 import { submitValues } from "./pipe.js";
-import { type CloseReason, type Closure, parseClosure } from "./protocol.js";
+import { buildStreamPath, type CloseReason, type Closure, parseClosure } from "./protocol.js";
 
 export interface ProducerOptions {
   /** For fencing: a higher `epoch` stops earlier producers with this `id`. Default: a random ID. */
@@ -36,7 +36,7 @@ export class Producer<T> {
     // `randomUUID` is absent from pages that are served without TLS.
     const ownIdentity = identity ?? { id: crypto.getRandomValues(new Uint32Array(4)).join("-"), epoch: 0 };
     this.#sequence = new AppendSequence(connection, batcher, encoding, contentType, ownIdentity, signal);
-    if (identity) this.#sequence.checkEpoch = (content) => this.#checkEpoch(content);
+    if (identity) this.#sequence.checkEpoch = () => this.#checkEpoch();
     this.#idleMonitor = new IdleMonitor(this.#sequence, batcher);
     // After a failure, the first request repeats the binding and reports its error.
     if (this.#sequence.incarnation === undefined) this.#sequence.startBinding().catch(() => {});
@@ -121,26 +121,22 @@ export class Producer<T> {
     return this.close();
   }
 
-  /**
-   * In an epoch that an earlier producer has used, the server would acknowledge new bytes as duplicates. An
-   * unreachable sequence number stores nothing, and its refusal reveals the expected one.
-   */
-  async #checkEpoch(content: Content): Promise<void> {
-    try {
-      await this.#sequence.raceWithAbort(
-        this.batcher.sendAppend(this.#sequence, UNREACHABLE_SEQUENCE, content),
-      );
-    } catch (error) {
-      if (!isSequenceGap(error)) throw error;
-      if (Number(error.headers.get("Producer-Expected-Seq")) > 0) throw this.#buildEpochError();
-    }
+  /** In an epoch that an earlier producer has used, a node would acknowledge new bytes as duplicates. */
+  async #checkEpoch(): Promise<void> {
+    const headers = await this.#sequence.raceWithAbort(this.batcher.sendKeepAlive(this.#sequence));
+    if (headers.get("producer-expected-seq") !== "0") throw this.#buildEpochError();
   }
 
   async #fenceEarlierEpochs(): Promise<void> {
     await this.#sequence.completeBinding();
     const { connection, identity, signal } = this.#sequence;
-    const request = this.#sequence.buildFenceRequest();
-    const headers = { ...request.headers, "Producer-Epoch": `${identity.epoch - 1}` };
+    const request = { method: "POST", path: buildStreamPath(connection.name) };
+    const { "Stream-Barrier-Index": _, ...producerHeaders } = this.#sequence.headers;
+    const headers = {
+      ...producerHeaders,
+      "Producer-Fence": "true",
+      "Producer-Epoch": `${identity.epoch - 1}`,
+    };
     await connection.sendRequest({ ...request, headers, signal, expectedStatus: 204 }, () => {});
   }
 

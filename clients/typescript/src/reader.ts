@@ -4,10 +4,10 @@
  */
 
 import type { Attempt } from "./attempt.js";
+import { completeBarriers } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
-import { prepareRead } from "./fences.js";
 import type { HttpResponse } from "./http.js";
 import { buildStreamPath, type CloseReason, type ResultHeaders, rewindOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
@@ -77,7 +77,7 @@ async function* readPayloads(
     ...encodingQuery,
   };
   const request = { method: "GET", path: buildStreamPath(connection.name), query };
-  await prepareRead(connection, signal);
+  await completeBarriers(connection, signal);
   let retryState = new RetryState(connection, signal);
   // A tail that has connected once outlasts any outage.
   const resetRetryState = () => {

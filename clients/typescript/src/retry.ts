@@ -3,7 +3,7 @@
 import { IdleTimeoutError } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
-import { hasErrorCode, ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
+import { ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
 import { sleep } from "./signals.js";
 
@@ -23,11 +23,9 @@ function isDefiniteRefusal(error: unknown): boolean {
   return error instanceof ResponseError && [429, 503].includes(error.status) && error.code !== "http_error";
 }
 
-/** Whether a node has refused an attempt that another node, or the same one earlier, may have accepted. */
-function isTransientRefusal(error: unknown): boolean {
-  return (
-    isDefiniteRefusal(error) || ["token_expired", "token_invalid"].some((code) => hasErrorCode(error, code))
-  );
+/** Whether `error` is a refusal that may not hold for another copy of its attempt. */
+function mayDifferForCopy(error: unknown): boolean {
+  return error instanceof ResponseError && !["token_missing", "token_insufficient"].includes(error.code);
 }
 
 /** Whether Node.js has failed to connect. */
@@ -82,7 +80,7 @@ export class RetryState {
     const { transport } = this.connection;
     try {
       this.signal?.throwIfAborted();
-      this.mayHaveAcceptedCopy ||= isTransientRefusal(error);
+      this.mayHaveAcceptedCopy ||= mayDifferForCopy(error);
       const isTokenRefused = error instanceof ResponseError && error.status === 401;
       if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {
         this.#hasRefreshedToken = true;

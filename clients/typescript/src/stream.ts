@@ -1,9 +1,9 @@
+import { buildBarrierRequest, completeBarriers } from "./barriers.js";
 import type { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
 import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
-import { completeFences } from "./fences.js";
-import { buildCondition, sendCreation, sendToIncarnation } from "./incarnation.js";
+import { fetchIncarnation, getIncarnationId, sendCreation, sendToIncarnation } from "./incarnation.js";
 import { fetchMetadata, type StreamMetadata } from "./metadata.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import {
@@ -13,6 +13,7 @@ import {
   type Closure,
   getStoredName,
   parseClosure,
+  parseOffset,
   parseStartOffset,
 } from "./protocol.js";
 import { type Chunk, type ReadOptions, readBytes, readMessages, readText } from "./reader.js";
@@ -65,7 +66,7 @@ export class Stream {
       ...buildTimeoutHeaders(options),
     };
     this.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
-    await completeFences(this.connection);
+    await completeBarriers(this.connection);
     return sendCreation(this.connection, headers);
   }
 
@@ -87,7 +88,7 @@ export class Stream {
     if (options.offset !== undefined) headers["Stream-Fork-Offset"] = `${options.offset}`;
     if (options.subOffset !== undefined) headers["Stream-Fork-Sub-Offset"] = `${options.subOffset}`;
     fork.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
-    await completeFences(fork.connection, undefined, this.name);
+    await completeBarriers(fork.connection, undefined, this.name);
     await sendCreation(fork.connection, headers, this.name);
     return fork;
   }
@@ -102,9 +103,24 @@ export class Stream {
     };
     if (offset !== "now") return sendToIncarnation(connection, request, parseStartOffset);
     // A retry with "now" would also discard the bytes that were appended since the first attempt.
-    request.query.offset = (await this.getMetadata())?.nextOffset ?? "0";
-    const headers = buildCondition("Stream-Incarnation", connection.incarnation);
+    const metadata = await this.getMetadata();
+    request.query.offset = metadata?.nextOffset ?? "0";
+    if (!metadata) return sendToIncarnation(connection, request, parseStartOffset);
+    const headers = { "Stream-Incarnation": getIncarnationId(metadata.nextOffset) };
     return connection.sendRequest({ ...request, headers }, parseStartOffset);
+  }
+
+  /**
+   * Excludes the unanswered appends of all producers that have stopped, in any process, and returns the tail offset.
+   * Call it before you read a stream in order to continue the work of another process. Producers that are still
+   * running repeat their appends, and do not fail. The token must allow writing.
+   */
+  async fenceAppends({ signal }: { signal?: AbortSignal } = {}): Promise<string> {
+    const request = buildBarrierRequest(
+      this.name,
+      await fetchIncarnation(this.connection, this.name, signal),
+    );
+    return this.connection.sendRequest({ ...request, signal }, parseOffset);
   }
 
   /** Closes the stream, which stops its producers. A closed stream keeps its first reason. */
@@ -122,7 +138,7 @@ export class Stream {
     if (!metadata || Number.parseInt(metadata.nextOffset, 10) !== offsetIncarnation) return undefined;
     const headers = {
       ...buildCloseHeaders(reason),
-      ...buildCondition("Stream-Incarnation", this.connection.incarnation),
+      "Stream-Incarnation": getIncarnationId(metadata.nextOffset),
     };
     try {
       return await this.connection.sendRequest({ method: "POST", path: this.#path, headers }, parseClosure);
@@ -138,7 +154,7 @@ export class Stream {
     // An earlier producer must not bind itself to the incarnation that the caller creates next.
     if (CAN_SHARE_WORK)
       await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
-    connection.incarnation = undefined;
+    connection.createdIncarnation = undefined;
     try {
       await sendToIncarnation(
         connection,

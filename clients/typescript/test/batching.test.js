@@ -110,24 +110,6 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     await expectTexts(streams, "abc");
   });
 
-  await context.test("watches for a closure with HEAD if the server refuses renewals", async () => {
-    let refusalCount = 0;
-    const refuseRenewal = async (url, request) => {
-      const items = isBatch(url) ? parseBatch(request.body) : [request.headers];
-      if (!/stream-keep-alive/i.test(JSON.stringify(items))) return fetch(url, request);
-      refusalCount += items.length;
-      const headers = { "Content-Type": "application/problem+json" };
-      return new Response(JSON.stringify({ code: "invalid_header" }), { status: 400, headers });
-    };
-    const { streams, producers } = await createProducers("renewals", 10, { fetch: refuseRenewal });
-    const results = producers.map((producer) =>
-      assert.rejects(producer.pipeFrom([createGate()]), StreamClosedError),
-    );
-    await waitUntil("each renewal is refused", () => refusalCount >= streams.length);
-    await Promise.all([...streams.map((stream) => stream.close("cancelled")), ...results]);
-    assert.equal(refusalCount, streams.length);
-  });
-
   await context.test("sends each append with its stream's token", async () => {
     const token = (name) => `parity-${name.at(-1) % 2}`;
     const matches = new Set();

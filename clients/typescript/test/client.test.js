@@ -232,7 +232,7 @@ test("client", TEST_OPTIONS, async (context) => {
     const renewal = createGate();
     const acknowledgeRequest = async (_, { headers }) => {
       if (headers["Stream-Keep-Alive"]) renewal.resolve();
-      return new Response(null, { headers: { "Stream-Next-Offset": "0_0" } });
+      return new Response(null, { headers: { ...LOOKUP_HEADERS, "Stream-Next-Offset": "1_0" } });
     };
     const stream = new Client({ endpoints, fetch: acknowledgeRequest }).getStream("renewal/short");
     await stream.create({ writerTimeoutSeconds: 1 });
@@ -284,7 +284,7 @@ test("client", TEST_OPTIONS, async (context) => {
     await stream.create();
     const timerMock = mock.method(globalThis, "setTimeout").mock;
     await assert.rejects(stream.createProducer().append("text"), RetryTimeoutError);
-    const findTimer = () => timerMock.calls.find((call) => /sendBackgroundFences/.test(call.arguments[0]));
+    const findTimer = () => timerMock.calls.find((call) => /sendBackgroundBarriers/.test(call.arguments[0]));
     await waitUntil("the fence is scheduled", findTimer);
     assert.equal(findTimer().arguments[1], 3_600_000);
   });

@@ -5,7 +5,6 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { Client } from "@tailwater/client";
 import { collectText, PROGRAM, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
@@ -26,7 +25,11 @@ async function startDelayingProxy(context, endpoint) {
     for (const socket of [downstream, upstream]) sockets.push(socket.on("error", () => {}));
     upstream.on("data", (data) => downstream.write(data));
     downstream.on("data", (data) => {
-      if (data.includes(VALUE)) proxy.deliverAppend ??= () => upstream.write(data);
+      if (data.includes(VALUE))
+        proxy.deliverAppend ??= () => {
+          upstream.write(data);
+          return once(upstream, "data");
+        };
       if (proxy.deliverAppend) downstream.destroy();
       else upstream.write(data);
     });
@@ -59,24 +62,22 @@ async function runFailingAppendCommand(proxy, name) {
 
 test("dead producers", TEST_OPTIONS, async (context) => {
   const { endpoints } = await startCluster(context);
-  const todo = "no other process knows the random producer ID, so none can fence it";
 
   for (const [name, abandonAppend] of [
     ["killed producer", killProducer],
     ["failed append command", runFailingAppendCommand],
   ]) {
-    await context.test(`a continuation after a ${name} stores no value twice`, { todo }, async (subtest) => {
+    await context.test(`a continuation after a ${name} stores no value twice`, async (subtest) => {
       const stream = new Client({ endpoints }).getStream(name);
       const readText = () => collectText(stream.readText({ live: false }));
       await stream.create();
       const proxy = await startDelayingProxy(subtest, endpoints[0]);
       await abandonAppend(proxy, name);
 
+      await stream.fenceAppends();
       assert.equal(await readText(), "");
       await stream.createProducer().append(VALUE);
-      proxy.deliverAppend();
-      const deadline = Date.now() + 5000;
-      while (Date.now() < deadline && (await readText()) === VALUE) await setTimeout(50);
+      assert.match(`${await proxy.deliverAppend()}`, /stale_barrier_index/);
       assert.equal(await readText(), VALUE);
     });
   }

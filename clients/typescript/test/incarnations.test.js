@@ -212,65 +212,49 @@ test("incarnations", TEST_OPTIONS, async (context) => {
   }
 
   for (const isCopyEarly of [false, true]) {
-    const name = `no refused copy is repeated after a read that may not fence, isCopyEarly = ${isCopyEarly}`;
+    const name = `reads and producers fail until a refused copy is fenced, isCopyEarly = ${isCopyEarly}`;
     await testStream(name, async ({ network, stream, otherStream }) => {
       await failAppend(network, stream.name, [401, "token_expired"]);
-      assert.equal(await readState(stream), "old text one: open");
+      await assert.rejects(readState(stream), { code: "fence_unauthorized" });
+      await assert.rejects(stream.createProducer().append(" two"), { code: "fence_unauthorized" });
       if (isCopyEarly) await network.deliverFirstRequest();
-      await otherStream.create();
-      const continuation = otherStream.createProducer().append(" two");
-      await (isCopyEarly ? assert.rejects(continuation, { code: "stale_read" }) : continuation);
-      if (isCopyEarly) {
-        await assert.rejects(otherStream.createProducer().append(" two"), { code: "stale_read" });
-        await readState(stream);
-      }
-      await otherStream.createProducer().append(" three");
+      await otherStream.fenceAppends();
+      const { length } = await collectText(stream.readText({ live: false }));
       await network.deliverFirstRequest();
+      await otherStream.createProducer().append("old text one two three".slice(length));
       assert.equal(await readState(stream), "old text one two three: open");
     });
   }
 
-  await testStream(
-    "no producer follows a skipped fence that a proxy refuses",
-    async ({ network, stream }) => {
-      await failAppend(network, stream.name, [401, "token_expired"]);
-      await readState(stream);
-      const refuseFence = async (url, request) =>
-        request.headers["Producer-Fence"] ? new Response(null, { status: 403 }) : fetch(url, request);
-      const producer = new Client({ endpoints, fetch: refuseFence }).getStream(stream.name).createProducer();
-      await assert.rejects(producer.append(" two"), { status: 403 });
-    },
-  );
-
-  await testStream("a probe binds no producer before its stale_read", async ({ network, stream }) => {
+  await testStream("no producer follows a barrier that a proxy refuses", async ({ network, stream }) => {
     await failAppend(network, stream.name, [401, "token_expired"]);
-    await readState(stream);
-    await network.deliverFirstRequest();
-    const [probeGate, fenceGate] = [createGate(), createGate()];
-    let probeCount = 0;
-    const delayFence = async (url, request) => {
-      if (request.method === "HEAD" && !url.includes("?") && ++probeCount === 2) probeGate.resolve();
-      if (request.headers["Producer-Fence"]) await fenceGate;
-      return fetch(url, request);
-    };
-    const producer = new Client({ endpoints, fetch: delayFence }).getStream(stream.name).createProducer();
-    assert.equal(producer.signal.aborted, false);
-    await probeGate;
-    const continuation = producer.append(" two");
-    fenceGate.resolve();
-    await assert.rejects(continuation, { code: "stale_read" });
+    const refuseBarrier = async (url, request) =>
+      request.headers["Stream-Barrier"] ? new Response(null, { status: 403 }) : fetch(url, request);
+    const producer = new Client({ endpoints, fetch: refuseBarrier }).getStream(stream.name).createProducer();
+    await assert.rejects(producer.append(" two"), { status: 403 });
   });
 
-  const todo = "no token allows the fence, and the client cannot know of the copy";
-  await context.test("no copy of a refused append follows a read that may not fence", { todo }, async () => {
-    const network = new DelayingNetwork();
-    const stream = new Client({ endpoints, fetch: network.fetch }).getStream("unfenced copy");
-    await stream.create();
-    await failAppend(network, stream.name, [401, "token_expired"]);
-    const state = await readState(stream);
-    await network.deliverFirstRequest();
-    assert.equal(await readState(stream), state);
+  await testStream("a producer whose token may not write blocks no read", async ({ network, stream }) => {
+    await failAppend(network, stream.name, [401, "token_insufficient"]);
+    assert.equal(await readState(stream), "old text one: open");
   });
+
+  for (const headerName of ["Stream-Barrier-Index", "Stream-Creation-Token"]) {
+    await testStream(`no write follows a lookup without ${headerName}`, async ({ otherStream }) => {
+      const removeHeader = async (url, request) => {
+        const response = await fetch(url, request);
+        const headers = new Headers(response.headers);
+        headers.delete(headerName);
+        // Like the answer to a plain `HEAD` or `GET`.
+        headers.set("Stream-Next-Offset", "1_1");
+        return new Response(response.body, { status: response.status, headers });
+      };
+      const stream = new Client({ endpoints, fetch: removeHeader }).getStream(otherStream.name);
+      for (const [, sendWrite] of WRITES)
+        await assert.rejects(sendWrite(stream), { code: "unsupported_node" });
+      assert.equal(await readState(otherStream), "old text: open");
+    });
+  }
 
   await testStream("a listing fences a producer", async ({ network, stream }) => {
     await failAppend(network, stream.name);

@@ -8,11 +8,11 @@ import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
 import { createGate, LOOKUP_HEADERS, TEST_OPTIONS, waitUntil } from "./support.js";
 
-/** `answerRequest` receives all requests but lookups and fences. */
+/** `answerRequest` receives all requests but lookups and barriers. */
 function getStream(answerRequest) {
   const fetch = async (url, request) =>
-    request.method === "HEAD" || request.headers["Producer-Fence"]
-      ? new Response(null, { status: 204, headers: LOOKUP_HEADERS })
+    request.method === "HEAD" || request.headers["Stream-Barrier"]
+      ? new Response(null, { status: 204, headers: { ...LOOKUP_HEADERS, "Stream-Next-Offset": "1_0" } })
       : answerRequest(url, request);
   return new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
 }

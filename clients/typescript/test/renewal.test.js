@@ -48,9 +48,7 @@ test(
   },
 );
 
-const todo = "journal/bugs/fenced-idle-producer-renews.md";
-
-test("a fenced idle producer stops its renewals", { ...TEST_OPTIONS, todo }, async (context) => {
+test("a fenced idle producer stops its renewals", TEST_OPTIONS, async (context) => {
   const client = new Client({ endpoints: (await startCluster(context)).endpoints });
   const fenceProducer = async (value) => {
     const [stream, abandonedStream] = ["fenced", "abandoned"].map((name) => client.getStream(name + value));
@@ -69,5 +67,5 @@ test("a fenced idle producer stops its renewals", { ...TEST_OPTIONS, todo }, asy
     return [(await stream.getMetadata()).closeReason, (await failure).code];
   };
   const results = await Promise.allSettled(["", "before"].map(fenceProducer));
-  assert.deepEqual(results, Array(2).fill({ status: "fulfilled", value: ["failed", "stream_closed"] }));
+  assert.deepEqual(results, Array(2).fill({ status: "fulfilled", value: ["failed", "stale_epoch"] }));
 });

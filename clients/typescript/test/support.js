@@ -7,7 +7,11 @@ import { DevCluster, PROGRAM } from "../../../tests/official-client/dev-cluster.
 export { PROGRAM, TEST_OPTIONS, waitUntil } from "../../../tests/official-client/dev-cluster.js";
 
 /** A node's answer to the request for a stream's incarnation. */
-export const LOOKUP_HEADERS = { "Stream-Incarnation": "1", "Stream-Creation-Token": "1" };
+export const LOOKUP_HEADERS = {
+  "Stream-Incarnation": "1",
+  "Stream-Barrier-Index": "0",
+  "Stream-Creation-Token": "1",
+};
 
 export async function startCluster(context, settings = []) {
   const cluster = await DevCluster.start(context, {

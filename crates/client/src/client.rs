@@ -81,7 +81,7 @@ pub(crate) struct ClientState {
     pub config: ClientConfig,
     /// The last `Stream-Cluster` of a response.
     pub cluster_id: RwLock<Option<HeaderValue>>,
-    pub background_fence_lock: tokio::sync::Mutex<()>,
+    pub background_barrier_lock: tokio::sync::Mutex<()>,
 }
 
 pub(crate) fn parse_endpoint(url: &str) -> Result<String, ClientError> {
@@ -140,7 +140,7 @@ impl Client {
             .http2_max_send_buf_size(MAX_UNSENT_BYTES)
             .http2_only(config.uses_http2)
             .build(connector);
-        let (authorization, has_connected, cluster_id, background_fence_lock) = Default::default();
+        let (authorization, has_connected, cluster_id, background_barrier_lock) = Default::default();
         let routes = Routes::new(endpoints);
         let client = Self(Arc::new(ClientState {
             pool,
@@ -149,7 +149,7 @@ impl Client {
             has_connected,
             config,
             cluster_id,
-            background_fence_lock,
+            background_barrier_lock,
         }));
         credentials.token.iter().try_for_each(|token| client.set_token(token))?;
         Ok(client)

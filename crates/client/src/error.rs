@@ -28,6 +28,11 @@ pub enum ClientError {
     /// A successful response lacks a required header, or has a malformed one.
     #[error("the response has no valid {0} header")]
     InvalidResponse(&'static str),
+    /// A lookup lacks a header that a write needs for its conditions. The write was not sent.
+    #[error(
+        "the lookup has no {0} header; the node is older than release 0.3, or a proxy has changed the request or its answer"
+    )]
+    UnsupportedNode(&'static str),
     /// A successful response has a malformed JSON body.
     #[error("the response body is invalid: {0}")]
     InvalidBody(String),
@@ -41,18 +46,9 @@ impl ClientError {
         matches!(self, Self::Rejected { code, .. } if code == expected_code)
     }
 
-    /// Returns whether a node has refused a request for a reason other than its token, its endpoint or its transfer.
-    pub(crate) fn is_final_refusal(&self) -> bool {
-        const ATTEMPT_CODES: &[&str] = &[
-            "",
-            "path_not_found",
-            "host_not_allowed",
-            "origin_not_allowed",
-            "malformed_request",
-            "incomplete_body",
-        ];
-        matches!(self, Self::Rejected { status: status @ ..500, code, .. }
-            if *status != 401 && !ATTEMPT_CODES.contains(&&**code))
+    /// Returns whether this refusal of an append shows that no attempt of its producer can be stored any more.
+    pub(crate) fn excludes_all_attempts(&self) -> bool {
+        self.is_stream_absent() || self.has_code("stream_closed") || self.has_code("stale_epoch")
     }
 
     /// For the error of a request that precedes the caller's own, which has therefore not been sent.

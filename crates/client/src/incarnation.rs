@@ -12,36 +12,57 @@ use crate::error::ClientError;
 use crate::message::{Request, Response};
 use crate::stream::Stream;
 
-pub(crate) const INCARNATION_HEADER: &str = "stream-incarnation";
-pub(crate) const CREATION_TOKEN_HEADER: &str = "stream-creation-token";
+pub(crate) const BARRIER_INDEX_HEADER: &str = "stream-barrier-index";
+const INCARNATION_HEADER: &str = "stream-incarnation";
+const CREATION_TOKEN_HEADER: &str = "stream-creation-token";
 /// A creation tries this many tokens even after `retry_timeout`, because an expired stream invalidates the first.
 const MIN_TOKEN_COUNT: usize = 3;
 
-/// A value of `Stream-Incarnation`. Absent if the node does not support conditions.
-#[derive(Debug, Clone)]
-pub(crate) struct Incarnation(pub Option<HeaderValue>);
+/// One stream among those that have had a name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Incarnation {
+    /// `Stream-Incarnation`.
+    pub id: u64,
+    /// At most the current `Stream-Barrier-Index`.
+    pub barrier_index: u64,
+}
 
 /// The result of a lookup.
 #[derive(Debug)]
 pub(crate) struct NameState {
     /// Absent if the name is free.
-    incarnation: Option<Incarnation>,
-    creation_token: Option<HeaderValue>,
+    pub incarnation: Option<Incarnation>,
+    creation_token: HeaderValue,
+}
+
+impl Request {
+    pub fn restrict_to_incarnation(self, incarnation: Incarnation) -> Self {
+        self.add_condition(INCARNATION_HEADER, incarnation.id.into())
+    }
 }
 
 impl Stream {
     /// Returns the incarnation that this handle has last seen.
     pub(crate) fn get_cached_incarnation(&self) -> Option<Incarnation> {
-        self.cached_incarnation.lock().clone().map(|value| Incarnation(Some(value)))
+        *self.cached_incarnation.lock()
     }
 
-    pub(crate) fn record_incarnation(&self, response: &Response) -> Incarnation {
+    pub(crate) fn record_incarnation(&self, response: &Response) -> Option<Incarnation> {
         if let Some(cluster_id) = response.copy_header("stream-cluster") {
             *self.client.0.cluster_id.write() = Some(cluster_id);
         }
-        let value = response.copy_header(INCARNATION_HEADER);
-        self.cached_incarnation.lock().clone_from(&value);
-        Incarnation(value)
+        // The answer to a plain `HEAD` has no index. A producer then learns it from its first refusal.
+        let barrier_index = response.get_number(BARRIER_INDEX_HEADER).unwrap_or(0);
+        let incarnation = response.get_number(INCARNATION_HEADER).map(|id| Incarnation { id, barrier_index });
+        *self.cached_incarnation.lock() = incarnation;
+        incarnation
+    }
+
+    /// Removes `incarnation` from the cache if `error` shows that it is gone.
+    pub(crate) fn record_rejection(&self, incarnation: Incarnation, error: &ClientError) {
+        self.cached_incarnation
+            .lock()
+            .take_if(|cached| cached.id == incarnation.id && error.is_stream_absent());
     }
 
     pub(crate) fn clear_cached_incarnation(&self) {
@@ -55,13 +76,15 @@ impl Stream {
             Ok(response) => response,
             Err(error) => return Err(self.fetch_error_detail(error).await),
         };
-        let (incarnation, creation_token) =
-            (self.record_incarnation(&response), response.copy_header(CREATION_TOKEN_HEADER));
-        if creation_token.is_none() {
-            response.get_next_offset()?;
+        // Without these headers, a write would lack its conditions, or the node would ignore them.
+        let creation_token = response.copy_header(CREATION_TOKEN_HEADER);
+        let creation_token = creation_token.ok_or(ClientError::UnsupportedNode("Stream-Creation-Token"))?;
+        if response.headers.contains_key(INCARNATION_HEADER)
+            && response.get_number(BARRIER_INDEX_HEADER).is_none()
+        {
+            return Err(ClientError::UnsupportedNode("Stream-Barrier-Index"));
         }
-        let exists = incarnation.0.is_some() || creation_token.is_none();
-        Ok(NameState { incarnation: exists.then_some(incarnation), creation_token })
+        Ok(NameState { incarnation: self.record_incarnation(&response), creation_token })
     }
 
     /// The refusal of a `HEAD` has no body, so this repeats it as an empty read.
@@ -87,14 +110,11 @@ impl Stream {
 
     pub(crate) async fn send_to_incarnation(
         &self,
-        request: &Request,
-        incarnation: &Incarnation,
+        request: Request,
+        incarnation: Incarnation,
     ) -> Result<Response, ClientError> {
-        let result = self.send_request(&request.add_condition(INCARNATION_HEADER, &incarnation.0)).await;
-        if result.as_ref().is_err_and(ClientError::is_stream_absent) {
-            self.cached_incarnation.lock().take_if(|value| Some(&*value) == incarnation.0.as_ref());
-        }
-        result
+        let result = self.send_request(&request.restrict_to_incarnation(incarnation)).await;
+        result.inspect_err(|error| self.record_rejection(incarnation, error))
     }
 
     /// Sends `request` to the incarnation that a lookup finds. A cached one could not be replaced after a refusal,
@@ -103,7 +123,7 @@ impl Stream {
         &self,
         request: &Request,
     ) -> Result<Response, ClientError> {
-        self.send_to_incarnation(request, &self.fetch_incarnation().await?).await
+        self.send_to_incarnation(request.clone(), self.fetch_incarnation().await?).await
     }
 
     /// Sends a `PUT`, of which at most one attempt creates a stream.
@@ -116,7 +136,7 @@ impl Stream {
         loop {
             let earlier_attempt_count = request.effective_attempt_count.load(Ordering::SeqCst);
             let conditional_request =
-                request.add_condition(CREATION_TOKEN_HEADER, &name_state.creation_token);
+                request.clone().add_condition(CREATION_TOKEN_HEADER, name_state.creation_token);
             let refusal = match self.send_request(&conditional_request).await {
                 Err(error) if error.has_code("stale_creation_token") => error,
                 result => return result.inspect(|response| _ = self.record_incarnation(response)),

@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod barrier;
 mod batch;
 mod client;
 mod endpoint;
@@ -32,10 +33,9 @@ mod listing;
 mod message;
 mod producer;
 mod reader;
-mod refusal;
 mod retry;
 mod routes;
-mod settlement;
+mod sender;
 mod stream;
 mod upload;
 

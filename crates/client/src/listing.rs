@@ -6,9 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_types::StreamName;
 
+use crate::barrier::list_pending_names;
 use crate::message::Request;
-use crate::refusal::list_refused_names;
-use crate::settlement::list_unsettled_names;
 use crate::{Client, ClientError};
 
 /// One stream of a [`Listing`].
@@ -58,9 +57,9 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
-        for mut name in [list_unsettled_names(prefix), list_refused_names(prefix)].concat() {
+        for mut name in list_pending_names(prefix) {
             convert_to_addressable_name(&mut name);
-            self.get_stream(&name).settle_producers().await?;
+            self.get_stream(&name).complete_barriers().await?;
         }
         self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
     }

@@ -28,12 +28,10 @@ pub(crate) struct Request {
     pub body: Bytes,
     /// The stream whose leader should get the request.
     pub stream: Option<StreamName>,
-    /// Whether it is a producer's append, which may be sent in a batch.
+    /// Whether it is a producer's append or keep-alive, which may be sent in a batch.
     pub is_append: bool,
     /// Whether it names an incarnation or has a creation token, so that a late attempt is harmless.
     pub is_conditional: bool,
-    /// Whether `hot_budget_exhausted` is a final response.
-    pub stops_at_hot_budget: bool,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
     /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
@@ -50,28 +48,20 @@ impl Request {
             stream: None,
             is_append: false,
             is_conditional: false,
-            stops_at_hot_budget: false,
             effective_attempt_count: Arc::default(),
             may_have_accepted_copy: Arc::default(),
         }
     }
 
-    /// Returns a clone with the header `name`, if `value` is present.
-    pub fn add_condition(&self, name: &'static str, value: &Option<HeaderValue>) -> Self {
-        let mut request = Self { is_conditional: value.is_some(), ..self.clone() };
-        if let Some(value) = value {
-            request.headers.insert(name, value.clone());
-        }
-        request
+    /// Adds the header `name`, which makes a late attempt harmless.
+    pub fn add_condition(mut self, name: &'static str, value: HeaderValue) -> Self {
+        self.headers.insert(name, value);
+        Self { is_conditional: true, ..self }
     }
 
-    /// Returns a clone that does not share the record of attempts.
-    pub fn clone_unsent(&self) -> Self {
-        Self {
-            effective_attempt_count: Arc::default(),
-            may_have_accepted_copy: Arc::default(),
-            ..self.clone()
-        }
+    /// Like [`Self::may_have_executed`], but also counts the copies that a proxy may have sent.
+    pub fn may_be_stored(&self) -> bool {
+        self.may_have_executed() || self.may_have_accepted_copy.load(Ordering::SeqCst)
     }
 
     /// Returns whether the request is a write that some attempt has executed, or may yet execute.
@@ -114,6 +104,10 @@ impl Response {
         str::from_utf8(self.headers.get(name)?.as_bytes()).ok()
     }
 
+    pub fn get_number(&self, name: &str) -> Option<u64> {
+        self.get_header(name)?.parse().ok()
+    }
+
     /// The copy does not keep the connection's read buffer allocated.
     pub fn copy_header(&self, name: &str) -> Option<HeaderValue> {
         HeaderValue::from_bytes(self.headers.get(name)?.as_bytes()).ok()
@@ -143,10 +137,9 @@ impl Response {
     }
 
     pub fn get_retry_delay(&self) -> Option<Duration> {
-        let parse_header = |name| self.get_header(name)?.parse().ok();
-        parse_header("retry-after-ms")
+        self.get_number("retry-after-ms")
             .map(Duration::from_millis)
-            .or(parse_header("retry-after").map(Duration::from_secs))
+            .or(self.get_number("retry-after").map(Duration::from_secs))
     }
 
     pub fn build_rejection(&self) -> ClientError {
@@ -162,10 +155,12 @@ impl Response {
         self.build_rejection().has_code("")
     }
 
-    /// Returns whether this refuses a token that may have been valid for an earlier copy of the request.
-    pub fn has_outdated_token(&self) -> bool {
+    /// Returns whether this refuses the request's token in a way that holds for every copy of the request.
+    pub fn lacks_permission(&self) -> bool {
         self.status == StatusCode::UNAUTHORIZED
-            && ["token_expired", "token_invalid"].iter().any(|code| self.build_rejection().has_code(code))
+            && ["token_missing", "token_insufficient"]
+                .iter()
+                .any(|code| self.build_rejection().has_code(code))
     }
 
     /// For a success without a header that identifies a node. Another 2xx is a proxy's page.

@@ -30,7 +30,7 @@ pub struct Reader {
     position: ReadStart,
     is_live: bool,
     is_up_to_date: bool,
-    has_settled_producers: bool,
+    has_completed_barriers: bool,
     close_reason: Option<CloseReason>,
     cursor: Option<String>,
 }
@@ -42,7 +42,7 @@ impl Reader {
             position,
             is_live,
             is_up_to_date: false,
-            has_settled_producers: false,
+            has_completed_barriers: false,
             close_reason: None,
             cursor: None,
         }
@@ -60,9 +60,9 @@ impl Reader {
 
     /// Returns the next page, or `None` at the end. After an error or a cancellation, call it again.
     pub async fn read_page(&mut self) -> Result<Option<Page>, ClientError> {
-        if !self.has_settled_producers {
-            self.stream.prepare_read().await?;
-            self.has_settled_producers = true;
+        if !self.has_completed_barriers {
+            self.stream.complete_barriers().await?;
+            self.has_completed_barriers = true;
         }
         while self.close_reason.is_none() && (self.is_live || !self.is_up_to_date) {
             let response = self.stream.send_request(&self.build_request()).await?;

@@ -88,7 +88,10 @@ impl Client {
             });
             request.effective_attempt_count.fetch_sub(usize::from(!may_have_executed), Ordering::SeqCst);
             let result = result?;
-            if result.as_ref().map_or_else(AttemptFailure::is_response, Response::has_outdated_token) {
+            if result
+                .as_ref()
+                .map_or_else(AttemptFailure::is_response, |response| !response.lacks_permission())
+            {
                 request.may_have_accepted_copy.store(true, Ordering::SeqCst);
             }
             let failure = match result {
@@ -157,12 +160,12 @@ impl Client {
                 self.0.send_alone(endpoint, self.0.build_http_request(endpoint, request)?).await
             }
         };
-        Ok(result.and_then(|response| check_retryable_status(request, response)))
+        Ok(result.and_then(check_retryable_status))
     }
 }
 
 /// Turns a response that a retry could change into a failure.
-fn check_retryable_status(request: &Request, response: Response) -> Result<Response, AttemptFailure> {
+fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
     let may_have_executed = match response.status.as_u16() {
         408 | 429 | 503 => response.is_proxy_error(),
         // Proxies and CDNs report a failed or silent origin with these statuses.
@@ -173,9 +176,6 @@ fn check_retryable_status(request: &Request, response: Response) -> Result<Respo
     let kind = match &rejection {
         ClientError::Rejected { code, .. } if code == "overloaded" => FailureKind::Overload,
         ClientError::Rejected { code, .. } if code == "storage_corrupt" => return Ok(response),
-        _ if request.stops_at_hot_budget && rejection.has_code("hot_budget_exhausted") => {
-            return Ok(response);
-        }
         _ => FailureKind::Status,
     };
     let (cause, retry_delay) = (rejection.to_string(), response.get_retry_delay());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use http::{HeaderValue, Method};
+use http::Method;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName};
@@ -74,7 +74,7 @@ pub struct Stream {
     /// The stored name.
     pub(crate) name: StreamName,
     encoded_name: String,
-    pub(crate) cached_incarnation: Arc<Mutex<Option<HeaderValue>>>,
+    pub(crate) cached_incarnation: Arc<Mutex<Option<Incarnation>>>,
 }
 
 impl Stream {
@@ -94,7 +94,7 @@ impl Stream {
         let mut request = self.build_request(Method::PUT);
         request.set_header("content-type", &options.content_type)?;
         set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
-        self.settle_producers().await?;
+        self.complete_barriers().await?;
         self.send_creation(&request, self.fetch_name_state().await?).await?.get_next_offset()
     }
 
@@ -111,10 +111,10 @@ impl Stream {
             request.set_header("stream-fork-offset", offset)?;
         }
         set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
-        tokio::try_join!(source.settle_producers(), self.settle_producers())?;
-        let (Incarnation(source_id), name_state) =
+        tokio::try_join!(source.complete_barriers(), self.complete_barriers())?;
+        let (source_incarnation, name_state) =
             tokio::try_join!(source.fetch_incarnation(), self.fetch_name_state())?;
-        let request = request.add_condition("stream-source-incarnation", &source_id);
+        let request = request.add_condition("stream-source-incarnation", source_incarnation.id.into());
         self.send_creation(&request, name_state).await?.get_next_offset()
     }
 
@@ -134,8 +134,8 @@ impl Stream {
 
     /// Returns the stream's current state, without renewing its `Stream-TTL`.
     pub async fn get_metadata(&self) -> Result<StreamMetadata, ClientError> {
-        self.prepare_read().await?;
-        let (response, _) = self.send_head().await?;
+        self.complete_barriers().await?;
+        let response = self.send_head().await?;
         Ok(StreamMetadata {
             content_type: response.get_content_type()?.to_owned(),
             tail: response.get_next_offset()?,
@@ -143,10 +143,10 @@ impl Stream {
         })
     }
 
-    async fn send_head(&self) -> Result<(Response, Incarnation), ClientError> {
+    pub(crate) async fn send_head(&self) -> Result<Response, ClientError> {
         let response = self.send_request(&self.build_request(Method::HEAD)).await?;
-        let incarnation = self.record_incarnation(&response);
-        Ok((response, incarnation))
+        self.record_incarnation(&response);
+        Ok(response)
     }
 
     /// Closes the stream, unless it is closed. Returns its final position.
@@ -181,7 +181,7 @@ impl Stream {
 
     /// Returns a producer with a random ID for the current incarnation, after reading its content type.
     pub async fn open_producer(&self) -> Result<Producer, ClientError> {
-        let (response, incarnation) = self.send_head().await?;
+        let (response, incarnation) = tokio::try_join!(self.send_head(), self.fetch_incarnation())?;
         Ok(Producer::with_random_id(self.clone(), response.get_content_type()?.to_owned(), incarnation))
     }
 

@@ -25,12 +25,14 @@ fn get_stream(url: &str, config: ClientConfig) -> Stream {
 async fn continue_a_progressing_upload_beyond_the_attempt_timeout() {
     const BODY_BYTES: usize = 4 << 20;
     const RESPONSE: &[u8] =
-        b"HTTP/1.1 200 OK\r\nconnection: close\r\nstream-next-offset: 7\r\ncontent-length: 0\r\n\r\n";
+        b"HTTP/1.1 200 OK\r\nconnection: close\r\nstream-next-offset: 7\r\ncontent-length: 0\r\n\
+          stream-incarnation: 7\r\nstream-barrier-index: 0\r\nstream-creation-token: 99\r\n\
+          producer-expected-seq: 0\r\n\r\n";
     let attempt_timeout = Duration::from_secs(3);
     let (listener, url) = bind_listener();
     let serve_requests = async {
-        // The first request is the lookup.
-        for mut remaining_bytes in [1, BODY_BYTES] {
+        // The first requests are the lookup and the epoch check.
+        for mut remaining_bytes in [1, 1, BODY_BYTES] {
             let (mut connection, _) = listener.accept().await.unwrap();
             let (start_time, mut buffer) = (Instant::now(), vec![0; 16 << 10]);
             while remaining_bytes > 0

@@ -13,6 +13,8 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCONNECT: String = String::new();
 /// A scripted response that keeps the connection open without sending anything.
 const STALL: &str = "stall";
+const LOOKUP_HEADERS: &str =
+    "stream-incarnation: 7\r\nstream-barrier-index: 0\r\nstream-creation-token: 99\r\n";
 
 fn build_token(offset: u64) -> OffsetToken {
     OffsetToken::parse(&format!("{:016}_{offset:016}", 7)).unwrap()
@@ -26,7 +28,7 @@ fn build_response(status: u16, offset: u64, headers: &str, body: &str) -> String
     )
 }
 
-/// Returns the next request that is neither a probe nor a lookup.
+/// Returns the next request that is not a probe, a lookup or an epoch check.
 async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String) {
     loop {
         let mut connection = BufReader::new(listener.accept().await.unwrap().0);
@@ -37,12 +39,13 @@ async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String
         if !request.is_empty()
             && !request.starts_with("GET /readyz ")
             && !request.contains("?incarnation=true ")
+            && !request.contains("stream-keep-alive: true")
         {
             return (connection, request);
         }
-        // The servers of different tests must not count as one cluster, because settlements are process-wide.
-        let cluster_header = if request.contains("/settled?") { "stream-cluster: 1\r\n" } else { "" };
-        let headers = &format!("stream-incarnation: 7\r\n{cluster_header}");
+        // The servers of different tests must not count as one cluster, because barriers are process-wide.
+        let cluster_header = if request.contains("/fenced?") { "stream-cluster: 1\r\n" } else { "" };
+        let headers = &format!("{LOOKUP_HEADERS}producer-expected-seq: 0\r\n{cluster_header}");
         _ = connection.write_all(build_response(200, 0, headers, "").as_bytes()).await;
     }
 }
@@ -81,6 +84,20 @@ fn get_stream(urls: &[&str], config: ClientConfig) -> Stream {
 
 fn create_producer(urls: &[&str], config: ClientConfig) -> Producer {
     Producer::new(get_stream(urls, config), "text/plain".into(), "writer".into(), 2)
+}
+
+/// Returns producers that need no epoch check, so that their first appends share a batch. The task returns the
+/// requests that got `responses`.
+async fn open_producers<const N: usize>(
+    config: ClientConfig,
+    responses: Vec<String>,
+) -> ([Producer; N], JoinHandle<Vec<String>>) {
+    let (url, server) = start_server([vec![build_response(200, 0, "", ""); N], responses].concat()).await;
+    let (stream, mut producers) = (get_stream(&[&url], config), Vec::new());
+    for _ in 0..N {
+        producers.push(stream.open_producer().await.unwrap());
+    }
+    (producers.try_into().unwrap(), tokio::spawn(async { server.await.unwrap().split_off(N) }))
 }
 
 #[tokio::test]
@@ -185,30 +202,27 @@ async fn batch_concurrent_appends_and_retry_them_separately() {
     let rejection = r#"{"index":2,"status":409,"problem":{"code":"stream_closed","detail":"closed"}}"#;
     // The response ends without a result for item 1.
     let results = format!("{rejection}\n{}", build_line(0, 200, 1));
-    let head = build_response(200, 0, "stream-incarnation: 7\r\n", "");
-    let (url, server) =
-        start_server(vec![head, build_response(200, 0, "", &results), build_response(204, 2, "", "")]).await;
-    let stream = get_stream(&[&url], ClientConfig::default());
-    stream.get_metadata().await.unwrap();
-    let [mut first, mut second, mut third] =
-        ["p", "q", "r"].map(|id| Producer::new(stream.clone(), "text/plain".into(), id.into(), 0));
+    let responses = vec![build_response(200, 0, "", &results), build_response(204, 2, "", "")];
+    let ([mut first, mut second, mut third], server) =
+        open_producers(ClientConfig::default(), responses).await;
     let results = tokio::join!(first.append_bytes("a"), second.append_bytes("b"), third.append_bytes("c"));
     assert_eq!((results.0, results.1), (Ok(build_token(1)), Ok(build_token(2))));
     assert!(matches!(results.2, Err(ClientError::Rejected { code, .. }) if code == "stream_closed"));
-    let requests = &server.await.unwrap()[1..];
+    let requests = server.await.unwrap();
     assert!(
         requests[0].starts_with("POST /v1/batch ")
-            && requests[0].contains("\"a/b ?é\",\"stream-incarnation\":\"7\",\"length\":1}\nb{")
+            && requests[0].contains(
+                "\"a/b ?é\",\"stream-barrier-index\":\"0\",\"stream-incarnation\":\"7\",\"length\":1}\nb{"
+            )
     );
-    assert!(requests[1].starts_with("POST /v1/stream/") && requests[1].contains("producer-id: q\r\n"));
+    assert!(requests[1].starts_with("POST /v1/stream/") && requests[1].ends_with("\r\nb"));
 }
 
 #[tokio::test]
 async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
     let statuses = [(404, 0), (200, 1), (409, 0), (200, 2)];
-    let (url, server) =
-        start_server(statuses.map(|(status, end)| build_response(status, end, "", "")).into()).await;
-    let mut producer = create_producer(&[&url], ClientConfig::default());
+    let responses = statuses.map(|(status, end)| build_response(status, end, "", ""));
+    let ([mut producer], server) = open_producers(ClientConfig::default(), responses.into()).await;
     producer.submit_bytes("a").await.unwrap();
     producer.submit_bytes("b").await.unwrap();
     assert_eq!(producer.flush_appends().await, Ok(Some(build_token(2))));
@@ -221,7 +235,7 @@ async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
 async fn resend_an_append_after_a_gap_without_a_flush() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    // The process keeps this producer's fence pending, so no other test may use the name.
+    // The process keeps this producer's barrier pending, so no other test may use the name.
     let stream =
         Client::new([url], ClientConfig::default()).unwrap().get_stream(&StreamName::parse("gap").unwrap());
     let mut producer = Producer::new(stream, "text/plain".into(), "writer".into(), 0);
@@ -240,9 +254,8 @@ async fn resend_an_append_after_a_gap_without_a_flush() {
 async fn resend_every_submitted_append_in_one_retry() {
     let mut responses = vec![DISCONNECT];
     responses.extend([1, 2, 3].map(|end| build_response(200, end, "", "")));
-    let (url, _server) = start_server(responses).await;
     let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
-    let mut producer = create_producer(&[&url], config);
+    let ([mut producer], _server) = open_producers(config, responses).await;
     for data in ["a", "b", "c"] {
         producer.submit_bytes(data).await.unwrap();
     }
@@ -316,13 +329,24 @@ fn build_stale_token_refusal() -> String {
 #[tokio::test]
 async fn repeat_a_creation_whose_unanswered_attempt_had_the_token_of_an_occupied_name() {
     let responses = vec![
-        build_lookup("stream-incarnation: 7\r\nstream-creation-token: 99\r\n"),
+        build_lookup(LOOKUP_HEADERS),
         DISCONNECT,
         build_stale_token_refusal(),
         build_lookup("stream-creation-token: 7\r\n"),
         build_response(201, 0, "", ""),
     ];
     assert_eq!(create_with_responses(responses).await, Ok(build_token(0)));
+}
+
+#[tokio::test]
+async fn send_no_write_after_a_lookup_without_its_conditions() {
+    for (headers, missing_header) in [
+        ("", "Stream-Creation-Token"),
+        ("stream-incarnation: 7\r\nstream-creation-token: 99\r\n", "Stream-Barrier-Index"),
+    ] {
+        let responses = vec![build_lookup(headers), build_response(201, 0, "", "")];
+        assert_eq!(create_with_responses(responses).await, Err(ClientError::UnsupportedNode(missing_header)));
+    }
 }
 
 /// The refusal answers a proxy's second copy of the `PUT`. The first has created stream 7, which was then deleted.
@@ -339,13 +363,13 @@ async fn never_replace_the_refused_token_of_a_free_name() {
 }
 
 #[tokio::test]
-async fn settle_through_the_producers_client_if_the_reader_may_not_write() {
+async fn fence_through_the_producers_client_if_the_reader_may_not_write() {
     let (writer_url, writer_server) = start_server(vec![DISCONNECT, build_response(200, 3, "", "")]).await;
     let (reader_url, _) =
-        start_server(vec![build_response(401, 0, "", ""), build_response(200, 3, "", "")]).await;
+        start_server([401, 200, 200].map(|status| build_response(status, 3, "", "")).into()).await;
     let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
     let [writer, reader] = [writer_url, reader_url]
-        .map(|url| Client::new([url], config).unwrap().get_stream(&StreamName::parse("settled").unwrap()));
+        .map(|url| Client::new([url], config).unwrap().get_stream(&StreamName::parse("fenced").unwrap()));
     let mut producer = Producer::new(writer, "text/plain".into(), "writer".into(), 0);
     producer.append_bytes("abc").await.unwrap_err();
     assert_eq!(reader.get_metadata().await.unwrap().tail, build_token(3));
@@ -362,7 +386,7 @@ fn create_named_producer(stream: &Stream) -> Producer {
 }
 
 #[tokio::test]
-async fn settle_an_append_that_a_proxy_has_refused() {
+async fn fence_an_append_that_a_proxy_has_refused() {
     for status in [408, 429, 503, 530] {
         let responses = [status, 200, 200].map(|status| build_response(status, 3, "", ""));
         let (url, server) = start_server(responses.into()).await;
@@ -370,14 +394,14 @@ async fn settle_an_append_that_a_proxy_has_refused() {
         let mut producer = create_named_producer(&stream);
         producer.append_bytes("abc").await.unwrap_err();
         stream.get_metadata().await.unwrap();
-        assert!(server.is_finished(), "no request has settled the append after status {status}");
+        assert!(server.is_finished(), "no request has fenced the append after status {status}");
         let requests = server.await.unwrap();
-        assert_eq!(requests[0], requests[1]);
+        assert!(requests[1].contains("stream-barrier: 1\r\n"), "{requests:?}");
     }
 }
 
 #[tokio::test]
-async fn read_only_a_closed_stream_if_its_producer_cannot_be_settled() {
+async fn read_only_a_closed_stream_if_its_producer_cannot_be_fenced() {
     let build_empty_response = |status, headers| build_response(status, 3, headers, "");
     let [refusal, open, closed] = [
         (401, "stream-error-code: token_expired\r\n"),
@@ -388,8 +412,8 @@ async fn read_only_a_closed_stream_if_its_producer_cannot_be_settled() {
     let responses = [
         &[DISCONNECT][..],
         &[build_empty_response(404, "")],
-        &[refusal.clone(), refusal.clone(), open],
-        &[refusal.clone(), refusal, closed.clone(), closed],
+        &[refusal.clone(), open, refusal.clone()],
+        &[refusal, closed.clone(), closed],
     ];
     let (url, _server) = start_server(responses.concat()).await;
     let stream = get_named_stream(&url, "expired");
@@ -415,7 +439,7 @@ async fn send_no_append_after_a_flush_was_cancelled_during_the_lookup() {
     let mut lookup_connection = BufReader::new(listener.accept().await.unwrap().0);
     while lookup_connection.read_line(&mut String::new()).await.unwrap() > 2 {}
     tokio::time::timeout(Duration::ZERO, producer.flush_appends()).await.unwrap_err();
-    _ = lookup_connection.write_all(build_response(200, 0, "stream-incarnation: 7\r\n", "").as_bytes()).await;
+    _ = lookup_connection.write_all(build_lookup(LOOKUP_HEADERS).as_bytes()).await;
     let request = tokio::time::timeout(Duration::from_millis(500), accept_request(&listener)).await;
     assert!(request.is_err(), "{request:?}");
 
@@ -439,7 +463,7 @@ async fn take_no_proxy_404_for_a_missing_stream() {
 }
 
 #[tokio::test]
-async fn take_no_proxy_page_for_a_settlement() {
+async fn take_no_proxy_page_for_a_barrier() {
     let page = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n".to_owned();
     let (url, _server) = start_server(vec![DISCONNECT, page, build_response(200, 0, "", "")]).await;
     let stream = get_named_stream(&url, "page");

@@ -88,6 +88,10 @@ impl MockCluster {
             .status(status)
             .header("content-type", "text/plain")
             .header("stream-next-offset", index)
+            .header("stream-incarnation", 7)
+            .header("stream-barrier-index", 0)
+            .header("stream-creation-token", 99)
+            .header("producer-expected-seq", 0)
             .header("stream-preferred-endpoint", &self.urls[1]);
         Ok(response.body(body).unwrap())
     }

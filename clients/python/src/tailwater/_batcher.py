@@ -12,14 +12,23 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from ._barriers import start_barrier
 from ._cluster import POOL_SIZE, Cluster
 from ._connection import Connection
-from ._errors import ResponseError, TailwaterError, build_response_error
-from ._protocol import InvalidResponseError, build_stream_path, get_stored_name, parse_offset
+from ._errors import FINAL_REFUSAL_CODES, ResponseError, TailwaterError, build_response_error
+from ._protocol import (
+    InvalidResponseError,
+    build_stream_path,
+    get_stored_name,
+    parse_barrier_index,
+    parse_incarnation,
+    parse_offset,
+)
 from ._retry import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     MIN_UPLOAD_BYTES_PER_SECOND,
     RetryState,
+    get_retry_after,
     is_endpoint_failure,
     is_retryable,
 )
@@ -62,6 +71,7 @@ class Append:
         "may_overtake",
         "offset",
         "record_outcome",
+        "reported_barrier_index",
         "response_headers",
         "retry_state",
         "sequence",
@@ -79,19 +89,33 @@ class Append:
         self.response_headers: Mapping[str, str]
         self.error: Exception | None = None
         self.retry_state: RetryState | None = None
+        self.reported_barrier_index = 0
         self.is_sent = self.is_abandoned = self.may_overtake = False
 
-    def may_be_stored(self) -> bool:
-        """For a failed append."""
-        return self.retry_state is not None and self.retry_state.is_outcome_unknown
+    def try_adopt_barrier(self, error: BaseException) -> bool:
+        """Returns whether `error` reports a new barrier, whose index the next attempt then has.
 
-    def get_refused_sequence(self) -> int | None:
-        """Returns `sequence` if every attempt of this failed append was refused."""
-        return None if self.may_be_stored() else self.sequence
+        A failed producer adopts no index, because its barrier must exclude all its attempts.
+        """
+        if self.is_abandoned or not isinstance(error, ResponseError) or error.code != "stale_barrier_index":
+            return False
+        index = parse_barrier_index(error.headers) or 0
+        if index > (parse_barrier_index(self.head.headers) or 0):
+            self.head.set_headers(self.head.headers | {"stream-barrier-index": str(index)})
+        previous_index, self.reported_barrier_index = self.reported_barrier_index, index
+        return index > previous_index
 
-    def needs_fence(self) -> bool:
-        """Whether a node may store this failed append, or a proxy's copy of a refused attempt."""
-        return self.may_be_stored() or bool(self.retry_state and self.retry_state.may_have_accepted_copy)
+    def exclude_attempts(self) -> None:
+        """Starts a barrier if this append has failed, and a node may yet store it or a proxy's copy."""
+        error, state, incarnation = self.error, self.retry_state, parse_incarnation(self.head.headers)
+        if not (error and state and incarnation):
+            return
+        if isinstance(error, ResponseError) and error.code in FINAL_REFUSAL_CODES:
+            return
+        if state.is_outcome_unknown or state.may_have_accepted_copy:
+            # The barrier for an append that a node may have received does not wait for `Retry-After`.
+            delay = 0 if state.is_outcome_unknown else get_retry_after(error)
+            start_barrier(self.head.connection, incarnation, delay)
 
 
 class Batcher:
@@ -114,7 +138,7 @@ class Batcher:
         self._enqueue_append(append)
 
     def fail_waiting_appends(self) -> None:
-        """For a closed client, whose event loop may run no further timers. Producers then start fences."""
+        """For a closed client, whose event loop may run no further timers. Producers then start barriers."""
         for append in list(self._retry_timers):
             self._end_backoff(append)
         while self._queues:
@@ -126,7 +150,7 @@ class Batcher:
         if append.is_abandoned:
             self._fail_append(append, TailwaterError("producer_closed", "an earlier append has failed"))
         elif self._cluster.is_closed:
-            # A task that starts now would fail the append only after the client has sent its final fences.
+            # A task that starts now would fail the append only after the client has sent its final barriers.
             self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
         elif connection.needs_token:
             self._cluster.start_task(self._fetch_token(append))
@@ -246,6 +270,9 @@ class Batcher:
         append.record_outcome()
 
     def _retry_append(self, append: Append, error: BaseException, url: str | None, start_time: float) -> None:
+        if append.try_adopt_barrier(error):
+            self._enqueue_append(append)
+            return
         if not isinstance(error, Exception):
             error = TailwaterError("producer_closed", "a request was cancelled")
         # The time that the first attempt allows for its upload must not use up the time for retries.

@@ -10,13 +10,13 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
+from ._barriers import complete_barriers, complete_prefix_barriers, send_barrier, send_final_barriers
 from ._batcher import Batcher
 from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
-from ._fences import complete_fences, complete_prefix_fences, prepare_read, send_final_fences
-from ._incarnation import add_condition, send_creation, send_to_incarnation
+from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
     DEFAULT_CONTENT_TYPE,
@@ -27,8 +27,10 @@ from ._protocol import (
     build_close_headers,
     build_optional_headers,
     build_stream_path,
+    get_incarnation_id,
     get_stored_name,
     parse_closure,
+    parse_incarnation,
     parse_listing,
     parse_offset,
     parse_stream_info,
@@ -38,6 +40,9 @@ from ._renewal import Creation, build_renewal_request
 from ._retry import RetryPolicy
 from ._routing import RouteTable
 from ._transport import AiohttpTransport, HttpxTransport, Request
+
+# How long a closing client waits for the closures of streams, and then for its barriers.
+CLOSE_TIMEOUT_SECONDS = 2.0
 
 
 class AsyncStream:
@@ -87,7 +92,7 @@ class AsyncStream:
             "stream-fork-offset": offset,
             "stream-fork-sub-offset": sub_offset,
         }
-        await complete_fences(self._connection, source_name)
+        await complete_barriers(self._connection, source_name)
         return await self._send_creation(headers, ttl_seconds, writer_timeout_seconds, source_name)
 
     async def _send_creation(
@@ -99,38 +104,49 @@ class AsyncStream:
     ) -> str:
         headers = {**headers, "stream-ttl": ttl_seconds, "stream-writer-timeout": writer_timeout_seconds}
         request = Request("PUT", self._path, build_optional_headers(headers))
-        await complete_fences(self._connection, self.name)
+        await complete_barriers(self._connection, self.name)
         start_time = time.monotonic()
 
         def parse_creation(headers: Mapping[str, str], body: bytes) -> Creation:
+            self._connection.created_incarnation = parse_incarnation(headers)
             # Only the answer for a new stream has a location. An older one's timeout may be nearly over.
             return Creation(
                 self._parse_info(headers, body), start_time if "location" in headers else -math.inf
             )
 
         self._creation = await send_creation(self._connection, request, parse_creation, source_name)
-        self._connection.created_incarnation = self._connection.incarnation
         return self._creation.info.next_offset
 
     def _parse_info(self, headers: Mapping[str, str], _: bytes) -> StreamInfo:
-        self._connection.incarnation = headers.get("stream-incarnation")
-        return parse_stream_info(self.name, headers)
+        info, incarnation = parse_stream_info(self.name, headers), self._connection.created_incarnation
+        if incarnation and incarnation.id != get_incarnation_id(info.next_offset):
+            self._connection.created_incarnation = None
+        return info
 
     async def get_info(self) -> StreamInfo | None:
         """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
-        await prepare_read(self._connection)
+        await complete_barriers(self._connection, self.name)
         try:
             return await self._connection.send_request(Request("HEAD", self._path, {}), self._parse_info)
         except ResponseError as error:
             if error.code not in ABSENT_CODES:
                 raise
-            self._connection.incarnation = None
+            self._connection.created_incarnation = None
             return None
 
     async def renew_writer_timeout(self) -> None:
         """Restarts the writer timeout without an append. A producer's `with` block calls this as needed."""
-        request = build_renewal_request(self.name)
+        request = build_renewal_request(self.name, {})
         await send_to_incarnation(self._connection, request, lambda headers, _: parse_offset(headers))
+
+    async def fence_appends(self) -> str:
+        """Excludes the unanswered appends of all stopped producers, in any process. Returns the tail.
+
+        Call it before you read a stream in order to continue the work of another process. Producers that are
+        still running repeat their appends, and do not fail. The token must allow writing.
+        """
+        incarnation = await fetch_incarnation(self._connection, self.name)
+        return await send_barrier(self._connection, self.name, incarnation)
 
     async def trim(self, offset: str | int) -> str:
         """Discards the bytes before `offset`. Returns the first retained offset."""
@@ -149,7 +165,7 @@ class AsyncStream:
         if not (info := await self.get_info()):
             raise TailwaterError("stream_not_found", "the stream does not exist")
         request = add_condition(
-            build_request(info.next_offset), "stream-incarnation", self._connection.incarnation
+            build_request(info.next_offset), "stream-incarnation", get_incarnation_id(info.next_offset)
         )
         return await self._connection.send_request(request, parse_start_offset)
 
@@ -164,7 +180,7 @@ class AsyncStream:
         bindings = self._connection.cluster.pending_bindings
         if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
             await asyncio.wait(tasks)
-        self._connection.incarnation = None
+        self._connection.created_incarnation = None
         request = Request("DELETE", self._path, {}, expected_status=204)
         try:
             await send_to_incarnation(self._connection, request, lambda *_: None)
@@ -173,16 +189,31 @@ class AsyncStream:
                 raise
 
     def create_producer(
-        self, content_type: str = DEFAULT_CONTENT_TYPE, *, identity: ProducerIdentity | None = None
+        self,
+        content_type: str = DEFAULT_CONTENT_TYPE,
+        *,
+        identity: ProducerIdentity | None = None,
+        fails_on_refused_value: bool = False,
     ) -> AsyncProducer[str | bytes]:
-        """Returns a producer of text or bytes. `content_type` must be the stream's."""
+        """Returns a producer of text or bytes. `content_type` must be the stream's.
+
+        With `fails_on_refused_value`, a value without an encoding makes the producer refuse all later ones.
+        """
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
-            self._connection, self._batcher, content_type, TextEncoder(), identity, self._creation
+            self._connection,
+            self._batcher,
+            content_type,
+            TextEncoder(),
+            identity,
+            self._creation,
+            fails_on_refused_value,
         )
 
-    def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
+    def create_message_producer(
+        self, *, identity: ProducerIdentity | None = None, fails_on_refused_value: bool = False
+    ) -> AsyncProducer[object]:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
         return AsyncProducer(
             self._connection,
@@ -191,6 +222,7 @@ class AsyncStream:
             MessageEncoder(),
             identity,
             self._creation,
+            fails_on_refused_value,
         )
 
     def read_bytes(
@@ -242,6 +274,7 @@ class AsyncClient:
         self._cluster = Cluster(transport, routes, policy or RetryPolicy())
         self._batcher = Batcher(self._cluster)
         self._token = token
+        self._closing_task: asyncio.Task[None] | None = None
 
     def get_stream(self, name: str, *, on_connection_state: ConnectionListener | None = None) -> AsyncStream:
         """Returns a handle, without sending a request.
@@ -258,7 +291,7 @@ class AsyncClient:
         if after and after.endswith("//"):
             after = get_stored_name(after)
         while True:
-            await complete_prefix_fences(connection, prefix)
+            await complete_prefix_barriers(connection, prefix)
             query = {"prefix": prefix, "limit": page_size} | ({"after": after} if after else {})
             request = Request("GET", f"/v1/streams?{urlencode(query, quote_via=quote)}", {})
             streams, after = await connection.send_request(request, lambda _, body: parse_listing(body))
@@ -269,12 +302,19 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""
+        # A cancellation must not skip the closures or the barriers.
+        self._closing_task = self._closing_task or asyncio.create_task(self._close_cluster())
+        await asyncio.shield(self._closing_task)
+
+    async def _close_cluster(self) -> None:
+        if self._cluster.closing_tasks:
+            await asyncio.wait(self._cluster.closing_tasks, timeout=CLOSE_TIMEOUT_SECONDS)
         self._cluster.is_closed = True
         self._batcher.fail_waiting_appends()
         await self._cluster.cancel_tasks()
         final_cluster = self._cluster.create_successor()
         try:
-            await send_final_fences(final_cluster)
+            await send_final_barriers(final_cluster, CLOSE_TIMEOUT_SECONDS)
         finally:
             await final_cluster.close()
 

@@ -37,7 +37,9 @@ class Cluster:
         self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
         self.cluster_id: str | None = None
         """From the last `HEAD` response. A producer's incarnation always follows one."""
-        self.background_fence_lock = asyncio.Lock()
+        self.background_barrier_lock = asyncio.Lock()
+        self.closing_tasks: set[asyncio.Task[None]] = set()
+        """The tasks that close streams after their producers' `with` blocks."""
         self.pending_bindings: dict[asyncio.Task[None], str] = {}
         """The unanswered requests of producers for their incarnation, with the stream's stored name."""
         self._transport = transport

@@ -6,13 +6,14 @@ from typing import Literal, TypeVar
 
 from ._cluster import Cluster, logger
 from ._errors import ResponseError, RetryTimeoutError, TailwaterError
+from ._protocol import Incarnation
 from ._retry import (
     ATTEMPT_ERRORS,
     RetryState,
     TokenProviderError,
     is_definite_refusal,
     is_retryable,
-    is_transient_refusal,
+    may_differ_for_copy,
 )
 from ._routing import Route, hash_stream_name
 from ._transport import NetworkError, Request
@@ -37,10 +38,8 @@ class Connection:
         self.name_hash = hash_stream_name(name)
         self.cluster = cluster
         self.state: ConnectionState = "connecting"
-        self.incarnation: str | None = None
-        """The last incarnation that this handle has seen. Another handle may have replaced it since."""
-        self.created_incarnation: str | None = None
-        """That of this handle's last creation, until a producer is made. That producer is bound to it."""
+        self.created_incarnation: Incarnation | None = None
+        """That of this handle's last creation, until a producer takes it or the handle finds it gone."""
         self.token = None if callable(token) else token
         self.needs_token = callable(token)
         self.token_provider = token if callable(token) else None
@@ -88,7 +87,7 @@ class Connection:
     def plan_retry(self, error: Exception, state: RetryState) -> float:
         """Returns the next attempt's delay. Raises if `error` is permanent or the timeout expires."""
         state.is_outcome_unknown |= not is_definite_refusal(error)
-        state.may_have_accepted_copy |= is_transient_refusal(error)
+        state.may_have_accepted_copy |= may_differ_for_copy(error)
         if isinstance(error, ResponseError) and error.status == 401 and self.token_provider:
             self.needs_token = True
             if not state.has_refreshed_token:

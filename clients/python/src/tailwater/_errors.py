@@ -11,6 +11,8 @@ from ._transport import Response
 # The stream, or the incarnation that the request names, does not exist or is soft-deleted.
 # A proxy's 404 does not show that.
 ABSENT_CODES = ("stream_not_found", "stream_soft_deleted", "stream_recreated")
+# After such a refusal of an append, no attempt of its producer can be stored any more.
+FINAL_REFUSAL_CODES = (*ABSENT_CODES, "stream_closed", "stale_epoch")
 
 
 class TailwaterError(Exception):

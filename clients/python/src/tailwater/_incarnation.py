@@ -10,33 +10,35 @@ from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
 from ._connection import Connection
-from ._errors import ResponseError, build_response_error
-from ._protocol import build_stream_path, parse_offset
+from ._errors import ResponseError, TailwaterError, build_response_error
+from ._protocol import Incarnation, build_stream_path, parse_incarnation, parse_offset
 from ._transport import Request
 
 T = TypeVar("T")
 
-# Stands for the incarnation at a node that does not support conditions.
-UNNAMED_INCARNATION = ""
 CREATION_RETRY_DELAY_SECONDS = 0.05
 
 
 class NameState(NamedTuple):
-    incarnation: str | None
+    incarnation: Incarnation | None
     """`None` if the name is free."""
-    creation_token: str | None
+    creation_token: str
 
 
-def add_condition(request: Request, header_name: str, value: str | None) -> Request:
-    return replace(request, headers={**request.headers, header_name: value}) if value else request
+def add_condition(request: Request, header_name: str, value: str) -> Request:
+    return replace(request, headers={**request.headers, header_name: value})
 
 
 def parse_name_state(headers: Mapping[str, str], _: bytes) -> NameState:
-    if creation_token := headers.get("stream-creation-token"):
-        return NameState(headers.get("stream-incarnation"), creation_token)
-    # An older node answers as for a plain `HEAD`. A response without an offset is not a node's.
-    parse_offset(headers)
-    return NameState(headers.get("stream-incarnation", UNNAMED_INCARNATION), None)
+    incarnation, creation_token = parse_incarnation(headers), headers.get("stream-creation-token")
+    if creation_token and (incarnation or "stream-incarnation" not in headers):
+        return NameState(incarnation, creation_token)
+    if not creation_token:
+        # A response without a token or an offset is not a node's, and is retried.
+        parse_offset(headers)
+    cause = "the node is older than release 0.3, or a proxy has changed the request or its answer"
+    header_name = "Stream-Barrier-Index" if creation_token else "Stream-Creation-Token"
+    raise TailwaterError("unsupported_node", f"the lookup has no {header_name} header; {cause}")
 
 
 async def fetch_name_state(connection: Connection, name: str) -> NameState:
@@ -44,7 +46,7 @@ async def fetch_name_state(connection: Connection, name: str) -> NameState:
     return await connection.send_request(request, parse_name_state)
 
 
-async def fetch_incarnation(connection: Connection, name: str) -> str:
+async def fetch_incarnation(connection: Connection, name: str) -> Incarnation:
     """Raises `stream_not_found` if `name` is free."""
     incarnation, _ = await fetch_name_state(connection, name)
     if incarnation is None:
@@ -65,7 +67,7 @@ async def send_to_incarnation(
     """
     incarnation = await fetch_incarnation(connection, connection.name)
     return await connection.send_request(
-        add_condition(request, "stream-incarnation", incarnation), parse_response
+        add_condition(request, "stream-incarnation", incarnation.id), parse_response
     )
 
 
@@ -82,7 +84,7 @@ async def send_creation(
         name_state, source_incarnation = await asyncio.gather(
             fetch_name_state(connection, connection.name), fetch_incarnation(connection, source_name)
         )
-        request = add_condition(request, "stream-source-incarnation", source_incarnation)
+        request = add_condition(request, "stream-source-incarnation", source_incarnation.id)
     state = connection.create_retry_state()
     may_have_created = False
     while True:

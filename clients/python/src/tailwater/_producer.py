@@ -15,24 +15,25 @@ from copy import copy
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
-from weakref import WeakSet, ref
 
+from ._barriers import complete_barriers, get_barriers
 from ._batcher import Append, AppendHead, Batcher
-from ._caller import get_caller, list_other_callers
 from ._connection import Connection
 from ._encoding import Encoder
-from ._errors import FencedError, ResponseError, TailwaterError
-from ._fences import (
-    build_fence_request,
-    complete_fences,
-    has_unsettled_producers,
-    register_fence,
-    reject_stale_read,
-    start_fence,
-)
+from ._errors import ResponseError, TailwaterError
 from ._incarnation import fetch_incarnation
-from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
-from ._renewal import Creation, Renewer
+from ._protocol import (
+    CloseReason,
+    Closure,
+    Incarnation,
+    build_close_headers,
+    build_stream_path,
+    get_stored_name,
+    parse_closure,
+    parse_offset,
+)
+from ._renewal import Creation, Renewer, build_renewal_request
+from ._transport import Request
 
 T = TypeVar("T")
 
@@ -43,12 +44,8 @@ MAX_MERGED_BYTES = 1024 * 1024
 BUSY_APPEND_COUNT = 64
 YIELD_INTERVAL_SECONDS = 0.001
 VALUES_PER_YIELD = 32
-MAX_SEQUENCE = 2**53 - 1
+IDENTITY_HEADER_NAMES = ("producer-id", "producer-epoch", "stream-incarnation")
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
-
-# The event loop keeps only weak references to tasks. These are not the cluster's, whose cancellation at the
-# client's `close` would skip the fence of an unanswered closure.
-closing_tasks: set[asyncio.Task[None]] = set()
 
 
 @dataclass(frozen=True)
@@ -74,18 +71,14 @@ class AsyncProducer(Generic[T]):
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
         creation: Creation | None,
+        fails_on_refused_value: bool,
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
-        self._creator = ref(get_caller())
         self._batcher = batcher
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
         self._needs_epoch_check = identity is not None
-        self._has_random_id = identity is None
-        # With a random ID, a repeated closure moves to the next epoch after the fence of a failed one.
-        self._closure_epoch = self._identity.epoch
-        self._last_fenced_epoch = -1
         # A node trims a header, so a batch item must have the trimmed ID too.
         headers = {
             "producer-id": self._identity.id.strip(" \t\r\n"),
@@ -95,11 +88,7 @@ class AsyncProducer(Generic[T]):
         # Whether `_head` names the incarnation, which then never changes.
         self._is_bound = False
         incarnation, connection.created_incarnation = connection.created_incarnation, None
-        if (
-            incarnation
-            and incarnation == connection.incarnation
-            and not has_unsettled_producers(get_stored_name(connection.name))
-        ):
+        if incarnation and not get_barriers(get_stored_name(connection.name)):
             self._set_incarnation(incarnation)
         self._binding_task: asyncio.Task[None] | None = None
         # The unacknowledged appends. The batcher has received the first `_started_count` of them.
@@ -109,8 +98,11 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
-        # If the last value was refused, the other callers of that time that have not received an error since.
-        self._uninformed_callers: WeakSet[object] | None = None
+        self._fails_on_refused_value = fails_on_refused_value
+        # With that option, the error of all values after a refused one.
+        self._gap_error: TailwaterError | None = None
+        # The task whose value was refused in this iteration of the event loop.
+        self._refused_task: asyncio.Task[object] | None = None
         self._is_closing = False
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
@@ -157,10 +149,10 @@ class AsyncProducer(Generic[T]):
         """
         append_count = self._acknowledged_count + len(self._appends)
         if append_count == 0 and self._identity.epoch > 0:
-            await self._complete_binding()
-            connection = self._head.connection
-            headers = self._head.headers | {"producer-epoch": str(self._identity.epoch - 1)}
-            await connection.send_request(build_fence_request(connection.name, headers), lambda *_: None)
+            connection, headers = self._head.connection, await self._build_identity_headers()
+            headers |= {"producer-fence": "true", "producer-epoch": str(self._identity.epoch - 1)}
+            request = Request("POST", build_stream_path(connection.name), headers, expected_status=204)
+            await connection.send_request(request, lambda *_: None)
         return await self._wait_for_count(append_count)
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
@@ -172,38 +164,41 @@ class AsyncProducer(Generic[T]):
             await self._wait_for_count(self._acknowledged_count + len(self._appends))
         finally:
             self._stop_renewals()
+        if self._gap_error and reason == "completed":
+            raise self._gap_error
         return await self._send_closure(reason)
 
     async def _send_closure(self, reason: CloseReason) -> Closure:
+        def apply_outcome() -> None:
+            append.exclude_attempts()
+            completion.set()
+
         await self._complete_binding()
-        connection, epoch = self._head.connection, self._closure_epoch
-        headers = self._head.headers | {"producer-epoch": str(epoch)}
-        head = AppendHead(connection, headers | build_close_headers(reason))
+        head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
         completion = asyncio.Event()
-        sequence = self._acknowledged_count if epoch == self._identity.epoch else 0
-        append = Append(head, sequence, b"", completion.set)
+        append = Append(head, self._acknowledged_count, b"", apply_outcome)
         self._batcher.send_append(append)
         await completion.wait()
-        if not append.error:
-            return self._parse_own_closure(append.response_headers)
-        if isinstance(append.error, FencedError) and epoch <= self._last_fenced_epoch:
-            self._closure_epoch = self._last_fenced_epoch + 1
-            return await self._send_closure(reason)
-        if append.needs_fence() and self._has_random_id:
-            self._last_fenced_epoch = max(self._last_fenced_epoch, epoch)
-            start_fence(connection, headers, append.get_refused_sequence(), append.error)
-        elif append.needs_fence():
-            # The next epoch of an `identity` belongs to its successor. To let the caller repeat `close`,
-            # this fence waits for a read or for another producer.
-            register_fence(connection, headers, append.get_refused_sequence(), append.error)
-        raise append.error
+        if append.error:
+            raise append.error
+        return self._parse_own_closure(append.response_headers)
+
+    async def _send_keep_alive(self) -> str:
+        """Returns the next sequence number of this producer's epoch."""
+        connection = self._head.connection
+        request = build_renewal_request(connection.name, await self._build_identity_headers())
+        return await connection.send_request(
+            request, lambda headers, _: parse_offset(headers, "producer-expected-seq")
+        )
+
+    async def _build_identity_headers(self) -> dict[str, str]:
+        await self._complete_binding()
+        return {name: self._head.headers[name] for name in IDENTITY_HEADER_NAMES}
 
     async def __aenter__(self) -> Self:
         if not (self._renewer or self._error or self._is_closing):
             self._renewer = Renewer(
-                self._head.connection,
-                self._complete_binding,
-                lambda: self.acknowledged_offset,
+                self._head.connection, self._send_keep_alive, lambda: self.acknowledged_offset
             )
             self._renewer.start_checks(self._creation)
         return self
@@ -213,6 +208,7 @@ class AsyncProducer(Generic[T]):
     ) -> None:
         # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
         task = asyncio.create_task(self._close_after_block(error))
+        closing_tasks = self._head.connection.cluster.closing_tasks
         closing_tasks.add(task)
         task.add_done_callback(closing_tasks.discard)
         await asyncio.shield(task)
@@ -224,7 +220,7 @@ class AsyncProducer(Generic[T]):
         try:
             await self.close(reason)
         except TailwaterError:
-            if self._has_refused_value():
+            if self._has_refused_value() or (self._gap_error and not self._error):
                 with suppress(TailwaterError):
                     await self._send_closure("failed")
             # The body's exception is the cause, so it takes precedence over an error of `close`.
@@ -240,23 +236,24 @@ class AsyncProducer(Generic[T]):
             raise self._error
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
-        # Such a caller, like another task of `gather`, does not intend the gap that its value would follow.
-        callers = self._uninformed_callers
-        try:
-            if callers is not None and (caller := get_caller()) in callers:
-                # The value's own error takes precedence. The copy keeps the encoder's state unchanged.
-                copy(self._encoder).encode_value(value)
-                callers.remove(caller)
-                data = None
-            else:
-                data = self._encoder.encode_value(value)
-        except Exception:
-            self._uninformed_callers = WeakSet(list_other_callers())
-            raise
-        if data is None:
+        if self._gap_error:
+            raise self._gap_error
+        # Another task, like the next one of `gather`, cannot know of the gap that its value would follow.
+        if self._refused_task and self._refused_task is not asyncio.current_task():
+            # The value's own error takes precedence. The copy keeps the encoder's state unchanged.
+            copy(self._encoder).encode_value(value)
             detail = "the previous value was refused; pass this value again to store it after that gap"
             raise TailwaterError("previous_value_refused", detail)
-        self._uninformed_callers = None
+        try:
+            data = self._encoder.encode_value(value)
+        except Exception as error:
+            if self._fails_on_refused_value:
+                detail = f"an earlier value was refused with {error!r}, and fails_on_refused_value is set"
+                self._gap_error = TailwaterError("previous_value_refused", detail)
+            self._refused_task = asyncio.current_task()
+            asyncio.get_running_loop().call_soon(setattr, self, "_refused_task", None)
+            raise
+        self._refused_task = None
         self._enqueue_bytes(data)
 
     def _enqueue_bytes(self, data: bytes) -> None:
@@ -290,26 +287,21 @@ class AsyncProducer(Generic[T]):
     async def _select_incarnation(self) -> None:
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name)
-        await complete_fences(connection, connection.name)
-        try:
-            await reject_stale_read(connection, self._creator())
-        except TailwaterError as error:
-            # A later binding would succeed after any read.
-            if error.code == "stale_read":
-                self._record_failure(error)
-            raise
+        await complete_barriers(connection, connection.name)
         self._set_incarnation(incarnation)
 
-    def _set_incarnation(self, incarnation: str) -> None:
+    def _set_incarnation(self, incarnation: Incarnation) -> None:
         self._is_bound = True
-        if incarnation:
-            self._head.set_headers(self._head.headers | {"stream-incarnation": incarnation})
+        condition = {
+            "stream-incarnation": incarnation.id,
+            "stream-barrier-index": str(incarnation.barrier_index),
+        }
+        self._head.set_headers(self._head.headers | condition)
 
     def _can_send(self) -> bool:
         return self._is_bound and not self._needs_epoch_check
 
-    async def _complete_binding(self) -> str | None:
-        """Returns the incarnation, or `None` if the nodes do not support conditions."""
+    async def _complete_binding(self) -> None:
         if self._error and not self._is_bound:
             raise self._error
         # The stream may have been created after an earlier request was answered, so a 404 is checked again.
@@ -320,18 +312,19 @@ class AsyncProducer(Generic[T]):
             except ResponseError as error:
                 if is_last_attempt or error.code != "stream_not_found":
                     raise
-        return self._head.headers.get("stream-incarnation")
 
     async def _prepare_first_append(self) -> None:
         try:
             await self._complete_binding()
+            # In an epoch that an earlier producer has used, new bytes would be acknowledged as duplicates.
+            if self._needs_epoch_check and await self._send_keep_alive() != "0":
+                raise self._build_epoch_error()
         except asyncio.CancelledError:
             self._record_failure(TailwaterError("producer_closed", "a request was cancelled"))
         except Exception as error:
             self._record_failure(error)
         else:
-            if self._needs_epoch_check:
-                self._start_epoch_check(bytes(self._appends[0].body))
+            self._needs_epoch_check = False
             self._start_appends()
 
     async def _wait_for_count(self, acknowledged_count: int) -> str | None:
@@ -375,15 +368,13 @@ class AsyncProducer(Generic[T]):
     def _apply_error(self, append: Append, error: Exception) -> None:
         if append.may_overtake and isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES:
             state = self._head.connection.create_retry_state()
-            state.is_outcome_unknown = append.may_be_stored()
-            state.may_have_accepted_copy = append.needs_fence()
+            state.is_outcome_unknown = True
             append.may_overtake, append.error, append.retry_state = False, None, state
             self._batcher.send_append(append)
         else:
             self._record_failure(error)
             # If the first unacknowledged append can never be stored, neither can its successors.
-            if append.may_be_stored() or (append.needs_fence() and not self._has_refused_value()):
-                start_fence(self._head.connection, self._head.headers, append.get_refused_sequence(), error)
+            append.exclude_attempts()
 
     def _record_failure(self, error: Exception) -> None:
         self._error = error
@@ -404,25 +395,6 @@ class AsyncProducer(Generic[T]):
                 self._waiters.append((acknowledged_count, future))
             elif not future.cancelled():
                 future.set_result(None)
-
-    def _start_epoch_check(self, body: bytes) -> None:
-        """In an epoch that an earlier producer has used, new bytes would be acknowledged as duplicates.
-
-        An unreachable sequence number stores nothing, and its refusal reveals the expected one.
-        """
-
-        def apply_outcome() -> None:
-            error = probe.error or self._build_epoch_error()
-            if not isinstance(error, ResponseError) or error.code not in SEQUENCE_GAP_CODES:
-                self._record_failure(error)
-            elif error.headers.get("producer-expected-seq", "0") != "0":
-                self._record_failure(self._build_epoch_error())
-            else:
-                self._needs_epoch_check = False
-                self._start_appends()
-
-        probe = Append(self._head, MAX_SEQUENCE, body, apply_outcome)
-        self._batcher.send_append(probe)
 
     def _parse_own_closure(self, headers: Mapping[str, str]) -> Closure:
         # A duplicate of another producer's append succeeds without closing the stream.

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
-from typing import Literal, cast
+from typing import Literal, NamedTuple, cast
 from urllib.parse import quote
 
 CloseReason = Literal["completed", "cancelled", "failed"]
@@ -38,6 +38,15 @@ class StreamInfo:
     writer_timeout_seconds: int | None
 
 
+class Incarnation(NamedTuple):
+    """One stream among those that have had a name."""
+
+    id: str
+    """`Stream-Incarnation`."""
+    barrier_index: int
+    """At most the current `Stream-Barrier-Index`."""
+
+
 class InvalidResponseError(Exception):
     """A retryable response that is not a node's, such as a login page."""
 
@@ -70,6 +79,23 @@ def parse_offset(headers: Mapping[str, str], name: str = "stream-next-offset") -
     if not (offset := headers.get(name)):
         raise InvalidResponseError(f"the response has no {name} header")
     return offset
+
+
+def parse_barrier_index(headers: Mapping[str, str]) -> int | None:
+    text = headers.get("stream-barrier-index", "")
+    return int(text) if text.isdecimal() else None
+
+
+def parse_incarnation(headers: Mapping[str, str]) -> Incarnation | None:
+    incarnation_id, barrier_index = headers.get("stream-incarnation"), parse_barrier_index(headers)
+    return (
+        Incarnation(incarnation_id, barrier_index) if incarnation_id and barrier_index is not None else None
+    )
+
+
+def get_incarnation_id(offset: str) -> str:
+    """Returns the ID of the incarnation that has issued the token `offset`."""
+    return offset.partition("_")[0].lstrip("0")
 
 
 def parse_closure(headers: Mapping[str, str]) -> Closure:

@@ -16,9 +16,9 @@ from decimal import Decimal
 from typing import Any, Generic, TypeVar
 from urllib.parse import urlencode
 
+from ._barriers import complete_barriers
 from ._connection import Connection
 from ._errors import TailwaterError
-from ._fences import prepare_read
 from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
 from ._retry import ATTEMPT_ERRORS, RetryState
 from ._transport import Request, Response
@@ -84,7 +84,7 @@ async def read_chunks(
     query = {"live": "sse", "offset": str(offset), "heartbeat": str(HEARTBEAT_SECONDS)}
     if uses_base64:
         query["encoding"] = "base64"
-    await prepare_read(connection)
+    await complete_barriers(connection, connection.name)
     state = connection.create_retry_state()
     try:
         while True:

@@ -2,21 +2,20 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from ._cluster import logger
 from ._connection import Connection
-from ._errors import ABSENT_CODES, TailwaterError
-from ._incarnation import add_condition
-from ._protocol import StreamInfo, build_stream_path, parse_offset, parse_stream_info
+from ._errors import FINAL_REFUSAL_CODES, TailwaterError
+from ._protocol import StreamInfo, build_stream_path, parse_stream_info
 from ._transport import Request
 
 # An idle producer is noticed within two checks, which leaves half of the timeout for retries.
 CHECKS_PER_TIMEOUT = 4
 MIN_WRITER_TIMEOUT_SECONDS = 1
-FINAL_CODES = (*ABSENT_CODES, "stream_closed", "client_closed")
+FINAL_CODES = (*FINAL_REFUSAL_CODES, "client_closed")
 
 
 class Creation(NamedTuple):
@@ -27,16 +26,16 @@ class Creation(NamedTuple):
     """A `time.monotonic` at or before the start of the writer timeout."""
 
 
-def build_renewal_request(name: str) -> Request:
-    return Request("POST", build_stream_path(name), {"stream-keep-alive": "true"})
+def build_renewal_request(name: str, headers: Mapping[str, str]) -> Request:
+    return Request("POST", build_stream_path(name), {**headers, "stream-keep-alive": "true"})
 
 
 @dataclass(slots=True)
 class Renewer:
-    """Ends if the stream has ended or has no writer timeout. It has a task only during a request."""
+    """Ends at a fence, or if the stream has ended or has no writer timeout. Only a request needs a task."""
 
     connection: Connection
-    get_incarnation: Callable[[], Awaitable[str | None]]
+    send_keep_alive: Callable[[], Awaitable[object]]
     get_acknowledged_offset: Callable[[], str | None]
     info: StreamInfo | None = None
     """Fetched at the first check, if the handle has not created the stream."""
@@ -72,9 +71,7 @@ class Renewer:
                 lambda headers, _: parse_stream_info(name, headers),
             )
             if is_idle and self.info.writer_timeout_seconds:
-                incarnation = await self.get_incarnation()
-                request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
-                await connection.send_request(request, lambda headers, _: parse_offset(headers))
+                await self.send_keep_alive()
         except TailwaterError as error:
             logger.info("the writer timeout of stream %r was not renewed: %r", name, error)
             # If the stream is closed or deleted, the producer's next append reports that.

@@ -87,11 +87,9 @@ def is_definite_refusal(error: Exception) -> bool:
     return not is_retryable(error) or (error.status in (429, 503) and error.code != "http_error")
 
 
-def is_transient_refusal(error: Exception) -> bool:
-    """Whether another node, or the same one earlier, may have accepted the refused attempt."""
-    return isinstance(error, ResponseError) and (
-        is_retryable(error) or error.code in ("token_expired", "token_invalid")
-    )
+def may_differ_for_copy(error: Exception) -> bool:
+    """Whether `error` is a refusal that may not hold for another copy of its attempt."""
+    return isinstance(error, ResponseError) and error.code not in ("token_missing", "token_insufficient")
 
 
 def is_proxy_failure(error: ResponseError) -> bool:

@@ -9,7 +9,6 @@ from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
-from ._caller import blocking_thread
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
@@ -45,10 +44,7 @@ class LoopThread:
         return not self._is_stopped and self._thread.is_alive()
 
     def run_operation(self, start_operation: Callable[[], Awaitable[T]]) -> T:
-        thread = threading.current_thread()
-
         async def await_operation() -> T:
-            blocking_thread.set(thread)
             return await start_operation()
 
         with self._lock:
@@ -155,6 +151,9 @@ class Stream:
     def renew_writer_timeout(self) -> None:
         self._thread.run_operation(self._stream.renew_writer_timeout)
 
+    def fence_appends(self) -> str:
+        return self._thread.run_operation(self._stream.fence_appends)
+
     def trim(self, offset: str | int) -> str:
         return self._thread.run_operation(lambda: self._stream.trim(offset))
 
@@ -165,12 +164,26 @@ class Stream:
         self._thread.run_operation(self._stream.delete)
 
     def create_producer(
-        self, content_type: str = DEFAULT_CONTENT_TYPE, *, identity: ProducerIdentity | None = None
+        self,
+        content_type: str = DEFAULT_CONTENT_TYPE,
+        *,
+        identity: ProducerIdentity | None = None,
+        fails_on_refused_value: bool = False,
     ) -> Producer[str | bytes]:
-        return self._wrap_producer(lambda: self._stream.create_producer(content_type, identity=identity))
+        return self._wrap_producer(
+            lambda: self._stream.create_producer(
+                content_type, identity=identity, fails_on_refused_value=fails_on_refused_value
+            )
+        )
 
-    def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> Producer[object]:
-        return self._wrap_producer(lambda: self._stream.create_message_producer(identity=identity))
+    def create_message_producer(
+        self, *, identity: ProducerIdentity | None = None, fails_on_refused_value: bool = False
+    ) -> Producer[object]:
+        return self._wrap_producer(
+            lambda: self._stream.create_message_producer(
+                identity=identity, fails_on_refused_value=fails_on_refused_value
+            )
+        )
 
     def _wrap_producer(self, create_producer: Callable[[], AsyncProducer[T]]) -> Producer[T]:
         """Calls `create_producer` in the event loop, where the producer requests its incarnation at once."""

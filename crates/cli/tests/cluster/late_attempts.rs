@@ -56,8 +56,8 @@ struct RecordingProxy {
     requests: Arc<Mutex<Vec<RecordedRequest>>>,
     /// Closes the connection instead of forwarding a request.
     is_dropping: Arc<AtomicBool>,
-    /// Answers fences with `TOKEN_EXPIRED`.
-    refuses_fences: Arc<AtomicBool>,
+    /// The answer to every barrier.
+    barrier_refusal: Arc<Mutex<Option<&'static str>>>,
     /// Runs after the next write has been forwarded. The proxy then sends that write again.
     before_resend: Arc<Mutex<Option<Action>>>,
     /// Receives the connection of the next request with a body, which is not forwarded.
@@ -75,23 +75,23 @@ impl RecordingProxy {
             url,
             requests: Arc::default(),
             is_dropping: Arc::default(),
-            refuses_fences: Arc::default(),
+            barrier_refusal: Arc::default(),
             before_resend: Arc::default(),
             on_append: Arc::default(),
         };
         let (before_resend, on_append) = (proxy.before_resend.clone(), proxy.on_append.clone());
         let (requests, is_dropping) = (proxy.requests.clone(), proxy.is_dropping.clone());
-        let refuses_fences = proxy.refuses_fences.clone();
+        let barrier_refusal = proxy.barrier_refusal.clone();
         let forward_request = move |mut connection: TcpStream| {
             let request = RecordedRequest::receive(&connection, &node_url)?;
             requests.lock().unwrap().push(request.clone());
             if is_dropping.load(Ordering::SeqCst) {
                 return Ok(());
             }
-            if refuses_fences.load(Ordering::SeqCst)
-                && request.headers.iter().any(|(name, _)| name == "producer-fence")
+            if let Some(refusal) = *barrier_refusal.lock().unwrap()
+                && request.headers.iter().any(|(name, _)| name == "stream-barrier")
             {
-                return connection.write_all(TOKEN_EXPIRED.as_bytes());
+                return connection.write_all(refusal.as_bytes());
             }
             if let Some(handle_connection) = on_append.lock().unwrap().take_if(|_| !request.body.is_empty()) {
                 handle_connection(connection, request);
@@ -124,6 +124,10 @@ impl RecordingProxy {
         receiver
     }
 
+    fn set_barrier_refusal(&self, refusal: Option<&'static str>) {
+        *self.barrier_refusal.lock().unwrap() = refusal;
+    }
+
     fn take_requests(&self) -> Vec<RecordedRequest> {
         std::mem::take(&mut self.requests.lock().unwrap())
     }
@@ -147,6 +151,14 @@ async fn create_stream(stream: &Stream, content: &'static str) {
 
 fn create_producer(stream: &Stream) -> Producer {
     Producer::new(stream.clone(), CreateOptions::default().content_type, "writer".into(), 0)
+}
+
+#[track_caller]
+fn assert_code<T: std::fmt::Debug>(result: Result<T, ClientError>, expected_code: &str) {
+    assert!(
+        matches!(&result, Err(ClientError::Rejected { code, .. }) if code == expected_code),
+        "{result:?}"
+    );
 }
 
 fn run_async(test: impl Future<Output = ()>) {
@@ -220,28 +232,25 @@ fn store_no_append_of_a_failed_producer_after_a_read() {
         ] {
             let stream = open_stream(&proxy.url, name);
             create_stream(&stream, "one ").await;
-            let mut producer = create_producer(&stream);
+            let mut producer = stream.open_producer().await.unwrap();
             proxy.is_dropping.store(true, Ordering::SeqCst);
             producer.append_bytes("two ").await.unwrap_err();
             let late_append = proxy.take_requests().pop().unwrap();
             proxy.is_dropping.store(false, Ordering::SeqCst);
-            let kept_producer = (!drops_producer).then_some(producer);
+            let _kept_producer = (!drops_producer).then_some(producer);
 
             let stream = open_stream(reader_url, name);
             let content = stream.open_reader(ReadStart::Beginning).read_page().await.unwrap().unwrap().data;
             late_append.send_to_node();
             let mut successor = stream.open_producer().await.unwrap();
             successor.append_bytes(&"one two three"[content.len()..]).await.unwrap();
-            if let Some(mut producer) = kept_producer {
-                assert_eq!(producer.retry_append().await.unwrap().offset.0, 8);
-            }
             assert_eq!(proxy.read_stream(name).1, "one two three", "{name}");
         }
     });
 }
 
 #[test]
-fn refuse_a_closure_that_duplicates_an_append_of_a_reused_epoch() {
+fn refuse_an_append_or_a_closure_in_a_reused_epoch() {
     let proxy = RecordingProxy::start();
     run_async(async {
         let stream = open_stream(&proxy.url, "reused-epoch");
@@ -249,8 +258,11 @@ fn refuse_a_closure_that_duplicates_an_append_of_a_reused_epoch() {
         let mut producer = create_producer(&stream);
         producer.append_bytes("one").await.unwrap();
         for expected_code in ["epoch_in_use", "stream_closed"] {
-            let result = create_producer(&stream).append_and_close("", CloseReason::Completed).await;
-            assert!(matches!(&result, Err(ClientError::Rejected { code, .. }) if code == expected_code));
+            assert_code(
+                create_producer(&stream).append_and_close("", CloseReason::Completed).await,
+                expected_code,
+            );
+            assert_code(create_producer(&stream).append_bytes("other").await, expected_code);
             _ = producer.append_and_close("two", CloseReason::Completed).await;
         }
     });
@@ -321,188 +333,39 @@ fn fence_a_dropped_producer_whose_copy_was_refused() {
 }
 
 #[test]
-fn repeat_no_refused_copy_after_a_read_that_did_not_fence_it() {
+fn fail_reads_and_successors_until_a_refused_copy_is_fenced() {
     let proxy = RecordingProxy::start();
     run_async(async {
-        let cases = ["random", "explicit", "other-id", "unauthorized"];
-        for (case, is_copy_early) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
-            let name = format!("{case}-{is_copy_early}");
+        for case in 0..16 {
+            let [has_random_id, is_kept, is_retried, is_copy_early] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+            let name = format!("unauthorized-{case}");
             let stream = open_stream(&proxy.url, &name);
             create_stream(&stream, "one ").await;
-            let open_producer = async |epoch| match case {
-                "explicit" => Producer::new(
-                    stream.clone(),
-                    CreateOptions::default().content_type,
-                    "writer".into(),
-                    epoch,
-                ),
-                "other-id" if epoch == 0 => create_producer(&stream),
-                _ => stream.open_producer().await.unwrap(),
-            };
-            let mut producer = open_producer(0).await;
+            let mut producer =
+                if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
             let late_append = refuse_copy(&proxy, &mut producer, TOKEN_EXPIRED).await;
-            proxy.refuses_fences.store(matches!(case, "random" | "unauthorized"), Ordering::SeqCst);
-            let _kept_producer = (case != "unauthorized").then_some(producer);
-            assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4);
+            if is_retried {
+                let _retry = proxy.intercept_append(NO_LEADER);
+                producer.retry_append().await.unwrap_err();
+            }
+            proxy.set_barrier_refusal(Some(TOKEN_EXPIRED));
+            let _kept_producer = is_kept.then_some(producer);
+            assert_code(stream.get_metadata().await, "fence_unauthorized");
+            assert_code(
+                stream.open_producer().await.unwrap().append_bytes("two ").await,
+                "fence_unauthorized",
+            );
             if is_copy_early {
                 late_append.send_to_node();
             }
-            proxy.refuses_fences.store(false, Ordering::SeqCst);
+            proxy.set_barrier_refusal(None);
 
-            let mut successor = open_producer(1).await;
-            successor.submit_bytes("two ").await.unwrap();
-            let result = successor.flush_appends().await;
-            let is_refused =
-                matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read");
-            assert_eq!((is_refused, result.is_ok()), (is_copy_early, !is_copy_early), "{name}: {result:?}");
-            if is_copy_early {
-                let result = stream.open_producer().await.unwrap().append_bytes("two ").await;
-                assert!(
-                    matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read"),
-                    "{name}: a second producer got {result:?}"
-                );
-                stream.get_metadata().await.unwrap();
-            }
-            open_producer(2).await.append_bytes("three").await.unwrap();
+            let length = stream.get_metadata().await.unwrap().tail.offset.0 as usize;
             late_append.send_to_node();
+            stream.open_producer().await.unwrap().append_bytes(&"one two three"[length..]).await.unwrap();
             assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
         }
     });
-}
-
-/// Returns a producer with a random ID and the copy of its refused append, after a read whose fence has failed.
-async fn skip_refusal_fence(proxy: &RecordingProxy, stream: &Stream) -> (Producer, RecordedRequest) {
-    create_stream(stream, "one ").await;
-    let mut producer = stream.open_producer().await.unwrap();
-    let late_append = refuse_copy(proxy, &mut producer, NO_LEADER).await;
-    proxy.refuses_fences.store(true, Ordering::SeqCst);
-    stream.get_metadata().await.unwrap();
-    proxy.refuses_fences.store(false, Ordering::SeqCst);
-    (producer, late_append)
-}
-
-#[test]
-fn repeat_a_failed_fence_at_the_next_read() {
-    let proxy = RecordingProxy::start();
-    run_async(async {
-        let stream = open_stream(&proxy.url, "second-read");
-        let (_producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
-        stream.get_metadata().await.unwrap();
-        late_append.send_to_node();
-        assert_eq!(proxy.read_stream("second-read").1, "one ");
-    });
-}
-
-#[test]
-fn retry_the_append_that_has_caused_a_stale_read() {
-    let proxy = RecordingProxy::start();
-    run_async(async {
-        let stream = open_stream(&proxy.url, "owner");
-        let (mut producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
-        late_append.send_to_node();
-        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
-        assert_eq!(producer.retry_append().await.unwrap().offset.0, 8);
-        producer.append_bytes("three").await.unwrap();
-        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
-        assert_eq!(proxy.read_stream("owner").1, "one two three");
-    });
-}
-
-#[test]
-fn report_a_stale_read_after_another_tasks_read() {
-    let proxy = RecordingProxy::start();
-    run_async(async {
-        let stream = open_stream(&proxy.url, "other-task");
-        let (_producer, late_append) = skip_refusal_fence(&proxy, &stream).await;
-        late_append.send_to_node();
-        let other_stream = stream.clone();
-        let other_task = tokio::spawn(async move {
-            other_stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap_err();
-            other_stream.get_metadata().await.unwrap();
-            other_stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
-        });
-        other_task.await.unwrap();
-        let result = stream.open_producer().await.unwrap().append_bytes("two ").await;
-        assert!(
-            matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stale_read"),
-            "{result:?}"
-        );
-        stream.get_metadata().await.unwrap();
-        stream.open_producer().await.unwrap().append_bytes("three").await.unwrap();
-        assert_eq!(proxy.read_stream("other-task").1, "one two other three");
-    });
-}
-
-/// A new producer appends the value of a refused copy that the last read has missed.
-fn append_after_a_missed_copy(is_retried: bool) {
-    let proxy = RecordingProxy::start();
-    run_async(async {
-        let name = format!("refused-retry-{is_retried}");
-        let stream = open_stream(&proxy.url, &name);
-        create_stream(&stream, "one ").await;
-        let mut producer = create_producer(&stream);
-        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
-        assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4);
-        if is_retried {
-            let _retry = proxy.intercept_append(NO_LEADER);
-            producer.retry_append().await.unwrap_err();
-        }
-        late_append.send_to_node();
-        _ = stream.open_producer().await.unwrap().append_bytes("two ").await;
-        assert_eq!(proxy.read_stream(&name).1, "one two ", "the successor repeated the value");
-    });
-}
-
-#[test]
-fn report_a_stale_read_without_a_retry() {
-    append_after_a_missed_copy(false);
-}
-
-#[test]
-fn report_a_stale_read_after_a_refused_retry() {
-    append_after_a_missed_copy(true);
-}
-
-/// Two tasks read before a refused copy is stored. The first gets `stale_read`, reads again and appends.
-fn append_after_a_repeated_read(has_other_producer: bool) {
-    let proxy = RecordingProxy::start();
-    run_async(async {
-        let stream = open_stream(&proxy.url, &format!("repeated-read-{has_other_producer}"));
-        create_stream(&stream, "one ").await;
-        let mut producer = create_producer(&stream);
-        let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
-        stream.get_metadata().await.unwrap();
-        let (read_sender, read_receiver) = tokio::sync::oneshot::channel();
-        let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
-        let other_stream = stream.clone();
-        let other_task = tokio::spawn(async move {
-            other_stream.get_metadata().await.unwrap();
-            read_sender.send(()).unwrap();
-            if start_receiver.await.unwrap() {
-                _ = other_stream.open_producer().await.unwrap().append_bytes("other ").await;
-            }
-        });
-        read_receiver.await.unwrap();
-        late_append.send_to_node();
-        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap_err();
-        assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 8);
-        start_sender.send(has_other_producer).unwrap();
-        other_task.await.unwrap();
-        let result = stream.open_producer().await.unwrap().append_bytes("three").await;
-        result.expect("the task's last read included the copy");
-    });
-}
-
-#[test]
-fn append_after_a_read_that_includes_the_copy() {
-    append_after_a_repeated_read(false);
-}
-
-/// See journal/bugs/stale-read-returns-after-later-read.md.
-#[test]
-#[should_panic(expected = "stale_read")]
-fn append_after_a_read_and_another_tasks_stale_read() {
-    append_after_a_repeated_read(true);
 }
 
 fn retry_after_another_producer(has_random_id: bool) {
@@ -528,9 +391,7 @@ fn retry_a_refused_append_after_a_read_and_another_producers_append() {
     retry_after_another_producer(true);
 }
 
-/// See journal/bugs/refused-copy-skips-fence.md.
 #[test]
-#[should_panic(expected = "stale_epoch")]
 fn retry_with_an_explicit_id_after_a_read_and_another_producers_append() {
     retry_after_another_producer(false);
 }
@@ -556,23 +417,22 @@ fn fence_a_kept_random_id_whose_copy_was_refused() {
     read_beside_a_refused_copy(true);
 }
 
-/// See journal/bugs/refused-copy-skips-fence.md.
 #[test]
-#[should_panic(expected = "an append followed the read")]
-fn settle_a_kept_producer_whose_copy_was_refused() {
+fn fence_a_kept_explicit_id_whose_copy_was_refused() {
     read_beside_a_refused_copy(false);
 }
 
 #[test]
-fn settle_no_producer_with_a_refused_host() {
+fn keep_a_barrier_pending_after_a_refused_host() {
     let proxy = RecordingProxy::start();
     run_async(async {
         let stream = open_stream(&proxy.url, "refused-host");
         create_stream(&stream, "one ").await;
         let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(GATEWAY_TIMEOUT));
         producer.append_bytes("two ").await.unwrap_err();
-        let _refused_append = proxy.intercept_append(HOST_NOT_ALLOWED);
-        _ = stream.get_metadata().await;
+        proxy.set_barrier_refusal(Some(HOST_NOT_ALLOWED));
+        assert_code(stream.get_metadata().await, "host_not_allowed");
+        proxy.set_barrier_refusal(None);
         let tail = stream.get_metadata().await.unwrap().tail;
         late_append.recv().unwrap().1.send_to_node();
         assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
@@ -589,9 +449,10 @@ fn store_no_submitted_append_after_an_invalid_one_and_a_read() {
         producer.submit_bytes("two ").await.unwrap();
         assert!(matches!(producer.submit_bytes("").await, Err(ClientError::InvalidArgument(_))));
         let tail = stream.get_metadata().await.unwrap().tail;
-        _ = producer.flush_appends().await;
         late_append.recv().unwrap().1.send_to_node();
         assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
+        producer.flush_appends().await.unwrap();
+        assert_eq!(proxy.read_stream("invalid").1, "one two ");
     });
 }
 
@@ -613,6 +474,7 @@ fn read_at_the_hot_budget(has_random_id: bool) {
             }
             let _refused_append = proxy.intercept_append(HOT_BUDGET_EXHAUSTED);
             let tail = stream.get_metadata().await.expect("the read waits for the hot budget").tail;
+            assert!(proxy.on_append.lock().unwrap().take().is_some(), "the read has sent an append");
             late_append.send_to_node();
             assert_eq!(tail.offset.0, proxy.read_stream(&name).1.len() as u64);
             assert_eq!(producer.retry_append().await.unwrap().offset.0, 14);
@@ -627,15 +489,13 @@ fn read_beside_a_failed_random_id_at_the_hot_budget() {
     read_at_the_hot_budget(true);
 }
 
-/// See journal/bugs/rust-settlement-blocks-hot-reads.md.
 #[test]
-#[should_panic(expected = "the read waits for the hot budget")]
 fn read_beside_a_failed_explicit_id_at_the_hot_budget() {
     read_at_the_hot_budget(false);
 }
 
 #[test]
-fn settle_a_failed_producer_before_a_listing() {
+fn fence_a_failed_producer_before_a_listing() {
     let proxy = RecordingProxy::start();
     run_async(async {
         let stream = open_stream(&proxy.url, "listed/1");
@@ -682,6 +542,21 @@ fn fence_the_unanswered_append_of_a_command_before_it_exits() {
         request.send_to_node();
         assert_eq!(proxy.read_stream(&name), (200, String::new(), None), "after {signal:?}");
     }
+}
+
+#[test]
+fn fence_the_append_of_a_killed_command_before_a_read() {
+    let proxy = RecordingProxy::start();
+    let late_append = proxy.intercept_append("");
+    let mut child = start_append_command(&proxy, "killed", "");
+    let (_connection, request) = late_append.recv_timeout(APPEND_TIMEOUT).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let arguments = ["read", "killed", "--fence", "--endpoint", &proxy.url];
+    let output = Command::new(env!("CARGO_BIN_EXE_tailwater")).args(arguments).output().unwrap();
+    assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+    assert_eq!(request.send_to_node().get_header("stream-error-code"), Some("stale_barrier_index"));
+    assert_eq!(proxy.read_stream("killed"), (200, String::new(), None));
 }
 
 #[test]

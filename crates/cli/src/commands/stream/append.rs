@@ -46,11 +46,11 @@ pub fn append_input(args: &Args) -> anyhow::Result<()> {
         let producer = stream.open_producer().await?;
         let signals = DeferredSignals::install_handlers()?;
         let result = signals.run_until_signal(write_input(&stream, producer, args.close)).await;
-        // No other process knows the producer's ID, so none could fence it before it continues the stream.
+        // A later read without `--fence` then shows all that this command has stored.
         if !matches!(timeout(FENCE_TIMEOUT, stream.fence_dropped_producers()).await, Ok(Ok(()))) {
             let warning = "the last append could not be cancelled, and may yet be stored";
             // After SIGHUP, standard error may be closed.
-            _ = writeln!(io::stderr(), "warning: {warning}; close the stream before you read it");
+            _ = writeln!(io::stderr(), "warning: {warning}; read the stream with --fence");
         }
         signals.raise_deferred_signal()?;
         print_offset(result.context("interrupted by a signal")??)

@@ -16,6 +16,9 @@ pub struct Args {
     /// Where to start: -1 for the first retained byte, now for the tail, a byte position or an offset token
     #[arg(long, default_value = "-1", allow_negative_numbers = true, value_parser = parse_offset)]
     offset: ReadStart,
+    /// First exclude the unanswered appends of producers that have stopped, so that none follows the output. Needs a token that allows writing
+    #[arg(long)]
+    fence: bool,
 }
 
 fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
@@ -30,6 +33,9 @@ fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
 
 pub fn print_stream(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
+        if args.fence {
+            stream.fence_appends().await.context("cannot fence its appends")?;
+        }
         let mut reader = open_reader(&stream, args.offset);
         let mut output = BufWriter::new(io::stdout().lock());
         loop {

@@ -1,0 +1,176 @@
+"""Barriers, which exclude the unacknowledged attempts of failed producers.
+
+A node may store such an attempt at any later time, so each read completes the stream's pending barriers
+first. All clients of the process share them, because an application may replace its client after a failure.
+"""
+
+import asyncio
+import threading
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ._cluster import Cluster, logger
+from ._connection import Connection
+from ._errors import ABSENT_CODES, ResponseError, RetryTimeoutError, TailwaterError
+from ._incarnation import fetch_name_state
+from ._protocol import Incarnation, build_stream_path, get_addressable_name, get_stored_name, parse_offset
+from ._retry import get_retry_after
+from ._routing import RouteTable
+from ._transport import Request
+
+BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.05
+
+
+@dataclass(frozen=True, eq=False)
+class PendingBarrier:
+    stored_name: str
+    incarnation: Incarnation
+    """Has the highest barrier index of the failed producer's attempts."""
+    token: str | None
+    """The failed producer's last token."""
+    cluster_id: str | None
+    routes: RouteTable
+    """Identifies the failed producer's client."""
+    earliest_time: float
+    """The `time.monotonic` before which only a read or another producer sends the barrier."""
+
+
+barriers_by_name: dict[str, frozenset[PendingBarrier]] = {}
+# Guards changes of `barriers_by_name`. Each blocking client has its own thread.
+barriers_lock = threading.Lock()
+
+
+def get_barriers(stored_name: str) -> frozenset[PendingBarrier]:
+    return barriers_by_name.get(stored_name, frozenset())
+
+
+def is_pending(barrier: PendingBarrier) -> bool:
+    return barrier in get_barriers(barrier.stored_name)
+
+
+def remove_barrier(barrier: PendingBarrier) -> None:
+    with barriers_lock:
+        if remaining_barriers := get_barriers(barrier.stored_name) - {barrier}:
+            barriers_by_name[barrier.stored_name] = remaining_barriers
+        else:
+            barriers_by_name.pop(barrier.stored_name, None)
+
+
+async def send_barrier(connection: Connection, name: str, incarnation: Incarnation) -> str:
+    """Excludes the attempts with the barrier index of `incarnation` or a lower one. Returns the tail."""
+    headers = {"stream-incarnation": incarnation.id, "stream-barrier": str(incarnation.barrier_index + 1)}
+    request = Request("POST", build_stream_path(name), headers)
+    return await connection.send_request(request, lambda headers, _: parse_offset(headers))
+
+
+def start_barrier(connection: Connection, incarnation: Incarnation, delay_seconds: float) -> None:
+    """Registers a pending barrier, and sends it in the background after `delay_seconds`."""
+    cluster, stored_name = connection.cluster, get_stored_name(connection.name)
+    start_time = time.monotonic() + delay_seconds
+    barrier = PendingBarrier(
+        stored_name, incarnation, connection.token, cluster.cluster_id, cluster.routes, start_time
+    )
+    with barriers_lock:
+        barriers_by_name[stored_name] = get_barriers(stored_name) | {barrier}
+    if not cluster.is_closed:
+        # Another connection keeps these retries out of the handle's `connection_state`.
+        sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
+        cluster.start_task(send_background_barrier(barrier, sender))
+
+
+async def send_final_barriers(cluster: Cluster, timeout_seconds: float) -> None:
+    """Tries the barriers of a closing client. A later reader may lack its endpoints or its token."""
+    with barriers_lock:
+        barriers = [barrier for barriers in barriers_by_name.values() for barrier in barriers]
+
+    async def send_final_barrier(barrier: PendingBarrier) -> None:
+        await asyncio.sleep(barrier.earliest_time - time.monotonic())
+        await send_pending_barrier(barrier, Connection(barrier.stored_name, cluster, barrier.token))
+
+    requests = [send_final_barrier(barrier) for barrier in barriers if barrier.routes is cluster.routes]
+    with suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(asyncio.gather(*requests, return_exceptions=True), timeout_seconds)
+
+
+async def complete_barriers(connection: Connection, name: str) -> None:
+    """Returns when no failed producer of this process can append to the stream `name`."""
+    for barrier in get_barriers(get_stored_name(name)):
+        if not await is_same_cluster(barrier, connection):
+            continue
+        await send_pending_barrier(barrier, connection)
+        # The producer's token must not go to endpoints that its client does not have.
+        if set(connection.cluster.routes.urls) <= set(barrier.routes.urls):
+            await send_pending_barrier(barrier, Connection(name, connection.cluster, barrier.token))
+        if is_pending(barrier) and await is_redundant(barrier, connection):
+            remove_barrier(barrier)
+        await wait_for_background_barrier(barrier, connection)
+
+
+async def complete_prefix_barriers(connection: Connection, prefix: str) -> None:
+    """Like `complete_barriers`, for every stream whose stored name starts with `prefix`."""
+    with barriers_lock:
+        stored_names = [name for name in barriers_by_name if name.startswith(prefix)]
+    for stored_name in stored_names:
+        await complete_barriers(connection, get_addressable_name(stored_name))
+
+
+async def is_same_cluster(barrier: PendingBarrier, connection: Connection) -> bool:
+    """Another cluster can have a stream with the same name and incarnation."""
+    if not set(barrier.routes.urls).isdisjoint(connection.cluster.routes.urls):
+        return True
+    if not connection.cluster.cluster_id:
+        await fetch_name_state(connection, get_addressable_name(barrier.stored_name))
+    return barrier.cluster_id is not None and connection.cluster.cluster_id == barrier.cluster_id
+
+
+async def wait_for_background_barrier(barrier: PendingBarrier, connection: Connection) -> None:
+    """Also after its token has expired, a node can store an attempt that it has authenticated."""
+    state = connection.create_retry_state()
+    while is_pending(barrier):
+        if state.exceeds_timeout():
+            detail = f"this token cannot fence a failed producer of stream {barrier.stored_name!r}"
+            raise RetryTimeoutError("retry_timeout", detail)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+async def is_redundant(barrier: PendingBarrier, connection: Connection) -> bool:
+    """Whether the producer's incarnation has had another barrier, or is closed, deleted or replaced."""
+    name = get_addressable_name(barrier.stored_name)
+    if (await fetch_name_state(connection, name)).incarnation != barrier.incarnation:
+        return True
+    try:
+        request = Request("HEAD", build_stream_path(name), {})
+        return await connection.send_request(request, lambda headers, _: "stream-closed" in headers)
+    except ResponseError as error:
+        if error.code in ABSENT_CODES:
+            return True
+        raise
+
+
+async def send_pending_barrier(barrier: PendingBarrier, sender: Connection) -> None:
+    """Leaves `barrier` pending if the token of `sender` does not allow it."""
+    if not is_pending(barrier):
+        return
+    try:
+        await send_barrier(sender, get_addressable_name(barrier.stored_name), barrier.incarnation)
+    except ResponseError as error:
+        if error.status == 401:
+            return
+        if error.code not in ABSENT_CODES:
+            raise
+    remove_barrier(barrier)
+
+
+async def send_background_barrier(barrier: PendingBarrier, sender: Connection) -> None:
+    await asyncio.sleep(barrier.earliest_time - time.monotonic())
+    async with sender.cluster.background_barrier_lock:
+        try:
+            while True:
+                try:
+                    return await send_pending_barrier(barrier, sender)
+                except RetryTimeoutError as error:
+                    await asyncio.sleep(max(BACKGROUND_RETRY_INTERVAL_SECONDS, get_retry_after(error)))
+        except TailwaterError as error:
+            logger.info("the next read of stream %r fences its failed producer: %r", sender.name, error)

@@ -1,0 +1,150 @@
+//! The requests of one producer, which it shares with its background tasks.
+
+use http::Method;
+use tailwater_types::OffsetToken;
+use tokio::sync::watch;
+
+use crate::error::ClientError;
+use crate::incarnation::{BARRIER_INDEX_HEADER, Incarnation};
+use crate::message::Request;
+use crate::stream::Stream;
+
+#[derive(Debug)]
+pub(crate) struct AppendSender {
+    pub stream: Stream,
+    pub id: String,
+    pub epoch: u64,
+    pub has_random_id: bool,
+    pub progress: watch::Sender<Progress>,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Progress {
+    /// Once it is present, only its barrier index changes. No attempt has a higher index.
+    pub incarnation: Option<Incarnation>,
+    /// Whether the steps before the first append are complete. No append is sent earlier.
+    pub is_started: bool,
+    /// While it is set, neither `is_started` nor the barrier index changes. So one barrier excludes all
+    /// attempts, also those of a task that continues on another thread.
+    pub is_stopped: bool,
+    /// Every lower sequence number is stored.
+    pub stored_count: u64,
+}
+
+impl AppendSender {
+    pub fn set_identity(&self, request: &mut Request) -> Result<(), ClientError> {
+        request.set_header("producer-id", &self.id)?;
+        request.set_header("producer-epoch", self.epoch)
+    }
+
+    /// Has no effect in epoch zero.
+    pub async fn fence_earlier_epochs(&self) -> Result<(), ClientError> {
+        let Some(earlier_epoch) = self.epoch.checked_sub(1) else { return Ok(()) };
+        let mut fence = self.build_empty_request("producer-fence")?;
+        fence.set_header("producer-epoch", earlier_epoch)?;
+        self.stream.send_to_incarnation(fence, self.bind_incarnation().await?).await?.require_no_content()
+    }
+
+    /// Never returns if a predecessor has failed.
+    pub async fn send_append(&self, sequence: u64, request: &Request) -> Result<OffsetToken, ClientError> {
+        if sequence == 0 && !self.progress.borrow().is_started {
+            Box::pin(self.prepare_first_append(request)).await?;
+        }
+        loop {
+            let progress = self.wait_for_progress(|progress| progress.is_started).await;
+            let incarnation = progress.incarnation.expect("a started producer is bound");
+            let mut attempt = request.clone().restrict_to_incarnation(incarnation);
+            attempt.headers.insert(BARRIER_INDEX_HEADER, incarnation.barrier_index.into());
+            let response = self.stream.client.send_request(&attempt).await?;
+            if response.status.is_success() {
+                let end = response.get_next_offset()?;
+                self.progress
+                    .send_modify(|progress| progress.stored_count = progress.stored_count.max(sequence + 1));
+                // A duplicate of another producer's append succeeds without closing the stream.
+                if request.headers.contains_key("stream-closed") && !response.has_flag("stream-closed") {
+                    return Err(self.build_epoch_error());
+                }
+                return Ok(end);
+            }
+            let rejection = response.build_rejection();
+            if rejection.has_code("stale_barrier_index")
+                && let Some(index) = response.get_number(BARRIER_INDEX_HEADER)
+                && index > incarnation.barrier_index
+                && self.adopt_barrier_index(index)
+            {
+                continue;
+            }
+            if progress.stored_count >= sequence {
+                self.stream.record_rejection(incarnation, &rejection);
+                return Err(rejection);
+            }
+            // The append may be rejected only because it has overtaken a predecessor.
+            self.wait_for_progress(|later| later.stored_count > progress.stored_count).await;
+        }
+    }
+
+    async fn prepare_first_append(&self, request: &Request) -> Result<(), ClientError> {
+        let incarnation = self.bind_incarnation().await?;
+        self.stream.complete_barriers().await?;
+        // A closure without bytes reveals a used epoch by itself, and its token need not allow a keep-alive.
+        if !self.has_random_id && !request.body.is_empty() {
+            self.check_epoch(incarnation).await.map_err(ClientError::clear_unknown_outcome)?;
+        }
+        let is_started = self.update_unless_stopped(|progress| progress.is_started = true);
+        if is_started { Ok(()) } else { Err(ClientError::AppendPending) }
+    }
+
+    async fn bind_incarnation(&self) -> Result<Incarnation, ClientError> {
+        if let Some(incarnation) = self.progress.borrow().incarnation {
+            return Ok(incarnation);
+        }
+        let mut incarnation = self.stream.fetch_incarnation().await?;
+        self.progress.send_modify(|progress| incarnation = *progress.incarnation.get_or_insert(incarnation));
+        Ok(incarnation)
+    }
+
+    /// In an epoch that an earlier producer has used, a node would acknowledge new bytes as duplicates.
+    async fn check_epoch(&self, incarnation: Incarnation) -> Result<(), ClientError> {
+        let keep_alive = Request { is_append: true, ..self.build_empty_request("stream-keep-alive")? };
+        match self
+            .stream
+            .send_to_incarnation(keep_alive, incarnation)
+            .await?
+            .get_number("producer-expected-seq")
+        {
+            None => Err(ClientError::InvalidResponse("Producer-Expected-Seq")),
+            // An aborted task can have started this producer meanwhile.
+            Some(1..) if !self.progress.borrow().is_started => Err(self.build_epoch_error()),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Returns false if the producer is stopped.
+    fn adopt_barrier_index(&self, index: u64) -> bool {
+        self.update_unless_stopped(|progress| {
+            let incarnation = progress.incarnation.as_mut().expect("a started producer is bound");
+            incarnation.barrier_index = incarnation.barrier_index.max(index);
+        })
+    }
+
+    /// Returns whether it has called `update`.
+    fn update_unless_stopped(&self, update: impl FnOnce(&mut Progress)) -> bool {
+        self.progress.send_if_modified(|progress| (!progress.is_stopped).then(|| update(progress)).is_some())
+    }
+
+    async fn wait_for_progress(&self, is_reached: impl Fn(&Progress) -> bool) -> Progress {
+        *self.progress.subscribe().wait_for(is_reached).await.expect("self has the sender")
+    }
+
+    fn build_empty_request(&self, flag_header: &'static str) -> Result<Request, ClientError> {
+        let mut request = self.stream.build_request(Method::POST);
+        request.set_header(flag_header, true)?;
+        self.set_identity(&mut request)?;
+        Ok(request)
+    }
+
+    fn build_epoch_error(&self) -> ClientError {
+        let detail = format!("producer {} has used epoch {}; use a higher epoch", self.id, self.epoch);
+        ClientError::Rejected { status: 409, code: "epoch_in_use".to_owned(), detail }
+    }
+}
