@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Stalls the object store of a local cluster under chat traffic and cold reads, while one node lags.
+"""Slows down and later stalls the object store of a local cluster under chat traffic and cold reads.
 
 All counts have the proportions of the peak: 400,000 appends/s, 20 million streams, 2 million idle tails,
-2,500 history reads/s and 3,072 groups. The load continues after the stall.
+2,500 history reads/s and 3,072 groups. An archive of larger streams, which exceeds the caches, gets four
+times as many reads as the history. One node lags during the stall, and the load continues after it.
 
 Fails unless the load generators report no violation and no failed write with a drain timeout of 30 s, every
-node stays within its memory budget, and the backlog drains before the load ends.
-`--stall 0` injects no fault, and shows whether the machine can carry `--rate`.
+node stays within its memory budget, the slow store does not delay the chat, and the backlog drains before
+the load ends. `--slow 0 --stall 0` injects no fault, and shows whether the machine can carry `--rate`.
 """
 
 import argparse
@@ -14,15 +15,19 @@ import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import time
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from soak import MIB, read_memory_bytes, send_request, start_cluster
 
 STORE_LATENCY = {"latency_p50_ms": 20, "latency_p99_ms": 200}
+SLOW_STORE_LATENCY = {"latency_p50_ms": 1200, "latency_p99_ms": 2000}
+ARCHIVE_STREAM_BYTES = 30_000
 # The fractions of the stall between which the last node is paused. It first catches up without the store.
 PAUSE_INTERVALS = [(1 / 6, 2 / 6), (5 / 6, 1)]
 SETUP_SECONDS = 30
@@ -36,6 +41,11 @@ class Sample:
 
     seconds: int
     metrics: dict[str, list[int]]
+
+
+def get_slow_seconds(arguments: argparse.Namespace) -> range:
+    """Returns when the store is slow. It is then healthy for as long, until the stall."""
+    return range(arguments.before - 2 * arguments.slow, arguments.before - arguments.slow)
 
 
 def read_cpu_ticks() -> tuple[int, int]:
@@ -65,14 +75,16 @@ def inject_faults(arguments: argparse.Namespace, cluster: dict[str, Any], start_
         fraction = (seconds - arguments.before) / arguments.stall if arguments.stall else -1
         is_stalled = 0 <= fraction < 1
         is_paused = any(start <= fraction < end for start, end in PAUSE_INTERVALS)
-        send_request(cluster["object_store"]["url"] + "/_faults", {**STORE_LATENCY, "stall": is_stalled})
+        is_slow = seconds in get_slow_seconds(arguments)
+        latency = SLOW_STORE_LATENCY if is_slow else STORE_LATENCY
+        send_request(cluster["object_store"]["url"] + "/_faults", {**latency, "stall": is_stalled})
         os.kill(nodes[-1]["pid"], signal.SIGSTOP if is_paused else signal.SIGCONT)
         metrics = fetch_metrics(nodes[:-1] if is_paused else nodes)
         samples.append(Sample(seconds, metrics))
         earlier_ticks, cpu_ticks = cpu_ticks, read_cpu_ticks()
         cells = [
             seconds,
-            "stall, pause" if is_paused else "stall" if is_stalled else "",
+            "stall, pause" if is_paused else "stall" if is_stalled else "slow" if is_slow else "",
             [read_memory_bytes(node, "VmRSS") // MIB for node in nodes],
             [byte_count // MIB for byte_count in metrics["untiered_bytes"]],
             *(metrics[name] for name in METRIC_NAMES[1:]),
@@ -104,6 +116,21 @@ def check_samples(arguments: argparse.Namespace, samples: list[Sample]) -> list[
     return failures
 
 
+def check_chat_latency(arguments: argparse.Namespace, report_path: Path) -> list[str]:
+    """Compares the median second's delivery p99 during and after the slow interval with that before it."""
+    slow_seconds = get_slow_seconds(arguments)
+    if not slow_seconds:
+        return []
+    p99_values = [row["delivery"]["p99_ms"] for row in json.loads(report_path.read_text())["timeline"]]
+    bounds = [0, slow_seconds.start, slow_seconds.stop, arguments.before]
+    normal_ms, slow_ms, later_ms = (
+        statistics.median(p99_values[start:end]) for start, end in pairwise(bounds)
+    )
+    summary = f"p99 {normal_ms:.0f} ms before, {slow_ms:.0f} during and {later_ms:.0f} after the slow store"
+    print(summary)
+    return [summary] if max(slow_ms, later_ms) > max(3 * normal_ms, 50) else []
+
+
 def run_load(
     arguments: argparse.Namespace, cluster: dict[str, Any], processes: list[subprocess.Popen[Any]]
 ) -> list[str]:
@@ -113,20 +140,23 @@ def run_load(
     bench = [arguments.program, "bench", "--endpoint", endpoints, "--routing=leader", "--threads=1"]
     bench += ["--batch-interval=1ms", "--timer-resolution=1ms", "--drain-timeout=30s", "--warmup=0s"]
     bench += ["--share-connections", "--streams-per-connection=10000"]
-    history = [*bench, "--rate=0", f"--streams={rate * 50}"]
-    record_path = directory / "record"
-    setup_options = ["--initial-bytes=300", "--duration=0s", f"--save-record={record_path}"]
-    subprocess.run([*history, *setup_options], check=True, stdout=subprocess.DEVNULL)
+    commands = {"chat": [*bench, f"--rate={rate}", f"--idle-tails={rate * 5}", "--read-back"]}
+    # The three block caches together have 6% of one node's memory budget.
+    archive_stream_count = arguments.memory_mib * MIB * 2 // 3 // ARCHIVE_STREAM_BYTES
+    for name, stream_count, stream_bytes, read_rate in [
+        ("history", rate * 50, 300, rate // 160),
+        ("archive", archive_stream_count, ARCHIVE_STREAM_BYTES, rate // 40),
+    ]:
+        reader, record_path = [*bench, "--rate=0", f"--streams={stream_count}"], directory / f"{name}.record"
+        setup_options = [f"--initial-bytes={stream_bytes}", "--duration=0s", f"--save-record={record_path}"]
+        subprocess.run([*reader, *setup_options], check=True, stdout=subprocess.DEVNULL)
+        commands[name] = [*reader, f"--from-record={record_path}", f"--history-rate={read_rate}"]
 
     start_time = int(time.time()) + SETUP_SECONDS
     schedule = [
         f"--start-at={start_time}",
         f"--duration={arguments.before + arguments.stall + arguments.after}s",
     ]
-    commands = {
-        "chat": [*bench, f"--rate={rate}", f"--idle-tails={rate * 5}", "--read-back"],
-        "history": [*history, f"--from-record={record_path}", f"--history-rate={rate // 160}"],
-    }
     generators = {}
     for name, command in commands.items():
         with open(directory / f"{name}.log", "w") as log:
@@ -163,7 +193,8 @@ def main() -> None:
     parser.add_argument("program", help="path of the tailwater binary")
     for name, default, description in [
         ("rate", 25_000, "appends per second"),
-        ("before", 90, "seconds of load before the stall"),
+        ("before", 170, "seconds of load before the stall"),
+        ("slow", 40, "seconds of a slow store, which ends as long before the stall"),
         ("stall", 600, "seconds of the stall"),
         ("after", 300, "seconds of load after the stall"),
         ("memory-mib", 2048, "node.memory_budget"),
@@ -173,6 +204,8 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{description} (default {default})")
     parser.add_argument("--data-dir", type=Path, help="keeps the logs and reports (default: a temporary one)")
     arguments = parser.parse_args()
+    if arguments.before <= 2 * arguments.slow:
+        parser.error(f"--before {arguments.before} must exceed twice --slow {arguments.slow}")
     settings = [
         f"node.memory_budget={arguments.memory_mib}MiB",
         f"node.threads={arguments.threads}",

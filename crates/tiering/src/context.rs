@@ -129,6 +129,8 @@ pub struct TieringContext {
     pub(crate) rollback_count: AtomicU32,
     pub(crate) next_warning: Mutex<Option<Instant>>,
     pub(crate) upload_window: UploadWindow,
+    /// The rates of background transfers.
+    pub pacing: crate::TieringPacing,
     pub(crate) is_disk_full: AtomicBool,
     pub(crate) disk_space: DiskSpace,
     accepted_epoch: AtomicU32,
@@ -148,6 +150,7 @@ impl TieringContext {
         let (metrics, restore_errors, sweep_requested, next_warning) = Default::default();
         Arc::new(Self {
             upload_window: UploadWindow::new(config.max_concurrent_uploads),
+            pacing: Default::default(),
             is_disk_full: AtomicBool::new(false),
             disk_space: DiskSpace::default(),
             config,

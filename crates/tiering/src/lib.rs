@@ -27,6 +27,7 @@ mod maintenance;
 mod metrics;
 mod missing_objects;
 mod ownership;
+mod pacing;
 mod phase;
 mod read;
 mod scheduler;
@@ -53,5 +54,6 @@ pub use ownership::{
     OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction,
     create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
 };
+pub use pacing::{AdjustableRate, TieringPacing};
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

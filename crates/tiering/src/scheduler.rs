@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustc_hash::FxHashMap;
-use tailwater_streams::Command;
+use tailwater_streams::{Command, TieringStatus};
 use tailwater_types::{GroupId, SegmentId, Term};
 use tokio::time::{Instant, sleep};
 
 use crate::confirmation::confirm_objects;
 use crate::delegated_repairs::{delegate_repairs, run_delegated_repairs};
-use crate::flush::{SealPolicy, SealTimer, Uploader};
+use crate::flush::{SealPolicy, SealTimer, Uploader, has_backlog};
 use crate::host::propose_command;
 use crate::maintenance::Maintenance;
 use crate::missing_objects::repair_missing_objects;
@@ -142,6 +142,21 @@ struct GroupState {
     upload_time: Option<Duration>,
     maintenance: JobSlot,
     last_poll_index: u64,
+    /// The open segment and its size at the last poll.
+    ingest_position: Option<(SegmentId, u64)>,
+}
+
+impl GroupState {
+    /// Returns the growth of the open segment since the last call.
+    fn take_ingested_bytes(&mut self, status: &TieringStatus) -> u64 {
+        match self.ingest_position.replace((status.open_segment, status.open_byte_count)) {
+            Some((segment, byte_count)) if segment == status.open_segment => {
+                status.open_byte_count.saturating_sub(byte_count)
+            }
+            Some(_) => status.open_byte_count,
+            None => 0,
+        }
+    }
 }
 
 /// Identifies one period of leadership: group, epoch and term.
@@ -194,6 +209,7 @@ impl<'a> Scheduler<'a> {
             let LedGroup { group, status, .. } = led_group;
             let state = self.groups.entry(get_leadership_key(&led_group)).or_default();
             state.last_poll_index = self.poll_index;
+            self.context.pacing.ingested_bytes.add(state.take_ingested_bytes(&status));
             if state.seal.can_start(status.open_segment)
                 && self.seal_policy.is_seal_due(&mut state.seal_timer, group, &status, now)
             {
@@ -207,10 +223,9 @@ impl<'a> Scheduler<'a> {
                 && first_segment < status.open_segment
                 && state.upload.can_start(first_segment)
             {
-                let has_backlog = first_segment.0 + 1 < status.open_segment.0;
                 if !crate::flush::is_checkpointed(self.context, group, first_segment) {
                     self.needs_checkpoint = true;
-                } else if has_backlog
+                } else if has_backlog(&status)
                     || now
                         >= *state
                             .upload_time

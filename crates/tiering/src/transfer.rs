@@ -24,18 +24,23 @@ pub(crate) struct UnverifiedObject<'a>(UploadedObject<'a>);
 
 impl TieringContext {
     /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_cancelled` holds.
+    /// An attempt at or after `late_time` belongs to a backlog, and waits for its rate.
     pub(crate) async fn upload_object(
         &self,
         host: &impl TieringHost,
         led_group: LedGroup,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
+        late_time: Option<Instant>,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<UnverifiedObject<'_>, RequestError> {
         let LedGroup { group, term, status } = led_group;
         let mut attempt = 1;
         let live_key = loop {
             let slot = self.upload_window.acquire_slot().await;
+            if late_time.is_some_and(|time| Instant::now() >= time) {
+                self.pacing.backlog_uploads.wait_for_turn(segment.byte_count).await;
+            }
             if is_cancelled() || host.get_write_access() < WriteAccess::Upload {
                 return Err(RequestError::Cancelled);
             }

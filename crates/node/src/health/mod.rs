@@ -3,17 +3,17 @@
 //! The node decides by itself, from the opinions in its peers' heartbeats. See `journal/health.md`.
 
 mod assessment;
-mod catch_up_rate;
 mod commit_meter;
 mod leader_weight;
 mod limits;
+mod pacer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_replication::LoadLimits;
+use tailwater_replication::{LoadLimits, ShardHealth};
 use tailwater_router::TailPolicy;
 use tailwater_types::{Fitness, Slowness};
 use tokio::time::{Instant, sleep};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use self::assessment::Assessor;
 pub use self::assessment::Impairment;
 use self::limits::LoadController;
+use self::pacer::{BackgroundLoad, TrafficClasses};
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
 use crate::local_node::LocalNode;
@@ -96,7 +97,7 @@ impl HealthMonitor {
     }
 
     pub(crate) fn get_limits(&self) -> LoadLimits {
-        self.state.lock().load.get_limits()
+        self.state.lock().load.get_limits(self.node.config.worker_count)
     }
 
     pub(crate) fn mark_stopping(&self) {
@@ -137,9 +138,13 @@ impl HealthMonitor {
         let is_cut_off =
             shards.iter().all(|shard| shard.replica_count == 0) && self.cluster.are_reports_unanswered();
         let impairment = if is_cut_off { Some(Impairment::CutOff) } else { impairment };
-        let snapshots = &self.shared.snapshots;
-        health.load.update_limits(&shards, snapshots.get_stats().page_bytes, impairment.is_some(), elapsed);
-        snapshots.set_spare_rate(health.load.get_limits().catch_up_bytes_per_second * shards.len() as u64);
+        health.load.update_limits(
+            &shards,
+            self.measure_background_load(&shards),
+            impairment.is_some(),
+            elapsed,
+        );
+        self.apply_background_rates(health.load.get_background_rates());
         let impairment = match permit {
             ServingPermit::Granted => impairment,
             ServingPermit::Pending => impairment.or(Some(Impairment::AwaitingPermit)),
@@ -154,6 +159,32 @@ impl HealthMonitor {
             None => tracing::info!("the node serves at normal speed"),
         }
         (health.impairment, health.leader_count) = (impairment, leader_count);
+    }
+
+    fn measure_background_load(&self, shards: &[ShardHealth]) -> BackgroundLoad {
+        let (shared, pacing) = (&self.shared, &self.shared.tiering.pacing);
+        let entry_bytes: u64 = shards.iter().map(|shard| shard.catch_up_bytes).sum();
+        let untiered_bytes = shared.store.get_stats().untiered_bytes;
+        let hot_budget_ratio = untiered_bytes as f64 / self.node.config.hot_budget_bytes.max(1) as f64;
+        let disk_space = *shared.disk_space.lock();
+        BackgroundLoad {
+            sent_bytes: TrafficClasses {
+                replica_copies: entry_bytes + shared.snapshots.get_stats().page_bytes,
+                backlog_uploads: pacing.backlog_uploads.get_passed_bytes(),
+                rewrites: pacing.rewrites.get_passed_bytes(),
+            },
+            ingested_bytes: pacing.ingested_bytes.get_value(),
+            // A full disk refuses appends like a full hot budget, and uploads free it too.
+            hot_budget_ratio: if disk_space.is_full() { 1.0 } else { hot_budget_ratio },
+            replica_bytes: untiered_bytes + disk_space.rows.live_bytes,
+        }
+    }
+
+    /// The shards take their rate of log entries from [`Self::get_limits`].
+    fn apply_background_rates(&self, rates: TrafficClasses) {
+        self.shared.snapshots.set_spare_rate(rates.replica_copies);
+        self.shared.tiering.pacing.backlog_uploads.set_bytes_per_second(rates.backlog_uploads);
+        self.shared.tiering.pacing.rewrites.set_bytes_per_second(rates.rewrites);
     }
 
     pub(crate) async fn monitor_health(&self) {

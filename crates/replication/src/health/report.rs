@@ -25,6 +25,8 @@ pub struct ShardHealth {
     pub is_catch_up_urgent: bool,
     /// The bytes a second that are written to the busiest led group with a follower that needs a snapshot.
     pub lagging_write_rate: u64,
+    /// The groups for which this shard fetches a snapshot, or leads a follower that needs one.
+    pub snapshot_group_count: usize,
     /// The nodes that share a group with this shard.
     pub peer_count: usize,
     /// Those with which messages pass in both directions.
@@ -88,6 +90,8 @@ impl Shard {
             let write_rate =
                 group.leader.catch_up.as_ref().map_or(0, |catch_up| catch_up.get_write_rate(context.now));
             health.lagging_write_rate = health.lagging_write_rate.max(write_rate);
+            health.snapshot_group_count +=
+                usize::from(group.snapshot_fetch.is_running() || group.leader.catch_up.is_some());
             if is_voter(membership, own_node) {
                 let is_isolated =
                     health.reachable_peer_count < health.peer_count && !has_quorum(membership, is_reachable);

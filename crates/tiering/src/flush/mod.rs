@@ -6,4 +6,4 @@ mod upload;
 
 pub(crate) use encode::{is_checkpointed, rebuild_object};
 pub(crate) use seal::{SealPolicy, SealTimer};
-pub(crate) use upload::{Uploader, get_upload_reservation_bytes};
+pub(crate) use upload::{Uploader, get_upload_reservation_bytes, has_backlog};

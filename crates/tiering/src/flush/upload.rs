@@ -5,13 +5,14 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tailwater_budget::{Budget, Reservation};
-use tailwater_streams::Command;
+use tailwater_streams::{Command, TieringStatus};
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
 use tokio::sync::SemaphorePermit;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed};
 use crate::budget::ConcurrencyLimit;
@@ -24,6 +25,17 @@ const MAX_COMMIT_ATTEMPTS: u32 = 3;
 const MAX_UPLOADS_PER_GROUP: usize = 8;
 const MIN_BUDGET_BYTES: usize = 8 << 10;
 const BUDGET_SHARES_PER_OBJECT: usize = 8;
+/// An upload that has waited or failed for this long is paced, because many others are then ready too.
+const MAX_UNPACED_DELAY: Duration = Duration::from_secs(2);
+/// A PUT is sent at the link's speed, so an object of a backlog takes only what the paced rate allows in this time.
+const BURST_DURATION: Duration = Duration::from_millis(250);
+/// It may always take this much, so that small segments share a request.
+const MIN_BURST_BYTES: usize = 512 << 10;
+
+/// Returns whether a group has several sealed segments that are in no object.
+pub(crate) fn has_backlog(status: &TieringStatus) -> bool {
+    status.first_uncommitted_segment.0 + 1 < status.open_segment.0
+}
 
 /// An encoded object, with its share of the node's limits.
 struct PendingUpload<'a> {
@@ -66,6 +78,8 @@ impl Uploader {
         let context = &*self.context;
         let mut next_segment = led_group.status.first_uncommitted_segment;
         let mut failure_count = 0;
+        let late_time =
+            Instant::now() + if has_backlog(&led_group.status) { Duration::ZERO } else { MAX_UNPACED_DELAY };
         {
             // `None` ends the stream after a failure.
             let encodings = stream::unfold(Some(next_segment), async |first_segment| {
@@ -81,8 +95,10 @@ impl Uploader {
                 let EncodedObject { identity, segment } = &upload.object;
                 // A second copy with a key above a reference list's fence could hold erased bytes.
                 let is_cancelled = || is_committed(context, led_group.group, identity.first_segment);
-                let object =
-                    context.upload_object(host, led_group, *identity, segment, is_cancelled).await.ok()?;
+                let object = context
+                    .upload_object(host, led_group, *identity, segment, Some(late_time), is_cancelled)
+                    .await
+                    .ok()?;
                 // Permits that were held for a second round trip would halve the rate at which a backlog drains.
                 drop(upload);
                 context.verify_upload(host, led_group.group, object).await.ok()
@@ -114,9 +130,12 @@ impl Uploader {
         group: GroupId,
         first_segment: SegmentId,
     ) -> Option<PendingUpload<'_>> {
-        let (context, target_bytes) = (self.context.clone(), self.object_target_bytes);
+        let context = self.context.clone();
         let request_permit = self.requests.acquire_slot().await;
         let reservation = self.memory.reserve_bytes(get_upload_reservation_bytes(&self.memory)).await;
+        let burst_bytes =
+            context.pacing.backlog_uploads.get_bytes_per_second() as f64 * BURST_DURATION.as_secs_f64();
+        let target_bytes = self.object_target_bytes.min(MIN_BURST_BYTES.max(burst_bytes as usize));
         // The task owns the reservation, because it continues if this future is cancelled.
         let task = move || (encode_object(&context, group, first_segment, None, target_bytes), reservation);
         match self.context.executor.run(Priority::Background, task).await {

@@ -215,6 +215,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.limits.erasure_bandwidth.wait_for_bytes(input_bytes).await;
         // Merges get only the rest of the rate.
         self.limits.bandwidth.add_bytes(input_bytes);
+        self.context.pacing.rewrites.charge_unpaced_bytes(input_bytes);
         if inputs.len() == 1 {
             let create_eraser = |mut segments: Vec<StoredSegment>| Eraser::new(segments.remove(0), erasures);
             self.prepare_rewrite(inputs, create_eraser).await

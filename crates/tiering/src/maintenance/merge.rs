@@ -113,7 +113,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn wait_for_merge_rate(&self, inputs: &[ObjectDescriptor]) {
         let _turn = self.limits.merge_turns.acquire_slot().await;
         self.limits.bandwidth.wait_for_bytes(0).await;
-        self.limits.bandwidth.add_bytes(inputs.iter().map(|input| input.byte_count).sum());
+        let input_bytes = inputs.iter().map(|input| input.byte_count).sum();
+        self.context.pacing.rewrites.wait_for_turn(input_bytes).await;
+        self.limits.bandwidth.add_bytes(input_bytes);
     }
 }
 

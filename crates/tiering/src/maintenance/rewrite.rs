@@ -169,7 +169,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         segment: &EncodedSegment,
     ) -> Result<UploadedObject<'_>> {
         let object =
-            self.context.upload_object(self.host, self.led_group, identity, segment, || false).await?;
+            self.context.upload_object(self.host, self.led_group, identity, segment, None, || false).await?;
         Ok(self.context.verify_upload(self.host, self.led_group.group, object).await?)
     }
 

@@ -5,6 +5,7 @@ mod erasure_rounds;
 mod lifecycle;
 mod mass_expiry;
 mod node;
+mod pacing;
 mod read;
 mod read_queues;
 mod slow_store;

@@ -216,7 +216,7 @@ pub struct TestNode {
     pub contents: Vec<Vec<u8>>,
     /// Each group's end offset after each append.
     pub end_offsets: Vec<Vec<StreamOffset>>,
-    context: Arc<TieringContext>,
+    pub context: Arc<TieringContext>,
     tiering: Pin<Box<dyn Future<Output = ()>>>,
     random: SmallRng,
 }

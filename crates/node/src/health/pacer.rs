@@ -1,0 +1,292 @@
+//! Sets the rates of a node's background traffic: replica copies, the uploads of a backlog, merges and erasure.
+//!
+//! They share the *spare rate*, which yields to the node's commit delay. Each also has a minimum rate that follows from
+//! its deadline. See `journal/background-pacing.md` and `journal/catch-up-pacing.md`.
+
+use std::time::Duration;
+
+use tailwater_replication::ShardHealth;
+
+use super::commit_meter::CommitWindow;
+
+/// The range of the spare rate: bytes a second, for each worker.
+const RATE_RANGE: (f64, f64) = ((1536 << 10) as f64, (100 << 20) as f64);
+const INCREASE_FACTOR: f64 = 1.05;
+const DECREASE_FACTOR: f64 = 0.6;
+/// The rate falls once the commit delay exceeds the baseline by this factor, and then by this time.
+const TOLERATED_FACTOR: f64 = 1.2;
+const TOLERATED_DELAY: Duration = Duration::from_millis(1);
+/// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
+const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
+/// Copies get at least this multiple of the writes to one lagging group, so that each of its snapshots is much smaller
+/// than the one before.
+const MIN_WRITE_RATE_FACTOR: f64 = 4.0;
+/// Lost redundancy must return within an hour. The rest is for replicas above the mean size, and for retries.
+const COPY_DEADLINE: Duration = Duration::from_mins(40);
+/// A backlog is uploaded at least at this multiple of the ingest, so that it shrinks even without compression. The
+/// multiple grows as the free part of the hot budget shrinks.
+const MIN_INGEST_FACTOR: f64 = 1.5;
+/// Of the moving averages of the baseline and of the ingest.
+const TIME_CONSTANT: Duration = Duration::from_secs(3);
+
+/// One value for each class of background traffic.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct TrafficClasses {
+    /// Log entries for lagging followers, and snapshots in both directions.
+    pub replica_copies: u64,
+    pub backlog_uploads: u64,
+    /// Merges and erasure.
+    pub rewrites: u64,
+}
+
+/// What the pacer knows of the node besides its shards.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct BackgroundLoad {
+    /// Totals since the start.
+    pub sent_bytes: TrafficClasses,
+    /// What the led groups have added to their segments since the start.
+    pub ingested_bytes: u64,
+    /// The used part of the hot budget.
+    pub hot_budget_ratio: f64,
+    /// The size of the snapshots of all local replicas.
+    pub replica_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct BackgroundPacer {
+    /// Bytes a second, like all rates here.
+    spare_rate: f64,
+    rates: TrafficClasses,
+    /// The commit delay at the lowest spare rate, in seconds.
+    baseline: Option<f64>,
+    ingest_rate: f64,
+    /// The most bytes that have awaited a copy since none did.
+    pending_copy_bytes: f64,
+    previous_load: BackgroundLoad,
+}
+
+impl Default for BackgroundPacer {
+    fn default() -> Self {
+        let rate = RATE_RANGE.1 as u64;
+        let rates = TrafficClasses { replica_copies: rate, backlog_uploads: rate, rewrites: rate };
+        let (baseline, ingest_rate, pending_copy_bytes, previous_load) = Default::default();
+        Self { spare_rate: RATE_RANGE.1, rates, baseline, ingest_rate, pending_copy_bytes, previous_load }
+    }
+}
+
+impl BackgroundPacer {
+    /// Returns the node's limits.
+    pub fn get_rates(&self) -> TrafficClasses {
+        self.rates
+    }
+
+    pub fn update_rates(&mut self, window: CommitWindow, shards: &[ShardHealth], load: BackgroundLoad) {
+        let previous = std::mem::replace(&mut self.previous_load, load);
+        let compute_rate = |get_bytes: fn(&BackgroundLoad) -> u64| {
+            get_bytes(&load).saturating_sub(get_bytes(&previous)) as f64 / window.duration.as_secs_f64()
+        };
+        let used_rates @ [copy_rate, upload_rate, rewrite_rate] = [
+            compute_rate(|load| load.sent_bytes.replica_copies),
+            compute_rate(|load| load.sent_bytes.backlog_uploads),
+            compute_rate(|load| load.sent_bytes.rewrites),
+        ];
+        self.update_spare_rate(window, shards, used_rates.iter().sum());
+        self.ingest_rate =
+            window.update_average(self.ingest_rate, compute_rate(|load| load.ingested_bytes), TIME_CONSTANT);
+
+        let min_copy_rate = self.update_min_copy_rate(shards, load.replica_bytes);
+        let min_upload_rate = match 1.0 - load.hot_budget_ratio {
+            ..=0.0 => f64::INFINITY,
+            free_ratio => MIN_INGEST_FACTOR * self.ingest_rate / free_ratio,
+        };
+        // Merges must keep up with the ingest, but can wait for the end of a backlog.
+        let min_rewrite_rate = if upload_rate > 0.0 { 0.0 } else { self.ingest_rate };
+        let active_count = used_rates.iter().filter(|rate| **rate > 0.0).count();
+        let compute_limit = |used_rate: f64, min_rate: f64| {
+            let share_count = active_count + usize::from(used_rate == 0.0);
+            min_rate.max(self.spare_rate / share_count as f64) as u64
+        };
+        self.rates = TrafficClasses {
+            replica_copies: compute_limit(copy_rate, min_copy_rate),
+            backlog_uploads: compute_limit(upload_rate, min_upload_rate),
+            rewrites: compute_limit(rewrite_rate, min_rewrite_rate),
+        };
+    }
+
+    fn update_spare_rate(&mut self, window: CommitWindow, shards: &[ShardHealth], used_rate: f64) {
+        let (min_rate, max_rate) = compute_rate_range(shards);
+        let rate = match window.delay.map(|delay| delay.mean.as_secs_f64()) {
+            // One window without commits may be a stall.
+            None => 2.0 * self.spare_rate,
+            Some(delay) => {
+                let baseline = self.baseline.get_or_insert(delay);
+                let is_delayed = delay > *baseline * TOLERATED_FACTOR + TOLERATED_DELAY.as_secs_f64()
+                    || shards.iter().any(|shard| shard.catch_up_delay > MAX_FOLLOWER_DELAY);
+                if self.spare_rate <= min_rate {
+                    let delay = delay.min(2.0 * *baseline + TOLERATED_DELAY.as_secs_f64());
+                    *baseline = window.update_average(*baseline, delay, TIME_CONSTANT);
+                }
+                let factor = if is_delayed { DECREASE_FACTOR } else { INCREASE_FACTOR };
+                // A rate that was not used is not known to be harmless.
+                (self.spare_rate * factor).min(2.0 * used_rate)
+            }
+        };
+        self.spare_rate = rate.clamp(min_rate, max_rate);
+    }
+
+    fn update_min_copy_rate(&mut self, shards: &[ShardHealth], replica_bytes: u64) -> f64 {
+        let (min_rate, max_rate) = compute_rate_range(shards);
+        let copy_count: usize = shards.iter().map(|shard| shard.snapshot_group_count).sum();
+        let complete_count: usize =
+            shards.iter().map(|shard| shard.replica_count - shard.lagging_replica_count).sum();
+        let pending_bytes = replica_bytes as f64 / complete_count.max(1) as f64 * copy_count as f64;
+        self.pending_copy_bytes =
+            if copy_count == 0 { 0.0 } else { self.pending_copy_bytes.max(pending_bytes) };
+        if shards.iter().any(|shard| shard.is_catch_up_urgent) {
+            return max_rate;
+        }
+        let write_rate = shards.iter().map(|shard| shard.lagging_write_rate).max().unwrap_or(0);
+        let deadline_rate = self.pending_copy_bytes / COPY_DEADLINE.as_secs_f64();
+        deadline_rate.max(MIN_WRITE_RATE_FACTOR * write_rate as f64).clamp(min_rate, max_rate)
+    }
+}
+
+fn compute_rate_range(shards: &[ShardHealth]) -> (f64, f64) {
+    let worker_count = shards.len().max(1) as f64;
+    (RATE_RANGE.0 * worker_count, RATE_RANGE.1 * worker_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After commits of 8 ms, copies as fast as allowed for 30 s. `build_window` gets the rate. Rates are in MiB/s.
+    fn list_rates(shard: ShardHealth, build_window: impl Fn(u64) -> CommitWindow) -> Vec<u64> {
+        list_class_rates(shard, BackgroundLoad::default(), 0, &[COPIES], build_window)
+            .into_iter()
+            .map(|rates| rates[0])
+            .collect()
+    }
+
+    type SelectClass = fn(&mut TrafficClasses) -> &mut u64;
+    const COPIES: SelectClass = |classes| &mut classes.replica_copies;
+    const UPLOADS: SelectClass = |classes| &mut classes.backlog_uploads;
+    const REWRITES: SelectClass = |classes| &mut classes.rewrites;
+
+    /// Like [`list_rates`], for each of `classes`, beside an ingest of `ingest_rate`.
+    fn list_class_rates(
+        shard: ShardHealth,
+        mut load: BackgroundLoad,
+        ingest_rate: u64,
+        classes: &[SelectClass],
+        build_window: impl Fn(u64) -> CommitWindow,
+    ) -> Vec<Vec<u64>> {
+        let mut pacer = BackgroundPacer::default();
+        pacer.update_rates(CommitWindow::create(8.0, 2), &[], BackgroundLoad::default());
+        let run_window = |_| {
+            let use_class = |select_class: &SelectClass| {
+                let rate = (*select_class(&mut pacer.get_rates())).min(1000 << 20);
+                *select_class(&mut load.sent_bytes) += rate / 10;
+                rate >> 20
+            };
+            let rates: Vec<_> = classes.iter().map(use_class).collect();
+            load.ingested_bytes += (ingest_rate << 20) / 10;
+            pacer.update_rates(build_window(rates.iter().sum()), std::slice::from_ref(&shard), load);
+            rates
+        };
+        (0..300).map(run_window).collect()
+    }
+
+    /// Keeps the spare rate at its minimum.
+    fn build_congested_shard() -> ShardHealth {
+        ShardHealth { catch_up_delay: 2 * MAX_FOLLOWER_DELAY, ..Default::default() }
+    }
+
+    #[test]
+    fn share_the_rate_that_delays_no_commit_among_all_classes() {
+        let build_window = |rate| CommitWindow::create(if rate >= 30 { 15.0 } else { 8.0 }, 2);
+        let rates = list_class_rates(
+            ShardHealth::default(),
+            BackgroundLoad::default(),
+            0,
+            &[COPIES, UPLOADS, REWRITES],
+            build_window,
+        );
+        assert!(rates[100..].iter().flatten().all(|rate| (6..=10).contains(rate)), "{rates:?}");
+    }
+
+    #[test]
+    fn upload_a_backlog_faster_than_the_ingest_and_the_more_so_near_the_hot_budget() {
+        for (hot_budget_ratio, expected_rate) in [(0.0, 14), (0.9, 149), (1.0, 1000)] {
+            let load = BackgroundLoad { hot_budget_ratio, ..Default::default() };
+            let rates = list_class_rates(build_congested_shard(), load, 10, &[UPLOADS, REWRITES], |_| {
+                CommitWindow::create(8.0, 2)
+            });
+            assert_eq!(rates[299], [expected_rate, 0]);
+        }
+    }
+
+    #[test]
+    fn merge_as_fast_as_the_ingest_despite_delay() {
+        let rates =
+            list_class_rates(build_congested_shard(), BackgroundLoad::default(), 10, &[REWRITES], |_| {
+                CommitWindow::create(8.0, 2)
+            });
+        assert_eq!(rates[299], [9]);
+    }
+
+    #[test]
+    fn copy_lost_replicas_within_their_deadline_despite_delay() {
+        let shard = ShardHealth { replica_count: 300, snapshot_group_count: 100, ..build_congested_shard() };
+        let load =
+            BackgroundLoad { replica_bytes: 3 * COPY_DEADLINE.as_secs() * (40 << 20), ..Default::default() };
+        assert_eq!(list_class_rates(shard, load, 0, &[COPIES], |_| CommitWindow::create(8.0, 2))[299], [40]);
+    }
+
+    #[test]
+    fn stay_below_rate_that_delays_commits() {
+        let rates = list_rates(ShardHealth::default(), |rate| {
+            CommitWindow::create(if rate >= 20 { 15.0 } else { 8.0 }, 2)
+        });
+        assert_eq!(rates[0], 1);
+        assert!(rates[60..].iter().all(|rate| (12..=21).contains(rate)), "{rates:?}");
+    }
+
+    #[test]
+    fn reach_full_rate_if_delay_has_another_cause() {
+        assert_eq!(list_rates(ShardHealth::default(), |_| CommitWindow::create(50.0, 2))[299], 100);
+    }
+
+    #[test]
+    fn keep_lowest_rate_for_congested_follower() {
+        let shard = ShardHealth { catch_up_delay: 2 * MAX_FOLLOWER_DELAY, ..Default::default() };
+        assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2)), [1; 300]);
+    }
+
+    #[test]
+    fn exceed_writes_to_lagging_group_despite_delay() {
+        let shard = ShardHealth {
+            catch_up_delay: 2 * MAX_FOLLOWER_DELAY,
+            lagging_write_rate: 7 << 20,
+            ..Default::default()
+        };
+        assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2))[299], 28);
+    }
+
+    #[test]
+    fn use_full_rate_without_clients_or_for_quorum() {
+        assert_eq!(
+            list_rates(ShardHealth::default(), |_| CommitWindow {
+                delay: None,
+                ..CommitWindow::create(0.0, 0)
+            })[7],
+            100
+        );
+        assert_eq!(
+            list_rates(ShardHealth { is_catch_up_urgent: true, ..Default::default() }, |_| {
+                CommitWindow::create(500.0, 2)
+            })[1],
+            100
+        );
+    }
+}

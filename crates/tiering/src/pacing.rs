@@ -1,0 +1,100 @@
+//! Applies the rates that the node's pacer allows to late uploads and to merges. See `journal/background-pacing.md`.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Counter;
+
+/// What tiering and the node's pacer tell each other.
+#[derive(Default)]
+pub struct TieringPacing {
+    /// Limits the uploads of a backlog.
+    pub backlog_uploads: AdjustableRate,
+    /// Limits merges. Erasure is counted here, but does not wait, because it has a deadline.
+    pub rewrites: AdjustableRate,
+    /// The bytes that the led groups have added to their segments, before compression.
+    pub ingested_bytes: Counter,
+}
+
+/// A limit in bytes a second that can change while a transfer waits. Idle time earns no burst.
+pub struct AdjustableRate {
+    state: Mutex<RateState>,
+    rate_changed: Notify,
+    /// Orders the waiters. A cancelled one has charged nothing.
+    turn: tokio::sync::Mutex<()>,
+}
+
+struct RateState {
+    bytes_per_second: u64,
+    /// Invariant: at least `passed_bytes`. The next transfer starts when they are equal.
+    charged_bytes: f64,
+    passed_bytes: f64,
+    update_time: Instant,
+}
+
+impl Default for AdjustableRate {
+    /// Has no limit.
+    fn default() -> Self {
+        let state = RateState {
+            bytes_per_second: u64::MAX,
+            charged_bytes: 0.0,
+            passed_bytes: 0.0,
+            update_time: Instant::now(),
+        };
+        Self { state: Mutex::new(state), rate_changed: Notify::new(), turn: Default::default() }
+    }
+}
+
+impl AdjustableRate {
+    /// Also applies to the bytes that are charged and have not passed.
+    pub fn set_bytes_per_second(&self, bytes_per_second: u64) {
+        self.advance_state().bytes_per_second = bytes_per_second.max(1);
+        self.rate_changed.notify_waiters();
+    }
+
+    /// Returns the current limit.
+    pub fn get_bytes_per_second(&self) -> u64 {
+        self.state.lock().bytes_per_second
+    }
+
+    /// Returns the total of all transfers, each spread over the time that the limit gives it.
+    pub fn get_passed_bytes(&self) -> u64 {
+        self.advance_state().passed_bytes as u64
+    }
+
+    /// Delays later transfers for one that does not wait. Such delays do not add up, so they end soon after the last one.
+    pub(crate) fn charge_unpaced_bytes(&self, byte_count: u64) {
+        let mut state = self.advance_state();
+        state.charged_bytes = state.charged_bytes.max(state.passed_bytes + byte_count as f64);
+    }
+
+    /// Waits until the earlier transfers have passed, and then charges `byte_count`.
+    pub(crate) async fn wait_for_turn(&self, byte_count: u64) {
+        let _turn = self.turn.lock().await;
+        loop {
+            let rate_change = self.rate_changed.notified();
+            let delay = {
+                let state = self.advance_state();
+                Duration::from_secs_f64(
+                    (state.charged_bytes - state.passed_bytes) / state.bytes_per_second as f64,
+                )
+            };
+            // Timers have a resolution of 1 ms.
+            if delay.as_millis() == 0 || timeout_at(Instant::now() + delay, rate_change).await.is_err() {
+                break;
+            }
+        }
+        self.advance_state().charged_bytes += byte_count as f64;
+    }
+
+    fn advance_state(&self) -> parking_lot::MutexGuard<'_, RateState> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let allowed_bytes = (now - state.update_time).as_secs_f64() * state.bytes_per_second as f64;
+        (state.passed_bytes, state.update_time) =
+            (state.charged_bytes.min(state.passed_bytes + allowed_bytes), now);
+        state
+    }
+}
