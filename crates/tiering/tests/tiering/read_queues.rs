@@ -126,3 +126,11 @@ async fn end_a_cold_page_before_local_bytes_that_exceed_their_budget() {
     assert_eq!(node.verify_page(GROUP, 0, 500).await, Ok(500));
     assert_eq!(node.verify_page(GROUP, 0, 2000).await, Ok(100));
 }
+
+#[tokio::test(start_paused = true)]
+async fn start_the_only_read_of_a_client_although_others_hold_the_budget_for_seconds() {
+    let node = start_cold_node(build_config(), 100, 2000).await;
+    let client_ids = [1, 2].into_iter().cycle().take(500).chain([3]);
+    let results = join_all(client_ids.map(|id| time_read(&node, build_initial_context(id), 100))).await;
+    assert_eq!(results[499..], [(REFUSAL, 1000), (Ok(100), 2000)]);
+}
