@@ -1,5 +1,7 @@
 # `cluster claim-bucket` accepted a backup that a peer had refuted
 
+**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it.
+
 **Found by** a model that read [717d870](copy-outdates-sole-voter.md). It was reproduced on in-memory nodes.
 
 **How it showed.** A sole voter started on a copy from after its last publication, which a peer knew to be outdated. Status advised the command, and the copy then led without acknowledged appends.

@@ -1,6 +1,7 @@
 # A copy from after the last publication can reuse offsets
 
-**Status: open.** No complete fix exists. The parts that could be closed are.
+**Status:** fixed for copied files, which [a fingerprint reveals](../copied-directories.md) (e1f546e8). The tests that are called expected failures below now copy files, and pass.
+What is called open still applies to snapshots that preserve the fingerprint.
 
 **Found by** [earlier reviews](../directory-check.md#what-no-protocol-can-detect) and the simulator. A model that did not write that argument has checked it here.
 

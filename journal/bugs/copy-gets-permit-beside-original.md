@@ -1,5 +1,8 @@
 # Snapshots got a serving permit from the original's nodes
 
+**Status:** fixed for copied files, which [a fingerprint reveals](../copied-directories.md) (e1f546e8). The tests that are called expected failures below now copy files, and pass.
+What is called open still applies to snapshots that preserve the fingerprint.
+
 **Found by** an earlier review by a model. It was a [known issue](undetectable-copies.md).
 
 **How it showed.** Snapshots of all disks exchanged messages with their running original, and split off. Both clusters then acknowledged appends at the same offset.

@@ -21,4 +21,4 @@ simulated operator follows that advice (bcb16bd).
 **What stays open.** A copy that has led in the original's cluster is a move, whether or not a client used it. It can have acknowledged an append after its last position, so
 the [same proof](copy-after-last-publication.md) applies. Start the copy again, or run `cluster recover`.
 
-**Tests.** `lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop` fails without the fix. `lead_on_original_directory_after_unused_copy_has_run` shows the open case, and is expected to fail.
+**Tests.** `lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop` fails without the fix. `lead_on_original_directory_after_unused_copy_has_run` passes since e1f546e8, because [copied files](../copied-directories.md) of a crashed node no longer lead.

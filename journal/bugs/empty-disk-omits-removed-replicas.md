@@ -1,5 +1,7 @@
 # A backup voted in groups that its node's later disk had never held
 
+**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it.
+
 **Found by** a model that read the code. It was reproduced on in-memory nodes.
 
 **How it showed.** A group left a node while a second voter was down, and the node got an empty disk. Its backup, the lagging voter and a third node's empty disk later elected a leader

@@ -1,6 +1,7 @@
 # Old machines vote for a node that has missed their moves
 
-**Status:** fixed if the lagging voter was down, and for two old machines of five replicas. Open if that voter kept running while it was cut off or paused.
+**Status:** fixed if the lagging voter was down, and for two old machines of five replicas. If that voter kept running while it was cut off or paused, it is fixed for
+copied files (e1f546e8), which `cluster trust-disk` [refuses](../copied-directories.md) after a crash. Snapshots that preserve the fingerprint remain a limit.
 
 **Found by** a developer (a model), by reading. It was reproduced on in-memory nodes.
 
@@ -20,4 +21,4 @@ Refusing the vote would stop every group after each such crash beside a dead vot
 A time limit since the last leader was rejected: a paused candidate reads old appends as new ones, and any limit refuses a slow restart.
 
 **Tests.** In `crates/node/tests/lifecycle/outdated_directories/old_machines.rs`, `elect_no_voter_of_five_that_has_missed_two_simultaneous_moves` and `elect_no_voter_that_has_missed_move_of_trusted_disk` fail without
-their fixes, and `elect_no_voter_of_five_that_has_missed_two_successive_moves` passes without them too. `elect_no_voter_that_was_cut_off_during_move_of_trusted_disk` is expected to fail.
+their fixes, and `elect_no_voter_of_five_that_has_missed_two_successive_moves` passes without them too. `refuse_to_trust_moved_disk_of_crashed_node_while_voter_is_cut_off` covers copied files.

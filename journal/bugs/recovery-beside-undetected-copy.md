@@ -1,4 +1,7 @@
-# Open: a recovery beside an undetected copy gives an offset other bytes
+# A recovery beside an undetected copy gives an offset other bytes
+
+**Status:** fixed for copied files, which [a fingerprint reveals](../copied-directories.md) (e1f546e8). The tests that are called expected failures below now copy files, and pass.
+What is called open still applies to snapshots that preserve the fingerprint.
 
 **Found by** the project's journal, by reasoning. It was reproduced on in-memory nodes.
 

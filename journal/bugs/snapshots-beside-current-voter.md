@@ -1,5 +1,7 @@
 # Snapshots of all disks served if one of them lacked no published position
 
+**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it.
+
 **Found by** an independent tester (a model), on real processes.
 
 **How it showed.** Five nodes were copied, and three of them then published a later position. The copies started with a permit, and 7 of 24 streams

@@ -7,7 +7,7 @@ pub enum UnavailableCause {
     #[error("the cluster is not initialized")]
     NotInitialized,
     /// No leader answered before the request's deadline.
-    #[error("the stream's group has no reachable leader")]
+    #[error("the stream's group has no reachable leader; if that lasts, see `tailwater cluster status`")]
     NoLeader,
     /// The hot-storage budget is exhausted.
     #[error("the hot-storage budget is exhausted")]
