@@ -72,5 +72,5 @@ One run of the whole peak on the same machines, with a plain release build and `
 
 Refusals stayed at 6,000 a second in all. No write failed, every history read was served in the end, and every byte was verified.
 
-**The drain is not fixed.** For a minute each node sent about 100 MB/s instead of 75, and latency stayed high until the load ended. Uploads of the backlog and returning readers were not told
-apart. Untried: limiting both by the rate that [paces catch-up](catch-up-pacing.md), and a lower rate of retries.
+**That did not fix the drain.** For a minute each node sent about 100 MB/s instead of 75, and latency stayed high until the load ended. Uploads of the backlog and returning readers were not told
+apart. Both causes were later reproduced on one machine: [queues](read-admission.md) have replaced the polling, and the uploads are [paced](background-pacing.md).
