@@ -1,6 +1,7 @@
 # The append of a dead process can be stored after its successor's read
 
-**Status: fixed where the process can still send a request. Otherwise open: no fix exists unless every append gains a round trip, or reads wait for producers.**
+**Status: fixed in ab445e6d.** A successor calls `fenceAppends`, whose [barrier](../append-barrier.md) needs no producer ID. That it must do so is a [documented limit](../../docs/producers.md#limits).
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model), as the remainder of the continuations in [Rust](rust-continuation-stores-value-twice.md) and in
 [TypeScript and Python](typescript-python-continuation-stores-value-twice.md).

@@ -1,6 +1,7 @@
 # A fenced idle producer keeps renewing the writer timeout
 
-**Status: open.**
+**Status: fixed in ab445e6d.** A keep-alive names its producer's ID and epoch, and gets 403 after a fence.
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model), as a lead for Python. A developer (a model) reproduced it, also in TypeScript. The Rust client sends no renewals.
 

@@ -1,6 +1,7 @@
 # A cancellation left the stream of Python's `async with` open
 
-**Status: partly fixed.**
+**Status: fixed in ab445e6d.** The client's `close` waits up to 2 s for such closures.
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,7 @@
 # An append whose hidden copy was refused could be stored after a read
 
-**Status: partly fixed.**
+**Status: fixed in ab445e6d.** Every read completes a [barrier](../append-barrier.md) or fails, and `stale_read` no longer exists.
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model), by reading. The tests below reproduce it on real nodes, with a scripted refusal.
 

@@ -1,6 +1,7 @@
 # At the hot budget, a failed Rust producer blocked the reads of its process
 
-**Status: fixed for random IDs.**
+**Status: fixed in ab445e6d.** A read sends a [barrier](../append-barrier.md), which passes the hot budget, and no append.
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model).
 

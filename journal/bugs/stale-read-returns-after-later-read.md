@@ -1,6 +1,7 @@
 # A Rust task gets `stale_read` again after its read
 
-**Status: open.**
+**Status: fixed in ab445e6d.** The [barrier](../append-barrier.md) has replaced `stale_read`.
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model).
 

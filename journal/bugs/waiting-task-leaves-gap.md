@@ -1,6 +1,7 @@
 # A waiting Python task appends after a refused value
 
-**Status: partly fixed.**
+**Status: fixed in ab445e6d.** The option `fails_on_refused_value` has replaced the tracking of tasks. Without it, the gap is a [documented limit](../../docs/producers.md#limits).
+The rest of this file describes the code and the tests before that commit.
 
 **Found by** an independent tester (a model).
 

@@ -1,0 +1,50 @@
+# A barrier against abandoned appends
+
+## The problem
+
+An append that its producer has abandoned can be stored at any later time. A program that reads the stream and appends the missing values then
+stores one twice. Release 0.2 fenced the failed producer's epoch. A dead process took its random ID with it, so
+[nobody could fence it](bugs/dead-producer-cannot-be-fenced.md). A fence also ended the epoch that `retry_append` needs, so the clients
+[skipped some fences](bugs/refused-copy-skips-fence.md), probed for late copies and tracked which task had read what. Five known issues remained.
+
+## Options
+
+A reviewer (a model) searched all interleavings of an abandoned producer, its successor or retry, and a healthy producer.
+
+| Design | Result |
+|---|---|
+| An expected offset on the successor's first append | The old append is stored after it |
+| An expected offset on every append | No duplicate, but the healthy producer fails |
+| A fencing token for the stream (reasoned only) | It fails healthy producers, or needs a shared name, which `identity` already is |
+| A barrier index | No violation in 1,786 states. Built in fdb2456c and ab445e6d |
+
+## Decisions
+
+- The index is in the row's boxed extension, and is encoded only if it is not zero. A stream without a barrier has the same row as before.
+- An append with an index above the current one is refused, because it would outlast the next barrier.
+- Objects do not record the index. A restore or a forced recovery closes the stream, and a barrier on a closed stream always succeeds.
+- Parking replaced an append's condition by its incarnation, which would have removed the index from pipelined appends. It now keeps the index.
+- Stored sessions contain `StreamInfo`, so that type could not gain the index. A plain `HEAD` therefore lacks it, and a Rust producer that was bound by one learns it from its first refusal.
+- The plan required a barrier after any answer. A producer with a read-only token would then block its process's reads. `token_missing` and
+  `token_insufficient` hold for every copy of a request, so they need none. Neither does a closed, deleted or fenced target.
+
+## Measurements
+
+| Source lines | Before | After |
+|---|---|---|
+| Rust | 3,028 | 2,709 |
+| TypeScript, without the AI SDK | 3,708 | 3,683 |
+| Python | 2,947 | 2,882 |
+
+The estimate was a saving of 640 lines, and the result is 409. The process-wide table, the choice of a token and the background retries are all still needed.
+
+The `apply` benchmark, changed to give each append a condition, ran alternately with 4,000 streams on a fully loaded machine. An append took 748, 531, 561 and
+463 ns with an incarnation, and 546, 473, 468 and 429 ns with a barrier index as well. Any cost is below that noise. The cost of the additional HTTP header was not measured.
+
+`tests/producers` found no violation in 30 seeds for each language. When its proxy removed the index and hid the used epoch, two seeds found 9 to 11
+producers with a late value, and both lost values, in each language. The simulator's scenario `barriers` passes 40 seeds; no planted bug has tested its check.
+
+## What it costs
+
+A read without any valid write token now fails where it could miss a refused copy. A Rust read no longer stores a failed producer's appends, so a program
+that continues with a successor must not flush the old producer too. A Rust producer with an explicit ID takes one more round trip before its first append.
