@@ -1,6 +1,6 @@
 # A crash of a reader's node shortened the TTL by up to a third
 
-**Found by** a developer (a model). An independent tester (a model) showed it with a SIGTERM during a leader's pause. It is **open** for the bytes that a node sends after it is cut off.
+**Found by** a developer (a model). An independent tester (a model) showed it with a SIGTERM during a leader's pause. It is **fixed** for faults of up to 25 s that leave the leader in office. The rest is a documented limit.
 
 **How it showed.** 30 streams with `Stream-TTL: 20` were tailed through one of five nodes. The first got 404 at 15.7 s after a SIGKILL of that node.
 
@@ -11,7 +11,7 @@ The first 404 now comes at 21.3 s after a SIGKILL, and at 21.4 s after a partiti
 
 **Cost.** In that run, an idle tail caused 19.8 log entries for each TTL instead of 3.1. Continuous reads can cause 33 instead of 10.
 
-**Open.** A cut-off node ended its SSE responses after 1.4 s. With a TTL of 5 s, the first 404 came 4.0 s after that. By its code, a download also sends its buffered bytes.
+**What that left.** A cut-off node ended its SSE responses after 1.4 s. With a TTL of 5 s, the first 404 came 4.0 s after that. By its code, a download also sends its buffered bytes.
 A tail [lasts 21 s](silent-tail-in-partition.md) on a node that stays ready but cannot reach the voters.
 
 **Failed attempt.** The router ended a tail whose renewal took over 2% of the TTL, which is all that the deadline leaves. Ten SSE responses were open on the one node of four that was no voter of their streams.
@@ -31,5 +31,15 @@ It was discarded. It ends healthy tails, and so loses the streams of readers tha
 removed by *t* + 110% of the TTL. It is therefore removed then in all three cases, and the read would have to end by *t* + 10%. A paused process can end nothing, and its kernel keeps
 the connection open and sends its buffered bytes for as long as the client takes. Any longer wait of the leader breaks the 10% after a crash, and fails for a still longer pause.
 
-**Tests.** `keep_stream_for_one_ttl_after_the_next_renewal_is_due` in `crates/replication` and `renew_ttl_within_its_margin_in_case_of_a_crash` in `crates/router` fail without the fix.
-`end_tail_within_the_ttl_margin_while_cut_off` in `crates/router` is expected to fail.
+**Second fix.** The leader records when each tailing worker's next renewal is due, on the service clock. If that is late by 3 s or a third of the TTL, it proposes
+`PostponeTimers`, so that the TTL counts from 25 s after the due time. An `Unsubscribe` or a refresh without readers ends the expectation. The silence of a
+subscribed node would have been the wrong signal: an idle subscriber is probed only after 8 s, which exceeds a short TTL, and a link reset drops its subscriptions.
+
+**Its effect.** 30 streams with a TTL of 5 s were tailed through one of three nodes, which then got SIGSTOP (one run each). Release 0.2 removed all after 8.4 to 9.2 s.
+Now 23 last 33 to 34 s. The other 7, about the share that the paused node leads, still last 9 s.
+
+**Its cost.** After the crash of a reader's node, a stream with a TTL below 1,250 s expires up to 25 s later, and gets one more log entry. Each leader's heartbeat scans
+its tailed streams with such a TTL. The expectation is not replicated, so it is lost if the leader fails before the postponement.
+
+**Tests.** `keep_stream_for_one_ttl_after_the_next_renewal_is_due` in `crates/replication` and `renew_ttl_within_its_margin_in_case_of_a_crash` in `crates/router` fail without the first fix,
+and `count_tail_for_25_s_after_its_missed_renewal` and `keep_more_unrenewed_streams_than_one_burst_can_postpone` without the second.

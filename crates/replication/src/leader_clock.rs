@@ -216,6 +216,11 @@ impl LeaderClock {
         QuorumTime { earliest, spread_ms: self.wall_time.spread_ms.saturating_add(estimate - earliest) }
     }
 
+    /// Returns the leader's own count of the service time, on which a timer starts.
+    pub(crate) fn read_own_time(&mut self, now: Duration) -> Option<ServiceMillis> {
+        Some(self.service.as_mut()?.read_time(now))
+    }
+
     /// Stops the service clock, because a request that would have restarted a timer was refused.
     pub(crate) fn record_refusal(&mut self, now: Duration) {
         if let Some(clock) = &mut self.service {
@@ -361,6 +366,42 @@ impl Group {
         if result == CheckResult::Available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
             self.save_service_time(context);
         }
+        if !self.leader.subscriptions.renewals.is_empty() {
+            self.postpone_unrenewed_streams(context);
+        }
+    }
+
+    fn can_propose_postponements(&mut self, context: &mut Context) -> bool {
+        self.replica.accepts_proposals()
+            && !self.leader.proposals.is_full()
+            && !context.health.is_disk_stalled()
+            && self.check_availability(true, context).is_none()
+    }
+
+    /// Postpones the TTL of each stream whose tails have missed a renewal. Stops the service clock while that is not
+    /// possible for one that is about to expire.
+    fn postpone_unrenewed_streams(&mut self, context: &mut Context) {
+        let can_propose = self.can_propose_postponements(context);
+        let Some(clock) = &mut self.leader.clock.service else { return };
+        let now = clock.read_time(context.now);
+        let mut commands = Vec::new();
+        self.leader.subscriptions.renewals.remove_overdue(now, |renewal| {
+            let is_postponed = can_propose && context.postponement_budget.try_reserve_entries(1);
+            if is_postponed {
+                let delay_ms = renewal.required_deadline.saturating_distance_from(now) as u32;
+                commands.push(Command::PostponeTimers {
+                    name: renewal.name.clone(),
+                    is_write: false,
+                    delay_ms,
+                });
+            } else if renewal.current_deadline <= now + MAX_CHECK_INTERVAL.as_millis() as u64 {
+                clock.stop_until(context.now);
+            }
+            is_postponed
+        });
+        for command in commands {
+            self.propose_command(command, None, context);
+        }
     }
 
     /// Postpones each timer of `names` that could fire before its request arrives, so that a delayed client does not
@@ -378,10 +419,7 @@ impl Group {
         if !context.machines.get_header(self.id).has_short_timers() {
             return;
         }
-        let can_propose = self.replica.accepts_proposals()
-            && !self.leader.proposals.is_full()
-            && !context.health.is_disk_stalled()
-            && self.check_availability(true, context).is_none();
+        let can_propose = self.can_propose_postponements(context);
         let Some(clock) = &mut self.leader.clock.service else { return };
         let horizon = clock.read_time(context.now).saturating_add(DELAY_REPORT_PAUSE.as_millis() as u64);
         let due_names: Vec<_> = names

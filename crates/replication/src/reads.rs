@@ -6,8 +6,8 @@ use std::time::Duration;
 use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
-    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamOffset,
-    TailEvent, Unavailability,
+    Bytes, Expiry, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamInfo,
+    StreamOffset, TailEvent, Unavailability,
 };
 
 use crate::group::{Context, Group};
@@ -26,6 +26,8 @@ const SUFFIX_BUDGET_DIVISOR: usize = 4;
 pub(crate) struct PendingRead {
     pub(crate) requester: Requester,
     request: ReadRequest,
+    /// The original value in `request`, which is cleared once the renewal is proposed.
+    renews_ttl: bool,
     pub(crate) request_context: RequestContext,
     /// The round that confirms leadership.
     round: u64,
@@ -72,6 +74,7 @@ impl Group {
     ) {
         let read = PendingRead {
             requester,
+            renews_ttl: request.renews_ttl,
             request,
             request_context,
             round: 0,
@@ -137,7 +140,7 @@ impl Group {
             Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
-                    self.subscribe_reader(&read, page.info.stream_id, context);
+                    self.subscribe_reader(&read, &page.info, context);
                     context.page_windows.record_page(node, page.data.len());
                 }
                 context.stats.read_count += 1;
@@ -162,15 +165,29 @@ impl Group {
         requests.suffix_bytes += suffix_bytes;
         requests.begin_job(read.requester, self.id, context.now);
         context.page_windows.begin_stored_read(read.requester.node, page_bytes);
-        self.subscribe_reader(&read, stream_id, context);
+        self.subscribe_reader(&read, &stored.info, context);
         read.request_context = read.request_context.limit_remaining_time(read.deadline - context.now);
         let ticket = ReadTicket { group: self.id, stream_id, read, page_bytes, suffix_bytes };
         context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
     }
 
-    fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
+    fn subscribe_reader(&mut self, read: &PendingRead, info: &StreamInfo, context: &mut Context) {
         if read.request.subscribes {
-            self.leader.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
+            let (stream_id, node, worker) = (info.stream_id, read.requester.node, read.requester.worker);
+            self.leader.subscriptions.insert(stream_id, node, worker, context);
+            if let Expiry::IdleSeconds(ttl_seconds) = info.expiry {
+                let renewals = &mut self.leader.subscriptions.renewals;
+                match self.leader.clock.read_own_time(context.now).filter(|_| read.renews_ttl) {
+                    Some(time) => renewals.expect_renewal(
+                        stream_id,
+                        &read.request.name,
+                        ttl_seconds,
+                        (node, worker),
+                        time,
+                    ),
+                    None => renewals.remove_worker(stream_id, (node, worker)),
+                }
+            }
             // The requester may have restarted while the read waited, and then ignores the reply.
             if read.link_reset_count != context.health.get_link_reset_count() {
                 context.probe_subscription(read.requester, self.id, stream_id);

@@ -255,6 +255,83 @@ fn keep_stream_for_one_ttl_after_the_next_renewal_is_due() {
     }
 }
 
+/// Sends the read with which a tail on node 3 keeps its subscription.
+fn refresh_tail(cluster: &mut TestCluster, name: &str, renews_ttl: bool) {
+    let Request::Read(mut read) = build_read(name, true) else { unreachable!() };
+    read.renews_ttl = renews_ttl;
+    cluster.send_request(3, 1, Request::Read(read));
+}
+
+#[test]
+fn count_tail_for_25_s_after_its_missed_renewal() {
+    for resets_link in [false, true] {
+        let mut cluster = start_timer(Timer::Ttl);
+        refresh_tail(&mut cluster, "stream", true);
+        if resets_link {
+            cluster.restart_node(3);
+        }
+        cluster.advance_time(TIMEOUT + Duration::from_secs(25));
+        assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry with resets_link = {resets_link}");
+        cluster.advance_time(TIMEOUT / 10);
+        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry with resets_link = {resets_link}");
+    }
+}
+
+#[test]
+fn expect_no_renewal_after_a_tail_has_ended() {
+    let endings: [fn(&mut TestCluster); 3] = [
+        |cluster| refresh_tail(cluster, "stream", false),
+        |cluster| {
+            let stream_id = cluster.read_stream(1, false).info.stream_id;
+            cluster.send_message(
+                3,
+                1,
+                tailwater_types::Message::Unsubscribe { group: GROUP, worker: 0, stream_id },
+            );
+        },
+        |cluster| {
+            cluster.restart_node(3);
+            cluster.call_node(1, build_write(Operation::Delete));
+            cluster.create_stream(Expiry::IdleSeconds(TIMEOUT.as_secs()), None);
+        },
+    ];
+    for (index, end_tail) in endings.into_iter().enumerate() {
+        let mut cluster = start_timer(Timer::Ttl);
+        refresh_tail(&mut cluster, "stream", true);
+        end_tail(&mut cluster);
+        cluster.advance_time(TIMEOUT * 11 / 10 + Duration::from_millis(300));
+        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry after ending {index}");
+    }
+}
+
+#[test]
+fn keep_more_unrenewed_streams_than_one_burst_can_postpone() {
+    let mut cluster = TestCluster::create();
+    let names: Vec<_> = (0..1500).map(|index| format!("stream-{index}")).collect();
+    for name in &names {
+        let operation = Operation::Create(build_creation_with_short_ttl(None));
+        let command = StreamCommand { name: build_name(name), session: None, condition: None, operation };
+        cluster.call_node(1, Request::Write(command));
+        refresh_tail(&mut cluster, name, true);
+    }
+    for (elapsed_seconds, expected_count) in [(25, names.len()), (20, 0)] {
+        cluster.advance_time(Duration::from_secs(elapsed_seconds));
+        let exists =
+            |name: &&String| matches!(cluster.call_node(1, build_read(name, false)), Reply::Read(Ok(_)));
+        assert_eq!(names.iter().filter(exists).count(), expected_count);
+    }
+}
+
+fn build_creation_with_short_ttl(writer_timeout_seconds: Option<u32>) -> Create {
+    Create {
+        content_type: "application/octet-stream".into(),
+        expiry: Expiry::IdleSeconds(1),
+        data: Bytes::new(),
+        close: None,
+        writer_timeout_seconds,
+    }
+}
+
 fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
     let names = vec![build_name(name)];
     cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, is_write, names });
@@ -264,13 +341,7 @@ fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
 fn fire_timer_while_another_stream_of_its_group_is_delayed_indefinitely() {
     for timer in [Timer::Ttl, Timer::WriterTimeout] {
         let mut cluster = start_timer(timer);
-        let create = Create {
-            content_type: "application/octet-stream".into(),
-            expiry: Expiry::IdleSeconds(1),
-            data: Bytes::new(),
-            close: None,
-            writer_timeout_seconds: Some(1),
-        };
+        let create = build_creation_with_short_ttl(Some(1));
         let call_other = |cluster: &mut TestCluster, operation| {
             let command =
                 StreamCommand { name: build_name("other"), session: None, condition: None, operation };

@@ -1,5 +1,7 @@
 //! A leader's tail subscriptions. Its work for each commit is one message for each subscribed node.
 
+mod renewals;
+
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -8,6 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{GroupId, Message, NodeId, StreamId, TailEvent, WorkerIndex, WorkerSet};
 
+use self::renewals::ExpectedRenewals;
 use crate::Shard;
 use crate::group::Context;
 
@@ -56,18 +59,22 @@ impl Context {
     }
 }
 
-/// The subscribers of one group's streams. No list or worker set is empty.
+/// The subscribers of one group's streams.
 #[derive(Debug, Default)]
-pub(crate) struct Subscriptions(FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>);
+pub(crate) struct Subscriptions {
+    /// No list or worker set is empty.
+    subscribers: FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>,
+    pub(crate) renewals: ExpectedRenewals,
+}
 
 impl Subscriptions {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.subscribers.is_empty() && self.renewals.is_empty()
     }
 
     /// Loads the subscribers of `stream_id` into the CPU cache.
     pub(crate) fn prefetch_stream(&self, stream_id: StreamId) {
-        std::hint::black_box(self.0.get(&stream_id));
+        std::hint::black_box(self.subscribers.get(&stream_id));
     }
 
     pub(crate) fn insert(
@@ -77,7 +84,7 @@ impl Subscriptions {
         worker: WorkerIndex,
         context: &mut Context,
     ) {
-        let subscribers = self.0.entry(stream_id).or_default();
+        let subscribers = self.subscribers.entry(stream_id).or_default();
         let index = subscribers.iter().position(|(subscriber, _)| *subscriber == node).unwrap_or_else(|| {
             *context.subscriber_counts.stream_counts.entry(node).or_default() += 1;
             subscribers.push((node, WorkerSet::default()));
@@ -95,7 +102,8 @@ impl Subscriptions {
         worker: WorkerIndex,
         context: &mut Context,
     ) {
-        let Entry::Occupied(mut entry) = self.0.entry(stream_id) else { return };
+        self.renewals.remove_worker(stream_id, (node, worker));
+        let Entry::Occupied(mut entry) = self.subscribers.entry(stream_id) else { return };
         entry.get_mut().retain(|(subscriber, workers)| {
             if *subscriber == node && workers.iter().any(|subscribed| subscribed == worker) {
                 workers.remove(worker);
@@ -113,7 +121,7 @@ impl Subscriptions {
 
     /// Returns each subscribed node with its number of subscribed workers.
     pub(crate) fn list_subscribers(&self, stream_id: StreamId) -> Vec<(NodeId, u32)> {
-        let subscribers = self.0.get(&stream_id).into_iter().flatten();
+        let subscribers = self.subscribers.get(&stream_id).into_iter().flatten();
         subscribers.map(|(node, workers)| (*node, workers.0.count_ones())).collect()
     }
 
@@ -124,8 +132,11 @@ impl Subscriptions {
         event: TailEvent,
         context: &mut Context,
     ) {
-        let Some(subscribers) = self.0.get(&stream_id) else { return };
         let is_last_event = matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted);
+        if is_last_event {
+            self.renewals.remove_stream(stream_id);
+        }
+        let Some(subscribers) = self.subscribers.get(&stream_id) else { return };
         for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
             context.output.send_message(node, Message::Push { workers, group, stream_id, event });
@@ -134,20 +145,20 @@ impl Subscriptions {
             }
         }
         if is_last_event {
-            self.0.remove(&stream_id);
+            self.subscribers.remove(&stream_id);
         }
     }
 
     /// Drops every subscription, and tells the subscribers.
     pub(crate) fn drop_all(&mut self, group: GroupId, context: &mut Context) {
         self.drop_matching(group, |_| true, context);
-        self.0.shrink_to_fit();
+        *self = Self::default();
     }
 
     /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes.
     fn drop_matching(&mut self, group: GroupId, predicate: impl Fn(NodeId) -> bool, context: &mut Context) {
         let mut notified_nodes: SmallVec<[NodeId; 8]> = SmallVec::new();
-        self.0.retain(|_, subscribers| {
+        self.subscribers.retain(|_, subscribers| {
             subscribers.retain(|&mut (node, _)| {
                 if !predicate(node) {
                     return true;
@@ -202,7 +213,8 @@ impl Shard {
 
     pub(crate) fn assert_subscriber_counts(&self) {
         let mut stream_counts = BTreeMap::new();
-        for (node, _) in self.groups.iter().flat_map(|group| group.leader.subscriptions.0.values().flatten())
+        for (node, _) in
+            self.groups.iter().flat_map(|group| group.leader.subscriptions.subscribers.values().flatten())
         {
             *stream_counts.entry(*node).or_default() += 1;
         }
