@@ -23,7 +23,7 @@ async function readResponse(stream) {
 }
 
 export class Conversations {
-  /** For each response that this process generates, the promise of its `start` and its last `request`. */
+  /** For each response that this process generates, the promise of its `start`, its last `request` and its `cancellation`. */
   #activeTurns = new Map();
 
   constructor(client, generateResponse) {
@@ -44,17 +44,27 @@ export class Conversations {
    */
   startTurn(conversationId, turnId, prompt, signal) {
     const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
-    const turn = this.#activeTurns.get(stream.name) ?? { turnId };
+    const turn = this.#activeTurns.get(stream.name) ?? { turnId, cancellation: new AbortController() };
     turn.request = { prompt, signal };
     if (!turn.start) {
       turn.start = this.#storeTurn(conversationId, stream, turn);
       this.#activeTurns.set(stream.name, turn);
       turn.start
-        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turnId))
-        .catch((error) => error instanceof StreamClosedError || console.error(`${stream.name}: ${error}`))
+        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turn))
+        .catch((error) => {
+          const isStopped = error instanceof StreamClosedError || turn.cancellation.signal.aborted;
+          if (!isStopped) console.error(`${stream.name}: ${error}`);
+        })
         .finally(() => this.#activeTurns.delete(stream.name));
     }
     return turn.start;
+  }
+
+  /** Stops the model at once, also while the cluster is unavailable, and then closes the response. */
+  async cancelResponse(conversationId, turnId) {
+    const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
+    this.#activeTurns.get(stream.name)?.cancellation.abort();
+    await stream.close("cancelled");
   }
 
   /** Closes a response as `failed` unless this process generates it, which it does not after a restart. */
@@ -101,8 +111,8 @@ export class Conversations {
     yield* this.generateResponse({ ...(await this.#readModelInput(conversationId, turnId)), signal });
   }
 
-  #writeResponse(conversationId, stream, turnId) {
-    const producer = stream.createProducer();
+  #writeResponse(conversationId, stream, { turnId, cancellation }) {
+    const producer = stream.createProducer({ signal: cancellation.signal });
     // The signal aborts after a page has closed the stream.
     return producer.pipeFrom(this.#generateText(conversationId, turnId, producer.signal));
   }

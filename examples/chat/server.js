@@ -40,6 +40,7 @@ export function createRequestHandler({ endpoints, pageEndpoints = endpoints, gen
       return sendJson(response, 413, { error: `a message can have at most ${MAX_PROMPT_BYTES} bytes` });
     }
     const prompt = Buffer.concat(await request.toArray()).toString();
+    if (turnId && !prompt.trim()) return sendJson(response, 400, { error: "a message must not be blank" });
     const disconnection = new AbortController();
     response.on("close", () => disconnection.abort(new Error("the page has stopped waiting")));
     if (turnId) await conversations.startTurn(conversationId, turnId, prompt, disconnection.signal);
@@ -60,6 +61,10 @@ export function createRequestHandler({ endpoints, pageEndpoints = endpoints, gen
       return handlePut(request, response, conversationId, turnId);
     if (turnId && request.method === "POST") {
       await conversations.closeInterruptedResponse(conversationId, turnId);
+      return sendJson(response, 200, {});
+    }
+    if (turnId && request.method === "DELETE") {
+      await conversations.cancelResponse(conversationId, turnId);
       return sendJson(response, 200, {});
     }
     const fileUrl = STATIC_FILES.get(PAGE_PATH.test(path) ? "/index.html" : path);

@@ -26,6 +26,9 @@ const turns = new Map();
 let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
 let isSending = false;
 let isConversationLoaded = false;
+let isConversationDeleted = false;
+let isAtEnd = true;
+let lastLogSize;
 let errorText = unsentMessage ? UNCONFIRMED_NOTICE : "";
 
 async function callServer(method, path, body) {
@@ -54,9 +57,16 @@ function listOpenTurns() {
   return [...turns.values()].filter(({ finalStatus, isStopping }) => !finalStatus && !isStopping);
 }
 
+/** A change of the log's size, as in a rotation, moves its end although the user has not scrolled. */
+function recordScrollPosition() {
+  const logSize = `${log.clientWidth}x${log.clientHeight}`;
+  if (logSize === lastLogSize) isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 4;
+  lastLogSize = logSize;
+}
+
 /** Applies `change` and the current state. The log follows its end only if the user has not scrolled up. */
 function updatePage(change = () => {}) {
-  const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 4;
+  recordScrollPosition();
   const isReconnecting = client.connectionState === "reconnecting";
   change();
   const openStatus = isReconnecting ? "Reconnecting…" : "Streaming";
@@ -68,6 +78,7 @@ function updatePage(change = () => {}) {
   stopButton.disabled = listOpenTurns().length === 0;
   sendButton.disabled = isSending || !isConversationLoaded || !stopButton.disabled;
   if (isAtEnd) log.scrollTop = log.scrollHeight;
+  recordScrollPosition();
 }
 
 /** A screen reader would announce an unchanged text again. */
@@ -99,6 +110,8 @@ function stopResponse(turn) {
   turn.isStopping = true;
   // A reload repeats an unanswered request.
   sessionStorage.setItem(stream.name, "stopping");
+  // During an outage of the cluster, only the server can stop the model.
+  callServer("DELETE", `${conversationPath}/turns/${turn.turnId}`).catch(() => {});
   stream.close("cancelled").then(
     () => sessionStorage.removeItem(stream.name),
     (error) => {
@@ -148,7 +161,7 @@ async function followConversation() {
   const stream = client.getStream(conversationName);
   let metadata = await stream.getMetadata();
   for (; !metadata; metadata = await stream.getMetadata())
-    await callServer("PUT", conversationPath).catch(waitForRetry);
+    await (isConversationDeleted ? waitForRetry() : callServer("PUT", conversationPath).catch(waitForRetry));
   await followStream({
     name: stream.name,
     readChunks: (options) => stream.readMessages(options),
@@ -158,6 +171,12 @@ async function followConversation() {
       isConversationLoaded ||= offset >= metadata.nextOffset;
       updatePage(() => data.forEach(addTurn));
     },
+  }).catch((error) => {
+    if (error.status !== 404 && error.status !== 410) throw error;
+    [isConversationDeleted, errorText] = [true, "This conversation was deleted. A message starts it again."];
+    turns.clear();
+    updatePage(() => log.replaceChildren());
+    return followConversation();
   });
 }
 
@@ -187,6 +206,8 @@ form.addEventListener("submit", async (event) => {
 });
 
 stopButton.addEventListener("click", () => updatePage(() => listOpenTurns().forEach(stopResponse)));
+log.addEventListener("scrollend", () => updatePage());
+new ResizeObserver(() => updatePage()).observe(log, { box: "border-box" });
 setInterval(reportIdleResponses, IDLE_CHECK_INTERVAL_MS);
 
 if (unsentMessage) input.value = unsentMessage.prompt;

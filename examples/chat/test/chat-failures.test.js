@@ -149,6 +149,54 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
     assert.deepEqual(model.history, [{ prompt: "First", response: "" }]);
   });
 
+  await testPage("stops the model during an outage of the cluster", async (page) => {
+    await startResponse(page);
+    for (const proxy of [pageProxy, serverProxy]) startOutage(proxy);
+    await clickButton(page, "#stop");
+    await waitUntil("the generation ends", () => !model.isGenerating);
+    assert.ok(model.signal.aborted);
+    serverProxy.isRefusing = false;
+    await waitUntil(
+      "the server closes the response",
+      async () => (await getLastResponse().getMetadata()).closeReason,
+    );
+    pageProxy.isRefusing = false;
+    await waitForText(page, ".status", "Stopped");
+  });
+
+  await testPage("starts a deleted conversation again", async (page) => {
+    await startResponse(page);
+    await completeResponse(page);
+    await client.getStream(`chat/${page.url().split("/").at(-1)}`).delete();
+    await waitForText(page, "#notice", "This conversation was deleted");
+    await sendPrompt(page, "Second");
+    await waitForText(page, ".prompt", "Second");
+    await completeResponse(page);
+    assert.deepEqual([await getTexts(page, ".prompt"), await isSendDisabled(page)], [["Second"], false]);
+  });
+
+  await testPage("follows the end of the log after a rotation", async (page) => {
+    await page.setViewport({ width: 300, height: 700 });
+    await startResponse(page);
+    model.releasedCount = 50;
+    await waitForText(page, ".response", joinWords(50));
+    await page.setViewport({ width: 400, height: 250 });
+    await completeResponse(page);
+    assert.ok(
+      await page.$eval(
+        "main",
+        (log) => log.scrollTop > 0 && log.scrollHeight - log.scrollTop - log.clientHeight < 4,
+      ),
+    );
+  });
+
+  await testPage("refuses a message of spaces", async (page) => {
+    await sendPrompt(page, "   ");
+    assert.equal(await page.$eval("input", ({ validity }) => validity.valid), false);
+    const url = `${page.url().replace("/c/", "/api/conversations/")}/turns/blank`;
+    assert.equal((await fetch(url, { method: "PUT", body: "   " })).status, 400);
+  });
+
   await testPage("names the limit of a message's size", async (page) => {
     await sendPrompt(page, "x".repeat(70_000));
     await waitForText(page, "#notice", "Your message is too long: a message can have at most 65536 bytes");
