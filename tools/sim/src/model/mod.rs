@@ -124,7 +124,8 @@ pub(crate) struct StreamModel {
     /// Deletes that are in progress or have an unknown outcome.
     open_delete_count: u32,
     last_delete_event: u64,
-    is_close_sent: bool,
+    /// Whether a client has sent a closure, or an operator has started a recovery.
+    pub may_be_closed: bool,
 }
 
 impl StreamModel {
@@ -152,7 +153,7 @@ impl StreamModel {
         }
         verify!(
             PROTOCOL,
-            self.is_close_sent || !version.is_closed,
+            self.may_be_closed || !version.is_closed,
             "{}: closed, but no client closed it",
             self.name
         );
