@@ -8,16 +8,13 @@ use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_
 use tailwater_types::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::control::ControlRequest;
 use crate::{BucketClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MEMBER_CHANGE_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The sum of the limits of recording a clean stop. The last publication gets only what they leave.
 const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(6);
-/// `cluster resume` waits this long for starting nodes.
-const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Node {
     /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
@@ -69,44 +66,21 @@ impl Node {
                         result => return result,
                     }
                 }
-                sleep(RETRY_DELAY).await;
+                sleep(MEMBER_CHANGE_RETRY_DELAY).await;
             }
         };
         timeout(MEMBER_CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
     }
 
-    /// Makes the cluster the owner of its bucket, unless it is superseded or another copy runs. Without
-    /// `accepts_loss`, the bucket must have every object to which the groups refer.
-    pub async fn claim_bucket(&self, accepts_loss: bool) -> Result<(), BucketClaimError> {
-        let running = self.get_running().ok_or(BucketClaimError::Unavailable)?;
-        running.ownership_service.claim_bucket(accepts_loss).await
-    }
-
-    /// Answers [`ControlRequest::EndStoreWait`].
-    pub(crate) fn end_store_wait(&self) -> bool {
-        self.get_joined().inspect(|joined| joined.stop_claims.end_store_wait());
-        self.get_running().is_none()
-    }
-
-    /// Ends the reachable members' wait for the store, and waits until they have started.
-    async fn finish_starts(&self) {
-        let Some(descriptor) = self.get_descriptor() else { return };
-        let (request, deadline) =
-            (ControlRequest::EndStoreWait(descriptor.cluster_id), Instant::now() + START_TIMEOUT);
-        let peers = self.local.addresses.list_peer_addresses(self.local.config.node_id);
-        while Instant::now() < deadline {
-            let answers = self.local.call_nodes::<bool>(&peers, &request).await;
-            if !self.end_store_wait() && !answers.into_iter().flatten().any(|is_starting| is_starting) {
-                return;
-            }
-            sleep(RETRY_DELAY).await;
-        }
+    /// Asks the coordinator to discard all other copies of the cluster. Succeeds once it has acknowledged that.
+    /// The result appears in [`Self::get_bucket_ownership`].
+    pub async fn claim_bucket(&self) -> Result<(), BucketClaimError> {
+        self.get_running().ok_or(BucketClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
     }
 
     /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket
     /// shows another copy of its cluster.
     pub async fn resume_serving(&self) -> bool {
-        self.finish_starts().await;
         let Some(running) = self.get_running() else { return false };
         if running.directory_check.is_outdated_without_permit().await
             || !running.ownership_service.resume_serving().await
@@ -130,10 +104,15 @@ impl Node {
     }
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
-    pub async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
-        let running = self.require_phase(self.get_running())?;
-        let has_outdated_directory = running.ownership_service.has_outdated_directory().await;
-        running.forced_recovery.force_recovery(plan_id, has_outdated_directory).await
+    ///
+    /// `keeps_uncommitted` applies the unconfirmed operations instead of saving them in the bucket. It is off by
+    /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
+    /// See journal/forced-recovery.md.
+    pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
+        self.require_phase(self.get_running())?
+            .forced_recovery
+            .force_recovery(plan_id, keeps_uncommitted)
+            .await
     }
 
     /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.

@@ -139,8 +139,8 @@ pub(crate) enum ControlRequest {
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
-    /// Answered with an `Option<ClaimState>`.
-    ClaimBucket { cluster_id: ClusterId, node: NodeId, request: crate::cluster::ClaimRequest },
+    /// Answered with a `ClaimResponse`.
+    ClaimBucket { cluster_id: ClusterId, node: NodeId, checks: crate::cluster::ClaimChecks },
     /// Answered with a `ProbeResult`. It has the target of the sender's failed GET, if any.
     ProbeStore(Option<tailwater_tiering::ObjectRange>),
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
@@ -157,8 +157,6 @@ pub(crate) enum ControlRequest {
     TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: crate::trust_disk::DiskEvidence },
     /// Lets the receiver's replicas vote although the bucket does not answer. Answered with `()`.
     WaiveDirectoryCheck(ClusterId),
-    /// Lets the receiver start although the bucket does not answer. Answered with whether it is still starting.
-    EndStoreWait(ClusterId),
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.

@@ -8,7 +8,7 @@ use tailwater_tiering::find_catalog;
 use tailwater_types::{Bytes, codec};
 
 use crate::Node;
-use crate::cluster::StatusReport;
+use crate::cluster::{ClaimResponse, StatusReport};
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
 
@@ -65,10 +65,12 @@ impl Node {
                 }
                 codec::encode(&())
             }
-            ControlRequest::ClaimBucket { cluster_id, node, request } => codec::encode(
-                &find_addressee(cluster_id, node)
-                    .and_then(|running| running.ownership_service.poll_claim(request)),
-            ),
+            ControlRequest::ClaimBucket { cluster_id, node, checks } => {
+                codec::encode(&match find_addressee(cluster_id, node) {
+                    Some(running) => running.ownership_service.queue_claim(checks).await,
+                    None => ClaimResponse::NotCoordinator,
+                })
+            }
             ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,
                 None => crate::store_access::ProbeResult::Failed,
@@ -133,9 +135,6 @@ impl Node {
                     running.directory_check.waive_check().await;
                 }
                 Vec::new()
-            }
-            ControlRequest::EndStoreWait(cluster_id) => {
-                codec::encode(&(own_cluster_id == Some(cluster_id) && self.end_store_wait()))
             }
             ControlRequest::GetReport => {
                 let reporter = running.map(|running| &*running.reporter);

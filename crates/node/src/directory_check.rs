@@ -28,8 +28,8 @@ use crate::worker_request::WorkerRequest;
 /// After this long without an answer of the bucket, an operator can let sole voters campaign.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// For conditions that need no request.
-const LOCAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Elections wait for a claim, so a superseded cluster looks for one more often.
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The replicas that vote as lost, because they have not rejoined since the positions that their directory lacks.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ impl DirectoryCheck {
         self.evidence.lock().initial_generations = initial.clone();
         // A request continues across polls, so that a slow store only delays it.
         let mut request = pin!(self.collect_evidence(Duration::ZERO));
-        let (mut max_duration, mut branch_ids) = (FIRST_ANSWER_TIMEOUT, None);
+        let (mut max_duration, mut was_superseded, mut branch_ids) = (FIRST_ANSWER_TIMEOUT, false, None);
         while self.apply_verdict().await {
             self.progress.lock().branch_ids.clone_from(&branch_ids);
             if let Ok((comparison, lacked_branch_ids)) = timeout(max_duration, &mut request).await {
@@ -109,7 +109,12 @@ impl DirectoryCheck {
             } else if branch_ids.is_none() {
                 self.evidence.lock().bucket = BucketEvidence::Overdue;
             }
-            max_duration = POLL_INTERVAL;
+            // A superseded cluster also serves again once the metadata group's voters are on their latest disks.
+            was_superseded |= self.ownership.is_superseded_by_heartbeat();
+            self.evidence.lock().is_claimed = was_superseded
+                && self.ownership.has_discarded_copies()
+                && self.ownership.get_serving_permit() == ServingPermit::Granted;
+            max_duration = if was_superseded { CLAIM_POLL_INTERVAL } else { POLL_INTERVAL };
             if self.get_verdict().has_successor {
                 self.record_successor().await;
             }
@@ -177,7 +182,7 @@ impl DirectoryCheck {
             } else {
                 self.progress.lock().state == DirectoryState::Current
             };
-            if is_resolved { self.accept_origin().await } else { sleep(LOCAL_POLL_INTERVAL).await }
+            if is_resolved { self.accept_origin().await } else { sleep(CLAIM_POLL_INTERVAL).await }
         }
     }
 
@@ -239,8 +244,12 @@ impl DirectoryCheck {
             lacks_any_position: !records.is_empty(),
             has_own_position: records.len() < published_count
                 && !records.iter().any(|record| record.is_complete),
+            has_discarded_copies: self.ownership.has_discarded_copies(),
             ..PositionComparison::default()
         };
+        if records.is_empty() && comparison.has_discarded_copies && self.evidence.lock().was_outdated {
+            self.check_observers(&[]).await;
+        }
         if let Some(heartbeat) = self.ownership.get_uncontested_heartbeat().filter(|_| !records.is_empty())
             && let Ok((heartbeat_chain, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
@@ -305,7 +314,7 @@ impl DirectoryCheck {
             match state {
                 DirectoryState::Current => return,
                 DirectoryState::Unknown if self.list_observed_positions().await.is_empty() => return,
-                DirectoryState::Unchecked => sleep(LOCAL_POLL_INTERVAL).await,
+                DirectoryState::Unchecked => sleep(CLAIM_POLL_INTERVAL).await,
                 DirectoryState::Unknown | DirectoryState::Outdated => sleep(POLL_INTERVAL).await,
             }
         }
@@ -316,7 +325,7 @@ impl DirectoryCheck {
     pub(crate) async fn is_pending(&self) -> bool {
         let deadline = Instant::now() + POLL_INTERVAL;
         while self.progress.lock().state == DirectoryState::Unchecked && Instant::now() < deadline {
-            sleep(LOCAL_POLL_INTERVAL).await;
+            sleep(CLAIM_POLL_INTERVAL).await;
         }
         matches!(self.progress.lock().state, DirectoryState::Unchecked | DirectoryState::Unknown)
             && self.apply_verdict().await
@@ -410,7 +419,8 @@ impl DirectoryCheck {
             (DirectoryState::Outdated, _) if has_no_position && !self.is_stale_by_observer() => {
                 Some(format!(
                     "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
-                 its latest data. If that is impossible, run `tailwater cluster recover`."
+                 its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \
+                 and is lost, run `tailwater cluster recover`."
                 ))
             }
             (DirectoryState::Outdated, true) => Some(format!(

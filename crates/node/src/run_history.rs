@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
@@ -54,6 +54,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
+const CONCURRENT_REPLACEMENT_COUNT: usize = 64;
 /// A stop sends another PUT after each such delay, in case the earlier ones are never answered.
 const LAST_PUBLICATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const LAST_PUBLICATION_CONCURRENCY: u32 = 4;
@@ -347,6 +348,29 @@ impl PositionRecords {
             self.node.environment.executor.spawn(Priority::Checkpoint, Box::new(remove_file));
         }
         Ok(keeps_earlier_runs)
+    }
+
+    /// For `cluster claim-bucket`, replaces each member's positions with equal ones that list no replica. These
+    /// restrict no vote, also after a restart, but still show sole voters and `cluster trust-disk` what a directory lacks.
+    pub(crate) async fn clear_published_generations(&self) -> Result<(), String> {
+        let (request_timeout, map) = (get_transfer_timeout(0), self.cluster.get_map());
+        let listing = timeout(request_timeout, self.list_position_records()).await;
+        let mut records = listing.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+        records.retain(|record| map.get_member_state(record.node) != MemberState::Removed);
+        let replace_record = |PositionRecord { path, node, position, branch_id, is_complete }| async move {
+            let content = GENERATIONS_FORMAT.encode(&ReplicaGenerations::new());
+            let requests = async {
+                self.put_position(node, position, branch_id, content.into(), is_complete).await?;
+                self.node.environment.object_store.delete(&path).await
+            };
+            let result = timeout(2 * request_timeout, requests).await;
+            result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+        };
+        stream::iter(records)
+            .map(replace_record)
+            .buffer_unordered(CONCURRENT_REPLACEMENT_COUNT)
+            .try_collect()
+            .await
     }
 
     /// Returns the highest generation of each replica in `records`, unless one is unreadable. Those of removed

@@ -27,10 +27,6 @@ impl Replica {
                 if index <= self.commit_index || self.log.get_term(index) == Some(entry.term) {
                     continue;
                 }
-                let floor = self.hard_state.vote_floor;
-                if index <= floor.index && self.log.get_term(floor.index) == Some(floor.term) {
-                    self.update_hard_state(|hard_state| hard_state.vote_floor = LogPosition::default());
-                }
                 self.log.truncate_after(index - 1);
             }
             self.push_entry(entry);

@@ -8,7 +8,7 @@ use tailwater_types::{
     Bytes, Generation, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
 };
 
-use crate::quorum::{has_any_majority, has_quorum};
+use crate::quorum::has_any_majority;
 use crate::replica::Role;
 use crate::{Replica, SavedReplica};
 
@@ -28,23 +28,6 @@ pub fn may_be_overwritten(membership: &Membership, get_trust: impl Fn(NodeId) ->
     !is_sole_voter && has_any_majority(membership, |node| matches!(get_trust(node), None | Some(Trust::Lost)))
 }
 
-/// Returns the index of the last entry that is in the [`Replica::list_acknowledged_positions`] of a quorum.
-///
-/// No leader can have been elected without that entry, so a survivor keeps it although no disk records its commit.
-pub fn find_acknowledged_index(
-    membership: &Membership,
-    get_positions: impl Fn(NodeId) -> Vec<LogPosition>,
-) -> Option<LogIndex> {
-    let has_entry = |node, entry: &LogPosition| {
-        get_positions(node).iter().any(|last| last.term == entry.term && last.index >= entry.index)
-    };
-    let entries = crate::get_members(membership).into_iter().flat_map(&get_positions);
-    entries
-        .filter(|entry| has_quorum(membership, |node| has_entry(node, entry)))
-        .map(|entry| entry.index)
-        .max()
-}
-
 /// What a replica's owner does with a message before [`Replica::receive_message`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EpochCheck {
@@ -59,10 +42,10 @@ pub enum EpochCheck {
 }
 
 impl Replica {
-    /// Makes this replica the only voter, in the first term of `epoch`, with `commands` as its last entries.
+    /// Makes this replica the only voter, in the first term of `epoch`, with `command` as its last entry.
     ///
     /// Given `committed_index`, it first drops the entries after both that and its own commit index.
-    pub fn force_recovery(&mut self, epoch: u32, committed_index: Option<LogIndex>, commands: &[Bytes]) {
+    pub fn force_recovery(&mut self, epoch: u32, committed_index: Option<LogIndex>, command: Bytes) {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
         self.adopt_term(Term(u64::from(epoch) << EPOCH_SHIFT));
         self.update_hard_state(|hard_state| {
@@ -78,29 +61,7 @@ impl Replica {
         self.append_payload(Payload::Generations(Box::default()));
         let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
         self.append_payload(Payload::Membership(Box::new(membership)));
-        for command in commands {
-            self.append_payload(Payload::Command(command.clone()));
-        }
-    }
-
-    /// Returns, for the replica's term and the one before, the last uncommitted entry that it has taken while it
-    /// counted toward a quorum.
-    ///
-    /// An older entry may have come from a later leader, after a term in between had appended another one at its index.
-    pub fn list_acknowledged_positions(&self) -> Vec<LogPosition> {
-        let floor = self.hard_state.vote_floor;
-        let last_index = match self.log.get_term(floor.index) {
-            _ if floor == LogPosition::default() => self.log.get_last().index,
-            Some(term) if term == floor.term => floor.index - 1,
-            _ => LogIndex::ZERO,
-        };
-        let mut positions = Vec::<LogPosition>::new();
-        for index in (self.commit_index + 1).iter_through(last_index) {
-            let term = self.log.get_term(index).expect("last_index is within the log");
-            positions.pop_if(|last| last.term == term);
-            positions.extend((term.0 + 1 >= self.get_term().0).then_some(LogPosition { term, index }));
-        }
-        positions
+        self.append_payload(Payload::Command(command));
     }
 
     /// Returns the last entry that is known to be committed.

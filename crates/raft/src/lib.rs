@@ -42,7 +42,7 @@ mod saved;
 mod verification;
 mod versions;
 
-pub use forced::{EpochCheck, find_acknowledged_index, get_epoch, may_be_overwritten};
+pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
 pub use leader::FollowerStatus;
 pub use log::{Log, get_entry_bytes};
 pub use quorum::{can_elect_unanimously, get_members, get_quorum_value, has_quorum, is_member, is_voter};

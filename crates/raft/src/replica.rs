@@ -265,10 +265,7 @@ impl Replica {
 
     pub(crate) fn push_entry(&mut self, entry: tailwater_types::Entry) -> LogIndex {
         self.log.push_entry(entry);
-        let last @ LogPosition { index, .. } = self.log.get_last();
-        if !self.counts_toward_quorum() && self.hard_state.vote_floor == LogPosition::default() {
-            self.update_hard_state(|hard_state| hard_state.vote_floor = last);
-        }
+        let index = self.log.get_last().index;
         self.first_unsaved_index = Some(self.first_unsaved_index.map_or(index, |first| first.min(index)));
         index
     }

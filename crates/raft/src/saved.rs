@@ -16,8 +16,7 @@ pub struct HardState {
     pub trust: Trust,
     /// Present in a tombstone: a committed index at which the replica was not a member.
     pub removed_at: Option<LogIndex>,
-    /// The last entry before a removal discarded the log, or else the first that the replica has taken while it did
-    /// not count toward a quorum. A candidate's log must not be older. A verification resets it.
+    /// The last entry before a removal discarded the log. A candidate's log must not be older.
     pub vote_floor: LogPosition,
     /// The generation in which the replica was last verified.
     pub generation: Generation,

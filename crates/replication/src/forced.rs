@@ -6,7 +6,7 @@ use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch, is_member};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
     Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload, RaftBody,
-    RaftMessage, SegmentId, StreamCommand, StreamId, Term, Trust,
+    RaftMessage, SegmentId, StreamCommand, Term, Trust,
 };
 
 use crate::group::{Context, Group};
@@ -66,8 +66,6 @@ pub struct ReplicaReport {
     pub last: LogPosition,
     /// The last index that it knows to be committed.
     pub commit_index: LogIndex,
-    /// See [`tailwater_raft::Replica::list_acknowledged_positions`].
-    pub acknowledged_positions: Vec<LogPosition>,
     /// What its log holds after `commit_index`.
     pub uncommitted: OperationCounts,
     /// The replica's trust.
@@ -80,22 +78,6 @@ pub struct ReplicaReport {
     pub is_corrupt: bool,
     /// The first segment that is in no object. Present if the replica leads and has applied an entry of its term.
     pub first_uncommitted_segment: Option<SegmentId>,
-}
-
-/// The arguments of [`Shard::force_recovery`].
-#[derive(Debug, Clone, Copy, Default)]
-pub struct ForcedEpoch {
-    /// The epoch to start.
-    pub epoch: u32,
-    /// The epoch's stream IDs are greater than this one.
-    pub start_id: StreamId,
-    /// The log must still reach this entry.
-    pub expected_last: LogPosition,
-    /// If present, later entries are dropped. The log must then end at `expected_last`, because the caller has
-    /// saved it only that far.
-    pub committed_index: Option<LogIndex>,
-    /// Whether the epoch starts even if the replica is an established leader.
-    pub deposes_leader: bool,
 }
 
 impl Group {
@@ -139,7 +121,6 @@ impl Shard {
             epoch: get_epoch(group.replica.get_term()),
             last: group.replica.get_log().get_last(),
             commit_index: group.replica.get_commit_index(),
-            acknowledged_positions: group.replica.list_acknowledged_positions(),
             uncommitted: group.count_uncommitted_operations(),
             trust: group.get_effective_trust(&self.context),
             membership: group.replica.get_log().get_membership().clone(),
@@ -171,25 +152,35 @@ impl Shard {
         Some(page)
     }
 
-    /// Makes this node the only voter of `id` and starts an epoch, in one WAL batch, if the conditions in `forced` hold.
-    pub fn force_recovery(&mut self, id: GroupId, forced: ForcedEpoch) {
-        let ForcedEpoch { epoch, start_id, expected_last, committed_index, deposes_leader } = forced;
+    /// Makes this node the only voter of `id` and starts `epoch`, in one WAL batch.
+    ///
+    /// Does nothing unless the replica's log still reaches `expected_last` and the group has no leader here.
+    /// Given `committed_index`, later entries are dropped. The log must then end at `expected_last`, because
+    /// the caller has saved it only that far.
+    pub fn force_recovery(
+        &mut self,
+        id: GroupId,
+        epoch: u32,
+        expected_last: LogPosition,
+        committed_index: Option<LogIndex>,
+    ) {
         if self.groups.get_mut(id).is_none() {
             self.open_group(RecoveredGroup::create_empty(id));
         }
         let group = self.groups.mark_ready(id).expect("the group is open");
         let (replica, context) = (&group.replica, &mut self.context);
         if group.is_frozen()
-            || (replica.is_established_leader() && !deposes_leader)
+            || replica.is_established_leader()
             || replica.get_log().get_last() < expected_last
             || (committed_index.is_some() && replica.get_log().get_last() != expected_last)
             || get_epoch(replica.get_term()) >= epoch
         {
             return;
         }
-        let commands = [Command::StartEpoch { epoch }, Command::ReserveStreamIds(start_id)]
-            .map(|command| LogRecord { time: GroupTime::default(), command }.encode());
-        group.call_replica(context, |replica, _| replica.force_recovery(epoch, committed_index, &commands));
+        let record = LogRecord { time: GroupTime::default(), command: Command::StartEpoch { epoch } };
+        group.call_replica(context, |replica, _| {
+            replica.force_recovery(epoch, committed_index, record.encode())
+        });
         context.directory.groups.remove(&id);
         group.timers = crate::leadership::Timers::new(context.now);
     }

@@ -80,9 +80,7 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/claim-bucket" if request.method == Method::POST => {
             claim_bucket(&server, &request.body).await
         }
-        "/v1/cluster/resume" if request.method == Method::POST => {
-            crate::resume::resume_cluster(&server).await
-        }
+        "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server).await,
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
         }
@@ -186,19 +184,30 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
 
 async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
     let result = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
-        Ok(ClaimRequest { accept_loss }) => server.node.claim_bucket(accept_loss).await,
+        Ok(ClaimRequest { accept_loss: false }) => server.node.claim_intact_bucket().await,
+        Ok(_) => server.node.claim_bucket().await,
         Err(error) => return build_problem(400, "invalid_confirmation", error),
     };
-    let Err(error) = result else { return build_json(&json!({})) };
-    let (status, code) = match error {
-        BucketClaimError::Superseded => (409, "cluster_superseded"),
-        BucketClaimError::BucketInUse | BucketClaimError::StillRestricted(_) => (409, "bucket_in_use"),
-        BucketClaimError::MissingObjects { .. } => (409, "missing_objects"),
-        BucketClaimError::Unchecked(_) => (503, "storage_unavailable"),
-        BucketClaimError::Unavailable => (503, "metadata_unavailable"),
-        BucketClaimError::OutcomeUnknown => (504, "outcome_unknown"),
-    };
-    build_problem(status, code, error)
+    match result {
+        Ok(()) => AdminResponse { status: 202, ..build_json(&json!({})) },
+        Err(error @ BucketClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
+        Err(error @ BucketClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
+        Err(error @ BucketClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
+    }
+}
+
+async fn resume_cluster(server: &Server) -> AdminResponse {
+    if matches!(*server.phase.borrow(), Phase::Starting) {
+        build_problem(503, "not_ready", describe_startup(server))
+    } else if server.node.resume_serving().await {
+        tracing::warn!("an operator has stated that the cluster is not an outdated copy");
+        build_json(&json!({}))
+    } else {
+        let message = "the bucket shows another copy of this cluster, it or a peer shows an outdated data directory (see \
+            `tailwater cluster status`), or it answers this node while another one still waits for it; in that case, \
+            retry or send the command to that node";
+        build_problem(409, "bucket_in_use", message)
+    }
 }
 
 async fn change_members(

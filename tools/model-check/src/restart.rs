@@ -44,9 +44,7 @@ pub struct Budget {
     pub checkpoint_count: u8,
     /// Steps of the membership change.
     pub membership_step_count: u8,
-    /// Restarts in which a node takes its current disk for a copy.
-    pub false_alarm_count: u8,
-    /// Runs of `cluster recover` that reach one, two or all nodes. The others keep running.
+    /// Runs of `cluster recover` that reach one or two nodes. The others keep running.
     pub forced_recovery_count: u8,
 }
 
@@ -95,11 +93,9 @@ pub enum RestartAction {
     BackUp(NodeId),
     Checkpoint(NodeId),
     ForceRecovery(NodeId, NodeId),
-    ForceRecoveryOfAll,
 }
 
-const FAULTS: [Fault; 8] = [
-    Fault::FalseAlarm,
+const FAULTS: [Fault; 7] = [
     Fault::Crash,
     Fault::Reboot,
     Fault::CleanStop { is_claimed: false },
@@ -127,8 +123,7 @@ impl Budget {
             StartDuplicate(..) => &mut self.duplicate_count,
             SwitchProcess(_) => &mut self.switch_count,
             TrustDisk(_) => &mut self.trust_disk_count,
-            Restart(_, Fault::FalseAlarm) => &mut self.false_alarm_count,
-            ForceRecovery(..) | ForceRecoveryOfAll => &mut self.forced_recovery_count,
+            ForceRecovery(..) => &mut self.forced_recovery_count,
             LosePower => &mut self.power_loss_count,
             BackUp(_) => &mut self.backup_count,
             Checkpoint(_) => &mut self.checkpoint_count,
@@ -200,7 +195,7 @@ impl RestartModel {
         if self.budget.forced_recovery_count > 0 {
             // A survivor is the only voter at first, so its loss would need another recovery.
             let has_recovered = get_epoch(cluster.get_replica(id).get_term()) > 0;
-            return !(fault.loses_state() || fault == Fault::FalseAlarm)
+            return !fault.loses_state()
                 || !(has_recovered || fault == Fault::Rollback { is_detected: false });
         }
         if self.allows_detected_majority_loss {
@@ -273,7 +268,7 @@ impl Model for RestartModel {
         use RestartAction::*;
         if state.cluster.network.is_empty() {
             state.cluster.list_nodes().for_each(|id| self.list_node_actions(&state.cluster, id, actions));
-            actions.extend([LosePower, ForceRecoveryOfAll]);
+            actions.push(LosePower);
         } else {
             actions.extend([Deliver, DeliverAndCrash, Drop, Delay]);
         }
@@ -320,10 +315,6 @@ impl Model for RestartModel {
             TrustDisk(id) => cluster.trust_disk(id).then_some(())?,
             BackUp(id) => cluster.back_up_disk(id),
             Checkpoint(id) => cluster.write_checkpoint(id, LogIndex::MAX),
-            ForceRecoveryOfAll => {
-                last_epoch += 1;
-                cluster.force_recovery(&cluster.list_nodes().collect::<Vec<_>>(), last_epoch)?
-            }
             ForceRecovery(first, second) => {
                 last_epoch += 1;
                 let reachable_nodes: Vec<_> =

@@ -99,23 +99,6 @@ fn require_erasure_and_truncation_in_forced_recovery() {
 }
 
 #[test]
-fn keep_committed_entries_in_recovery_after_false_alarms() {
-    let budget =
-        Budget { state_loss_count: 0, false_alarm_count: 3, forced_recovery_count: 1, ..create_budget() };
-    assert_rule_is_necessary(RestartModel::create(3, budget).with_leader(), Weakness::KeepOnlyKnownCommits);
-}
-
-/// The search starts with node 0 leading a term that the others have left. It can fill a disk that is rolled back.
-#[test]
-fn require_verified_holders_of_entry_that_recovery_keeps() {
-    let budget = Budget { forced_recovery_count: 1, crash_count: 1, campaign_count: 0, ..create_budget() };
-    let mut model = RestartModel::create(3, budget).with_leader();
-    model.cluster.start_campaign(NodeId(2));
-    model.cluster.deliver_within(&[NodeId(1), NodeId(2)]);
-    assert_rule_is_necessary(model, Weakness::KeepEntriesOfAnyMajority);
-}
-
-#[test]
 fn survive_two_forced_recoveries_with_state_loss() {
     let budget = Budget { proposal_count: 0, forced_recovery_count: 2, ..create_budget() };
     assert_holds(RestartModel::create(3, budget).with_deposed_leader());

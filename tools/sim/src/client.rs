@@ -102,8 +102,7 @@ impl Client {
         if let Ok(Outcome::Appended(_)) = result {
             // A crash would have to fall into a window of milliseconds to show this from the outside.
             let synced_count = self.cluster.count_synced_machines(start_time);
-            let is_durable = synced_count > self.cluster.settings.get_minority_size()
-                || (synced_count > 0 && self.cluster.may_have_sole_voters.get());
+            let is_durable = synced_count > self.cluster.settings.get_minority_size();
             verify!(
                 "sync before acknowledgement",
                 is_durable,

@@ -42,10 +42,6 @@ pub(crate) struct Cluster {
     /// Raised when clients must finish.
     pub clients_ended: Flag,
     is_bootstrapped: Cell<bool>,
-    /// `tiering.accepted_epoch` of the processes that start from now on.
-    pub accepted_epoch: Cell<u32>,
-    /// Whether an operator has started a recovery, which leaves each group with one voter at first.
-    pub may_have_sole_voters: Cell<bool>,
     /// Indexed by node ID minus one.
     machines: RefCell<Vec<Rc<Machine>>>,
     fault_tasks: RefCell<JoinSet<()>>,
@@ -81,8 +77,6 @@ impl Cluster {
             allows_undetectable_copies: false.into(),
             clients_ended: Flag::default(),
             is_bootstrapped: Cell::new(false),
-            accepted_epoch: Cell::new(0),
-            may_have_sole_voters: Cell::new(false),
             machines: RefCell::default(),
             fault_tasks: RefCell::default(),
             client_tasks: RefCell::default(),

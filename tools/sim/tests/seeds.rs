@@ -14,6 +14,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "cold_reads",
     "commit_failures",
     "copy of the cluster is superseded",
+    "copy of the cluster may upload",
     "crash between two disk operations",
     "corrupt node restored",
     "corrupt replica found",
@@ -35,6 +36,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "node stopped by an error",
     "old data directory started",
     "old sequence number retried",
+    "operator claims the bucket",
     "power loss during recovery",
     "producer fenced",
     "refused: hot budget exhausted",
@@ -73,16 +75,6 @@ fn assert_seeds_reach(scenario: &str, seeds: Range<u64>, paths: &[&str]) {
 #[test]
 fn keep_promises_and_reach_rare_paths_in_swarm() {
     assert_seeds_reach("swarm", 0..400, REQUIRED_PATHS);
-}
-
-#[test]
-fn lose_nothing_to_undetected_copy_of_cluster() {
-    let paths = [
-        "copy of the cluster may upload",
-        "operator claims the bucket",
-        "operator recovers the original of a copy",
-    ];
-    assert_seeds_reach("undetected-copy", 0..60, &paths);
 }
 
 #[test]

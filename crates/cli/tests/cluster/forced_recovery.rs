@@ -1,7 +1,4 @@
-//! `tailwater cluster recover` and `resume`.
-
-use std::path::{Path, PathBuf};
-use std::process::Command;
+//! `tailwater cluster recover`.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
@@ -12,8 +9,8 @@ use crate::support::{
     create_stream_per_group, run_tailwater, send_once, start_cluster, wait_until_tiered,
 };
 
-/// Recovers through node 0, once more than `group_count` groups have lost their quorum.
-fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
+/// Recovers through node 0, once the metadata group and all stream groups have lost their quorum.
+fn recover_all_groups(cluster: &TestCluster, group_count: usize, options: &[&str]) {
     let url = format!("{}/v1/cluster/recover", cluster.get_node_url(0));
     let get_plan = || serde_json::from_slice::<Value>(&send_once("GET", &url, &[], &[]).body).unwrap();
     wait_until("no group has a quorum", || {
@@ -22,7 +19,7 @@ fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
     let plan_id = get_plan()["plan_id"].as_str().unwrap().to_owned();
     let arguments = ["cluster", "recover", "--endpoint", cluster.get_node_url(0)];
     let run_confirmed =
-        |plan_id: &str| run_tailwater(&[&arguments[..], &["--confirm", plan_id]].concat(), &[]);
+        |plan_id: &str| run_tailwater(&[&arguments[..], options, &["--confirm", plan_id]].concat(), &[]);
     run_tailwater(&arguments, b"recover\n").assert_failure(&["nothing was changed", &plan_id]);
     run_confirmed("0").assert_failure(&["nothing was changed"]);
     let output = String::from_utf8(run_confirmed(&plan_id).expect_success()).unwrap();
@@ -49,11 +46,10 @@ fn recover_from_dead_majority_and_replicate_to_returning_nodes() {
     cluster.kill_node(1);
     // Every quorum now includes node 0.
     append_to_streams(&mut streams, 0, 300);
-    // The entries of the upload tell node 0 that these appends are committed.
-    wait_until_tiered(&cluster, &[0, 2]);
     cluster.kill_node(2);
 
-    recover_all_groups(&cluster, 6);
+    // Node 0 holds the last appends, but may not have learned of their commit.
+    recover_all_groups(&cluster, 6, &["--keep-uncommitted"]);
     assert_streams_closed(&mut streams, 0);
     let mut new_streams = [RecordedStream::create(&cluster, 0, "after-recovery")];
     append_to_streams(&mut new_streams, 0, 3_000);
@@ -95,7 +91,7 @@ fn recover_rolled_back_single_node() {
     std::fs::rename(backup, data_directory).unwrap();
     cluster.restart_node(0);
 
-    recover_all_groups(&cluster, 6);
+    recover_all_groups(&cluster, 6, &[]);
     assert_streams_closed(&mut streams, 0);
     assert_eq!(send_once("GET", &cluster.get_stream_url(0, "lost"), &[], &[]).status, 404);
 }
@@ -115,7 +111,7 @@ fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     cluster.restart_node(0);
 
-    recover_all_groups(&cluster, 6);
+    recover_all_groups(&cluster, 6, &[]);
     let endpoint = ["--endpoint", cluster.get_node_url(0)];
     let run_command =
         |arguments: &[&str]| run_tailwater(&[arguments, &endpoint].concat(), &[]).expect_success();
@@ -126,7 +122,6 @@ fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     for line in String::from_utf8(run_command(&["cluster", "recover", "--export"])).unwrap().lines() {
         let line: Value = serde_json::from_str(line).unwrap();
         assert_eq!(line["stream"], "chat");
-        println!("entry {}: request {}, producer {}", line["entry"], line["request"], line["producer"]);
         bytes.extend(BASE64_STANDARD.decode(line["data"].as_str().unwrap()).unwrap());
     }
     assert!(bytes == appends.concat(), "the stream and the export hold {} bytes", bytes.len());
@@ -147,102 +142,10 @@ fn report_erasure_that_cannot_reach_discarded_objects() {
     // Node 0 holds all earlier entries once this is acknowledged.
     RecordedStream::create(&cluster, 0, "other");
     cluster.kill_node(2);
-    recover_all_groups(&cluster, 1);
+    recover_all_groups(&cluster, 1, &["--keep-uncommitted"]);
 
     let count_overdue = || cluster.get_metric(0, "tailwater_tiering_overdue_erasures_total");
     assert_eq!(count_overdue(), 0.0);
     run_tailwater(&["delete", "chat", "--endpoint", cluster.get_node_url(0)], &[]).expect_success();
     wait_until("the erasure counts as overdue", || count_overdue() > 0.0);
-}
-
-/// Returns the path of the backup.
-fn back_up_directory(directory: &Path) -> PathBuf {
-    let backup = directory.with_extension("backup");
-    assert!(Command::new("cp").arg("-R").args([directory, &backup]).status().unwrap().success());
-    backup
-}
-
-fn restore_directory(directory: &Path) {
-    std::fs::remove_dir_all(directory).unwrap();
-    std::fs::rename(directory.with_extension("backup"), directory).unwrap();
-}
-
-#[test]
-fn accept_outdated_snapshots_only_in_new_epoch() {
-    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
-    let mut streams = create_stream_per_group(&cluster);
-    append_to_streams(&mut streams, 0, 300);
-    cluster.kill_all_nodes();
-    for index in 0..3 {
-        // Without its fingerprint, a copy passes for the original, as a block-level snapshot does.
-        std::fs::remove_file(back_up_directory(&cluster.get_data_directory(index)).join("fingerprint"))
-            .unwrap();
-    }
-    (0..3).for_each(|index| cluster.restart_node(index));
-    RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
-    wait_until("a heartbeat is written", || !cluster.get_cluster_status(0)["bucket_ownership"].is_null());
-    cluster.kill_all_nodes();
-    for index in 0..3 {
-        cluster.remove_freshness_marker(index);
-        restore_directory(&cluster.get_data_directory(index));
-        cluster.restart_node(index);
-    }
-    wait_until("the cluster is superseded", || {
-        cluster.get_cluster_status(0)["bucket_ownership"] == "superseded"
-    });
-    for command in ["claim-bucket", "resume"] {
-        run_tailwater(&["cluster", command, "--endpoint", cluster.get_node_url(0)], &[])
-            .assert_failure(&["tailwater cluster recover"]);
-    }
-    recover_all_groups(&cluster, 6);
-    assert_streams_closed(&mut streams, 0);
-}
-
-#[test]
-fn name_remedy_if_resume_leaves_groups_unavailable() {
-    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
-    let mut streams = create_stream_per_group(&cluster);
-    cluster.kill_node(2);
-    cluster.terminate_node(1);
-    cluster.kill_store();
-    // The node cannot claim its clean stop, and waits for the store or for the dead voter.
-    cluster.restart_node(1);
-    let run_command = |arguments: &[&str]| {
-        run_tailwater(&[&["cluster", "--endpoint", cluster.get_node_url(0)], arguments].concat(), &[])
-    };
-    run_command(&["resume"]).assert_failure(&["only 0 of 6 groups", "tailwater cluster trust-disk 2"]);
-    run_command(&["trust-disk", "2", "--skip-bucket-check"]).expect_success();
-    run_command(&["resume"]).expect_success();
-    append_to_streams(&mut streams, 0, 300);
-}
-
-#[test]
-fn recover_restored_backup_of_three_nodes_and_their_bucket() {
-    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
-    let mut streams = create_stream_per_group(&cluster);
-    append_to_streams(&mut streams, 0, 300);
-    let stop_cluster = |cluster: &mut TestCluster| {
-        (0..3).for_each(|index| cluster.terminate_node(index));
-        cluster.kill_store();
-    };
-    let restart_cluster = |cluster: &mut TestCluster| {
-        cluster.restart_store();
-        (0..3).for_each(|index| cluster.restart_node(index));
-    };
-    stop_cluster(&mut cluster);
-    let directories = (0..3).map(|index| cluster.get_data_directory(index));
-    let directories: Vec<_> = directories.chain([cluster.get_directory().join("object-store")]).collect();
-    directories.iter().for_each(|directory| drop(back_up_directory(directory)));
-    restart_cluster(&mut cluster);
-    RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
-    stop_cluster(&mut cluster);
-    directories.iter().for_each(|directory| restore_directory(directory));
-    (0..3).for_each(|index| cluster.remove_freshness_marker(index));
-    restart_cluster(&mut cluster);
-
-    // The metadata group elects a leader, since the nodes may only have moved.
-    wait_until("the cluster waits", || cluster.get_cluster_status(0)["bucket_ownership"] == "waiting");
-    recover_all_groups(&cluster, 5);
-    assert_streams_closed(&mut streams, 1);
-    RecordedStream::create(&cluster, 2, "lost").append_bytes(2, b"other");
 }

@@ -1,4 +1,4 @@
-//! `cluster recover`: starts a new epoch in groups that have permanently lost their quorum or their latest state.
+//! `cluster recover`: the explicit recovery of groups that have permanently lost their quorum.
 //!
 //! The steps are: reserve an epoch in the bucket, save the unconfirmed operations there, force one
 //! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
@@ -18,8 +18,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::MemberState;
 use tailwater_raft::{get_epoch, has_quorum};
-use tailwater_replication::{ForcedEpoch, ReplicaReport};
-use tailwater_streams::{MAX_EPOCH, choose_epoch_start_id};
+use tailwater_replication::ReplicaReport;
+use tailwater_streams::MAX_EPOCH;
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -32,7 +32,7 @@ use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::JoinedNode;
-use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
+use crate::cluster::{BucketOwnership, ClusterView};
 use crate::control::ControlRequest;
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
@@ -51,9 +51,6 @@ pub enum RecoveryError {
     /// A running node cannot report its replicas yet. Retry.
     #[error("node {0} is starting, or cannot reach the bucket to check its data directory")]
     NodeStarting(NodeId),
-    /// The node runs, so its replicas may be serving. Nothing was done.
-    #[error("node {0} runs, but this node cannot connect to it: {1}")]
-    HandshakeFailed(NodeId, String),
     /// A plan would ignore the replicas of some nodes. Retry.
     #[error("node {0} knows members that this node does not know yet; send the command to it, or retry")]
     MapOutdated(NodeId),
@@ -93,9 +90,6 @@ pub enum RecoveryError {
          restart it, and run the recovery again"
     )]
     UnpublishedSurvivor(NodeId),
-    /// The store has failed, or another copy has started. Retry.
-    #[error("the groups are recovered, but the cluster is still superseded; see `tailwater cluster status`")]
-    StillSuperseded,
     /// Stream IDs have no room for another epoch.
     #[error("the cluster has used all {MAX_EPOCH} epochs")]
     EpochsExhausted,
@@ -172,7 +166,7 @@ impl ForcedRecovery {
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let mut plan = self.compute_plan(&self.exchange_reports(0, &[]).await?);
+        let mut plan = self.compute_plan().await?;
         // Nodes may have joined while this one was down. If one of them ran, it would send the later map.
         let nodes = retry_with_limit(|| self.recovery_records.list_published_nodes()).await?;
         let map = self.cluster.get_map();
@@ -183,10 +177,9 @@ impl ForcedRecovery {
         let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
         self.require_restored_survivors(&plan, &check).await?;
         let survivors = plan.groups.iter().map(|planned| (planned.group, vec![planned.survivor])).collect();
-        plan.set_missing_objects(
-            check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?,
-        );
-        Ok(plan)
+        let missing_objects =
+            check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?;
+        Ok(RecoveryPlan { missing_objects, ..plan })
     }
 
     /// A survivor with an unfinished restore continues it, and so needs its source.
@@ -214,95 +207,45 @@ impl ForcedRecovery {
     }
 
     /// Returns the plan without its `missing_objects`.
-    fn compute_plan(&self, reports: &Reports) -> RecoveryPlan {
-        RecoveryPlan::compute(
-            &self.cluster.get_map(),
-            reports,
-            self.node.config.node_id,
-            self.is_superseded(),
-        )
+    async fn compute_plan(&self) -> Result<RecoveryPlan, RecoveryError> {
+        let reports = self.exchange_reports(0, &[]).await?;
+        Ok(RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id))
     }
 
-    fn is_superseded(&self) -> bool {
-        self.ownership.get_serving_permit() == ServingPermit::Denied
-    }
-
-    /// See [`crate::Node::force_recovery`]. `has_outdated_directory` concerns all reachable nodes.
+    /// See [`crate::Node::force_recovery`].
     pub(crate) async fn force_recovery(
         &self,
         plan_id: &str,
-        has_outdated_directory: bool,
+        keeps_uncommitted: bool,
     ) -> Result<u32, RecoveryError> {
         let mut reports = self.exchange_reports(0, &[]).await?;
-        let mut plan = self.compute_plan(&reports);
-        if !plan_id.starts_with(&plan.plan_id) {
+        let mut plan = RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id);
+        if plan.plan_id != plan_id {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
+        }
+        if keeps_uncommitted {
+            plan.groups.iter_mut().for_each(|group| group.committed_index = None);
         }
         let mut record = retry_with_limit(|| self.recovery_records.load_recovery_record()).await?;
         if !plan.groups.is_empty() {
-            if let Err(error) = self.probe_running_cluster(&plan).await {
-                // A coordinator that these nodes have elected meanwhile also answers the probe.
-                let is_changed =
-                    self.compute_plan(&self.exchange_reports(0, &[]).await?).plan_id != plan.plan_id;
-                let is_own_answer = is_changed && self.ownership.get_uncontested_heartbeat().is_some();
-                return Err(if is_own_answer { RecoveryError::PlanChanged(plan_id.into()) } else { error });
-            }
-            // Until that probe, another copy of the cluster could merge objects that the plan has found.
-            if self.plan_recovery().await?.plan_id != plan_id {
-                return Err(RecoveryError::PlanChanged(plan_id.into()));
-            }
+            self.probe_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {
                 return Err(RecoveryError::EpochsExhausted);
             }
             record.last_epoch = last_epoch + 1;
-            if plan.is_superseded || has_outdated_directory {
-                record.last_copy_epoch = record.last_epoch;
-            }
             for GroupRecovery { group, last_entry, .. } in &plan.groups {
                 let parent_epoch = (last_entry.index > LogIndex::ZERO).then(|| get_epoch(last_entry.term));
                 record.parent_epochs.entry(*group).or_default().insert(record.last_epoch, parent_epoch);
             }
             self.recovery_records.reserve_epoch(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
-        }
-        // Recovering the other groups lets a superseded cluster serve. These must be fenced by then, even if the
-        // command is interrupted.
-        let metadata_group = self.cluster.get_map().get_metadata_group();
-        let can_serve = |planned: &mut GroupRecovery| planned.has_quorum && planned.group != metadata_group;
-        let mut first_groups: Vec<_> = plan.groups.extract_if(.., can_serve).collect();
-        if !first_groups.is_empty() {
-            reports = self.recover_groups(&mut first_groups, &mut record, reports).await?;
-        }
-        reports = self.recover_groups(&mut plan.groups, &mut record, reports).await?;
-        if record.last_epoch == 0 {
-            return Ok(0);
-        }
-        let deadline = Instant::now() + PUBLICATION_TIMEOUT;
-        while self.is_superseded() {
-            if Instant::now() >= deadline {
-                return Err(RecoveryError::StillSuperseded);
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-        self.wait_for_publications(&plan.groups, &reports).await?;
-        Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
-    }
-
-    /// Forces `groups` into the last epoch of `record`, and records them with those of an interrupted run.
-    async fn recover_groups(
-        &self,
-        groups: &mut [GroupRecovery],
-        record: &mut RecoveryRecord,
-        mut reports: Reports,
-    ) -> Result<Reports, RecoveryError> {
-        if !groups.is_empty() {
-            reports = self.force_groups(record.last_epoch, groups, &reports).await?;
+            reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
         }
         // An interrupted run may have forced groups that have yet to elect their survivor.
         let deadline = Instant::now() + ELECTION_TIMEOUT;
-        while count_unrecorded_groups(record, &reports) > 0 && Instant::now() < deadline {
+        while count_unrecorded_groups(&record, &reports) > 0 && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
             reports = self.exchange_reports(0, &[]).await?;
         }
@@ -319,15 +262,19 @@ impl ForcedRecovery {
                 }
             }
         }
-        if *record != saved_record {
-            self.recovery_records.save_recovery_record(record).await?;
+        if record != saved_record {
+            self.recovery_records.save_recovery_record(&mut record).await?;
             // The running nodes tell an old voter that returns during an outage of the store.
             self.ownership.fences.fence_replicas(&record.group_epochs);
             self.exchange_reports(0, &[]).await.ok();
         }
-        let pending_count = count_pending_groups(groups, record.last_epoch, &reports);
-        match pending_count.max(count_unrecorded_groups(record, &reports)) {
-            0 => Ok(reports),
+        let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
+        match pending_count.max(count_unrecorded_groups(&record, &reports)) {
+            0 if record.last_epoch == 0 => Ok(0),
+            0 => {
+                self.wait_for_publications(&plan.groups, &reports).await?;
+                Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
+            }
             group_count => Err(RecoveryError::Incomplete(group_count)),
         }
     }
@@ -407,10 +354,10 @@ impl ForcedRecovery {
                 group_epochs: self.ownership.fences.get_group_epochs(),
             };
             if node_id == own_node {
-                return Some((node_id, Ok(self.handle_recovery_request(request).await)));
+                return Some((node_id, self.handle_recovery_request(request).await));
             }
             let address = self.node.addresses.find_address(node_id)?;
-            Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await))
+            Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
         };
         let map = self.cluster.get_map();
         if map.members.get(&own_node).is_some_and(|member| member.state == MemberState::Removed) {
@@ -423,17 +370,14 @@ impl ForcedRecovery {
         let mut reports = Reports::new();
         for (node, response) in join_all(nodes.into_iter().map(call_node)).await.into_iter().flatten() {
             match response {
-                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
-                    return Err(RecoveryError::HandshakeFailed(node, error.to_string()));
-                }
-                Err(_) | Ok(RecoveryResponse::WrongNode) => {}
-                Ok(RecoveryResponse::Starting) => return Err(RecoveryError::NodeStarting(node)),
-                Ok(RecoveryResponse::Replicas(_, members))
+                RecoveryResponse::WrongNode => {}
+                RecoveryResponse::Starting => return Err(RecoveryError::NodeStarting(node)),
+                RecoveryResponse::Replicas(_, members)
                     if members.iter().any(|id| !map.members.contains_key(id)) =>
                 {
                     return Err(RecoveryError::MapOutdated(node));
                 }
-                Ok(RecoveryResponse::Replicas(replicas, _)) => {
+                RecoveryResponse::Replicas(replicas, _) => {
                     reports
                         .insert(node, replicas.into_iter().map(|replica| (replica.group, replica)).collect());
                 }
@@ -449,20 +393,9 @@ impl ForcedRecovery {
         }
         let RecoveryRequest { epoch, forced_groups, group_epochs, .. } = request;
         self.ownership.fences.fence_replicas(&group_epochs);
-        self.ownership.fences.record_epoch(epoch);
         let group_count = self.cluster.descriptor.group_count;
         for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {
-            let nonce = (self.node.environment.generate_nonce)();
-            let forced = ForcedEpoch {
-                epoch,
-                start_id: choose_epoch_start_id(self.tiering.count_inherited_epochs() + epoch, nonce),
-                expected_last: planned.last_entry,
-                committed_index: planned.committed_index,
-                deposes_leader: planned.has_quorum,
-            };
-            self.node
-                .workers
-                .send_to_owner(planned.group, WorkerRequest::ForceRecovery(planned.group, forced));
+            self.node.workers.send_to_owner(planned.group, WorkerRequest::ForceRecovery { planned, epoch });
         }
         RecoveryResponse::Replicas(
             self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat(),

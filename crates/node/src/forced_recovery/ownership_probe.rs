@@ -9,7 +9,7 @@ use tailwater_tiering::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{RecoveryError, RecoveryPlan};
+use super::{POLL_INTERVAL, RecoveryError, RecoveryPlan};
 use crate::forced_recovery::ForcedRecovery;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
@@ -17,9 +17,11 @@ pub const RECOVERY_OWNERSHIP_PROBE_DURATION: Duration = DISCARDING_OWNERSHIP_PRO
 
 const _: () =
     assert!(RECOVERY_OWNERSHIP_PROBE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
+/// Covers the election of a coordinator, and its ownership probe.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ForcedRecovery {
-    /// Fails if the bucket shows that the cluster runs elsewhere.
+    /// Fails if the bucket shows that the cluster runs elsewhere, or if `plan` has become outdated meanwhile.
     pub(super) async fn probe_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let mut ownership = self.find_ownership(plan).await?;
         if ownership == Ownership::Unclaimed {
@@ -31,20 +33,27 @@ impl ForcedRecovery {
             }
         }
         match ownership {
-            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed => Ok(()),
-            Ownership::Contested | Ownership::Superseded => Err(RecoveryError::BucketInUse),
+            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed => {}
+            Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
             // The record of recoveries may lack an epoch that is in use.
             Ownership::RolledBack => {
-                Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()))
+                return Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()));
             }
         }
+        if self.compute_plan().await?.plan_id != plan.plan_id {
+            return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
+        }
+        Ok(())
     }
 
     async fn find_ownership(&self, plan: &RecoveryPlan) -> Result<Ownership, RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
-        // The coordinator of a superseded cluster neither makes nor answers an ownership probe.
-        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group) {
+        // The coordinator of a cluster that only WAL positions supersede neither makes nor answers an ownership probe.
+        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group)
+            || (self.wait_for_ownership().await? == Ownership::Superseded
+                && !self.ownership.is_superseded_by_heartbeat())
+        {
             self.find_ownership_without_coordinator(session_id).await?
         } else {
             // The own coordinator would answer an ownership probe, and makes one itself.
@@ -81,8 +90,14 @@ impl ForcedRecovery {
     }
 
     async fn wait_for_ownership(&self) -> Result<Ownership, RecoveryError> {
-        (self.ownership.wait_for_ownership().await)
-            .ok_or_else(|| RecoveryError::from_store("the coordinator has not announced who owns the bucket"))
+        let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
+        while Instant::now() < deadline {
+            match self.ownership.get_bucket_ownership() {
+                Some(ownership) => return Ok(ownership),
+                None => sleep(POLL_INTERVAL).await,
+            }
+        }
+        Err(RecoveryError::from_store("the coordinator has not announced who owns the bucket"))
     }
 
     async fn require_no_legacy_writer(&self, session_id: OwnerSessionId) -> Result<(), RecoveryError> {

@@ -1,4 +1,4 @@
-//! Decides which groups need a new epoch, and which replica of each survives.
+//! Decides which groups have lost their quorum, and which replica of each survives.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -6,8 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
 use tailwater_raft::{
-    can_elect_unanimously, find_acknowledged_index, get_epoch, get_members, has_quorum, is_voter,
-    may_be_overwritten,
+    can_elect_unanimously, get_epoch, get_members, has_quorum, is_voter, may_be_overwritten,
 };
 use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
@@ -22,10 +21,7 @@ pub struct RecoveryPlan {
     pub plan_id: String,
     /// The nodes that did not answer. Whatever only they hold of `groups` is discarded.
     pub unreachable_nodes: Vec<NodeId>,
-    /// Whether a later state of the whole cluster has existed, so that any group may lack acknowledged appends.
-    #[serde(default)]
-    pub is_superseded: bool,
-    /// The groups without a quorum, or all groups if `is_superseded`.
+    /// The groups without a quorum.
     pub groups: Vec<GroupRecovery>,
     /// The groups whose survivor refers to objects that the bucket lacks, each with the path of one.
     #[serde(default)]
@@ -48,9 +44,6 @@ pub struct GroupRecovery {
     pub unconfirmed: OperationCounts,
     /// The voters that are unreachable or have lost data.
     pub missing_voters: Vec<NodeId>,
-    /// Whether the reachable voters can elect a leader, which only a superseded cluster's plan includes.
-    #[serde(default)]
-    pub has_quorum: bool,
 }
 
 impl GroupRecovery {
@@ -74,50 +67,34 @@ impl RecoveryPlan {
     }
 
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
-    pub(super) fn compute(
-        map: &ClusterMap,
-        reports: &Reports,
-        own_node: NodeId,
-        is_superseded: bool,
-    ) -> Self {
+    pub(super) fn compute(map: &ClusterMap, reports: &Reports, own_node: NodeId) -> Self {
         let unreachable_nodes: Vec<_> =
             map.iter_members().map(|(node, _)| node).filter(|node| !reports.contains_key(node)).collect();
         let groups: Vec<_> = (map.iter_groups())
-            .map(|(group, placement)| plan_group(group, &placement.voters, reports, own_node))
-            .filter(|planned| is_superseded || !planned.has_quorum)
+            .filter_map(|(group, placement)| plan_group(group, &placement.voters, reports, own_node))
             .collect();
         let mut hasher = DefaultHasher::new();
         unreachable_nodes.hash(&mut hasher);
         // A leader that has lost its quorum may still extend its log, which does not change the plan.
-        for GroupRecovery { group, survivor, last_entry, missing_voters, has_quorum, .. } in &groups {
-            // In a group with a leader, the most complete replica changes with each entry.
-            let survivor = (!has_quorum).then_some(survivor);
+        for GroupRecovery { group, survivor, last_entry, missing_voters, .. } in &groups {
             (group, survivor, last_entry.index == LogIndex::ZERO, missing_voters).hash(&mut hasher);
         }
         Self {
             plan_id: format!("{:016x}", hasher.finish()),
             unreachable_nodes,
-            is_superseded,
             groups,
             missing_objects: BTreeMap::new(),
         }
     }
-
-    /// Appends the number of groups in `missing_objects` to `plan_id`, so that it confirms no further loss.
-    pub(super) fn set_missing_objects(&mut self, missing_objects: BTreeMap<GroupId, String>) {
-        if !missing_objects.is_empty() {
-            self.plan_id += &format!("-{}", missing_objects.len());
-        }
-        self.missing_objects = missing_objects;
-    }
 }
 
+/// Returns `None` if the reachable voters can elect a leader by themselves.
 fn plan_group(
     group: GroupId,
     placed_voters: &[NodeId],
     reports: &Reports,
     own_node: NodeId,
-) -> GroupRecovery {
+) -> Option<GroupRecovery> {
     let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
     let best = (replicas.filter(|(_, replica)| replica.last.index > LogIndex::ZERO))
         .max_by_key(|(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.trust)));
@@ -125,15 +102,14 @@ fn plan_group(
         let survivor =
             placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);
         let missing_voters = placed_voters.to_vec();
-        return GroupRecovery {
+        return Some(GroupRecovery {
             group,
             survivor,
             last_entry: LogPosition::default(),
             committed_index: None,
             unconfirmed: OperationCounts::default(),
             missing_voters,
-            has_quorum: false,
-        };
+        });
     };
     // An unreachable node has no trust. A reachable one without a current replica has lost it.
     let get_trust = |node| {
@@ -141,21 +117,18 @@ fn plan_group(
         Some(replica.map_or(Trust::Lost, |replica| replica.trust))
     };
     let membership = &best.membership;
-    let has_quorum = has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
-        || can_elect_unanimously(membership, get_trust);
+    if has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
+        || can_elect_unanimously(membership, get_trust)
+    {
+        return None;
+    }
     let is_missing =
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
     let replicas = reports.values().filter_map(|replicas| replicas.get(&group));
     let commit_indexes =
         replicas.filter(|replica| replica.epoch == best.epoch).map(|replica| replica.commit_index);
-    let acknowledged_index = find_acknowledged_index(membership, |node| {
-        let replica = reports.get(&node).and_then(|replicas| replicas.get(&group));
-        let replica = replica.filter(|replica| replica.epoch == best.epoch);
-        replica.map(|replica| replica.acknowledged_positions.clone()).unwrap_or_default()
-    });
-    let committed_index =
-        commit_indexes.max().max(acknowledged_index).filter(|_| may_be_overwritten(membership, get_trust));
+    let committed_index = commit_indexes.max().filter(|_| may_be_overwritten(membership, get_trust));
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,
@@ -164,11 +137,10 @@ fn plan_group(
         committed_index,
         unconfirmed,
         missing_voters,
-        has_quorum,
     };
-    if let Some(index) = committed_index {
-        let logs = planned.list_distinct_logs(reports).into_iter().map(|(_, replica)| replica);
-        planned.unconfirmed = logs.filter(|log| log.last.index > index).map(|log| log.uncommitted).sum();
+    if committed_index.is_some() {
+        planned.unconfirmed =
+            planned.list_distinct_logs(reports).iter().map(|(_, replica)| replica.uncommitted).sum();
     }
-    planned
+    Some(planned)
 }

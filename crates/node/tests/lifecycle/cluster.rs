@@ -223,6 +223,8 @@ pub struct Launcher {
     pub hot_budget_bytes: u64,
     pub lifecycle: LifecycleConfig,
     pub tuning: tailwater_node::Tuning,
+    /// Whether the test forces a recovery with `--keep-uncommitted`.
+    pub keeps_uncommitted: bool,
     pub network: Network,
     pub object_store: Arc<InMemory>,
     /// Replaces `object_store` for the nodes with these IDs.
@@ -363,10 +365,6 @@ pub async fn wait_until(condition: impl AsyncFn() -> bool) {
 
 /// Fails `test` if it needs more than two simulated minutes.
 pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
-    run_test_with_timeout(Duration::from_secs(120), test);
-}
-
-pub fn run_test_with_timeout(max_duration: Duration, test: impl AsyncFnOnce(Launcher)) {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
@@ -379,6 +377,7 @@ pub fn run_test_with_timeout(max_duration: Duration, test: impl AsyncFnOnce(Laun
             hot_budget_bytes: 1 << 30,
             lifecycle: LifecycleConfig::default(),
             tuning: Default::default(),
+            keeps_uncommitted: false,
             network: Network::default(),
             object_store: Arc::default(),
             node_stores: BTreeMap::new(),
@@ -387,6 +386,6 @@ pub fn run_test_with_timeout(max_duration: Duration, test: impl AsyncFnOnce(Laun
             start_time: Instant::now(),
             run_count: 0,
         };
-        timeout(max_duration, test(launcher)).await.expect("the test did not finish");
+        timeout(Duration::from_secs(120), test(launcher)).await.expect("the test did not finish");
     });
 }

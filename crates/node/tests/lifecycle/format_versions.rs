@@ -12,6 +12,8 @@ use crate::cluster::{Launcher, run_test};
 use crate::forced_recovery::restore_cluster;
 use crate::{build_name, check_streams, create_streams};
 
+const VERSION_MESSAGE: &str = "it has format version 3; this release supports version 2";
+
 fn encode_version_3(magic: &[u8; 4]) -> Vec<u8> {
     FileFormat { magic: *magic, version: 3, corruption_message: "" }.encode(&"fields of version 3")
 }
@@ -71,10 +73,9 @@ fn refuse_unknown_version_of_catalog() {
 
 #[test]
 fn refuse_unknown_version_of_recovery_record() {
-    let content = FileFormat { magic: *b"TWRC", version: 4, corruption_message: "" }.encode(&());
-    let expected_cause = "it has format version 4; this release supports version 3";
+    let content = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "" }.encode(&());
     run_test(async |launcher| {
-        assert_restore_fails(launcher, "recoveries/0000000001", content, expected_cause).await
+        assert_restore_fails(launcher, "recoveries/0000000001", content, VERSION_MESSAGE).await
     });
 }
 

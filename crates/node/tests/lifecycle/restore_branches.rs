@@ -10,9 +10,8 @@ use tailwater_tiering::{BranchId, Ownership, RestoreOptions};
 use tailwater_types::*;
 use tokio::time::sleep;
 
-use crate::cluster::{Launcher, Machine, Process, run_test, run_test_with_timeout, wait_until};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::forced_recovery::try_recovery;
 use crate::ownership::{
     STREAM_COUNT, create_tiered_cluster, snapshot_machines, start_copy_during_pause, wait_for_ownership,
 };
@@ -100,7 +99,7 @@ fn wait_for_missing_run_records() {
 }
 
 #[test]
-fn restore_chosen_copy_before_recovery_and_original_after_it() {
+fn restore_chosen_copy_before_claim_and_original_after_it() {
     run_test(async |mut launcher| {
         let (machines, originals) = launcher.create_cluster().await;
         create_streams(&originals[0], 0..STREAM_COUNT).await;
@@ -129,27 +128,25 @@ fn restore_chosen_copy_before_recovery_and_original_after_it() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        try_recovery(&originals[0]).await.unwrap();
-        originals[0].node.claim_bucket(false).await.unwrap();
+        originals[0].node.claim_intact_bucket().await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
-        create_streams(&originals[0], STREAM_COUNT..STREAM_COUNT + 4).await;
-        append_and_upload(&originals[0], STREAM_COUNT..STREAM_COUNT + 4, "-original").await;
+        append_and_upload(&originals[0], 0..4, "-original").await;
         drop(originals);
         // The sweep was interrupted.
         put_objects(&launcher, objects).await;
         let processes = run_restore(&mut launcher, default_options).await.unwrap();
-        check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-original").await;
-        check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
+        check_suffixes(&processes[0], 0..4, "-original").await;
+        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
     });
 }
 
 #[test]
 fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
-    run_test_with_timeout(Duration::from_secs(135), async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, mut originals) = launcher.create_cluster().await;
         create_streams(&originals[0], 0..STREAM_COUNT).await;
         sleep(2 * UPLOAD_DELAY).await;
-        let snapshots = snapshot_machines(&machines);
+        let (snapshots, options) = (snapshot_machines(&machines), build_options(&originals[0], None));
         // A rolling restart raises the original's terms within its branch.
         for index in [0, 1, 2, 0, 1, 2] {
             originals.remove(index);
@@ -163,15 +160,14 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
 
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        try_recovery(&copies[0]).await.unwrap();
-        let options = build_options(&copies[0], copies[0].node.get_branch_id());
-        create_streams(&copies[0], STREAM_COUNT..STREAM_COUNT + 4).await;
-        append_and_upload(&copies[0], STREAM_COUNT..STREAM_COUNT + 4, "-copy").await;
+        copies[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        append_and_upload(&copies[0], 0..4, "-copy").await;
         drop(copies);
         put_objects(&launcher, objects).await;
         let processes = run_restore(&mut launcher, options).await.unwrap();
-        check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-copy").await;
-        check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
+        check_suffixes(&processes[0], 0..4, "-copy").await;
+        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
     });
 }
 
@@ -215,20 +211,18 @@ pub async fn take_snapshots_before_merge(launcher: &mut Launcher) -> [Machine; 3
 }
 
 #[test]
-fn keep_merged_objects_of_original_after_recovery_on_snapshots() {
+fn keep_merged_objects_of_original_after_claim_on_snapshots() {
     run_test(async |mut launcher| {
         let snapshots = take_snapshots_before_merge(&mut launcher).await;
         let objects = copy_objects(&launcher, 0).await;
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        assert!(!copies[0].node.plan_recovery().await.unwrap().missing_objects.is_empty());
+        let result = copies[0].node.claim_intact_bucket().await;
+        assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
         sleep(UPLOAD_DELAY).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
 
-        try_recovery(&copies[0]).await.unwrap();
-        let result = copies[0].node.claim_bucket(false).await;
-        assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
-        copies[0].node.claim_bucket(true).await.unwrap();
+        copies[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         sleep(2 * UPLOAD_DELAY).await;
         assert!(copy_objects(&launcher, 0).await.keys().eq(objects.keys()));

@@ -8,7 +8,6 @@ use tailwater_types::{CloseReason, NodeId, Outcome, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::forced_recovery::try_recovery;
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
 use crate::identity::{assert_no_quorum, get_startup_trust, snapshot_to_new_machine};
 use crate::ownership::{disconnect_store, snapshot_machines, wait_for_ownership};
@@ -85,7 +84,7 @@ fn close_streams_of_old_directory_in_recovery() {
 
         let plan = processes[0].node.plan_recovery().await.unwrap();
         assert_eq!(plan.groups.len(), processes[index].node.list_group_statuses().await.len());
-        processes[0].node.force_recovery(&plan.plan_id).await.unwrap();
+        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
         sleep(Duration::from_secs(3)).await;
         // The recovered directory has replaced the lost one's position.
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -143,7 +142,7 @@ fn resume_all_sole_voters_after_crash_without_bucket() {
 }
 
 #[test]
-fn ignore_positions_of_drill_after_recovery() {
+fn ignore_positions_of_drill_after_claim() {
     run_test(async |mut launcher| {
         let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
         drop(processes);
@@ -153,8 +152,8 @@ fn ignore_positions_of_drill_after_recovery() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        try_recovery(&originals[0]).await.unwrap();
-
+        originals[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&originals, Ownership::Owner).await;
         check_streams(&originals[0], STREAM_COUNT).await;
     });
 }
@@ -164,7 +163,7 @@ fn ignore_positions_of_drill_after_recovery() {
 fn rejoin_with_old_directory_of_survivor() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         let backup = snapshot_to_new_machine(&machines[2]);
         let others = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
@@ -183,7 +182,7 @@ fn rejoin_with_old_directory_of_survivor() {
 }
 
 #[test]
-fn lead_after_recovery_has_discarded_winner_of_clean_stop() {
+fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
         processes[index].node.record_clean_stop(launcher.store_url, None).await;
@@ -196,7 +195,7 @@ fn lead_after_recovery_has_discarded_winner_of_clean_stop() {
         launcher.network = network;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         assert_no_quorum(&[&processes[index]]).await;
-        try_recovery(&processes[0]).await.unwrap();
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(10)).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -297,7 +296,7 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
         sleep(Duration::from_millis(200)).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(3)).await;
-        processes[0].node.claim_bucket(true).await.unwrap();
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(15)).await;
         assert_no_quorum(&[&processes[index]]).await;
         let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
@@ -614,7 +613,7 @@ fn lead_on_recovered_backup_after_immediate_restart() {
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(3)).await;
         let plan = processes[index].node.plan_recovery().await.unwrap();
-        processes[index].node.force_recovery(&plan.plan_id).await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(10)).await;
         let status = processes[0].node.get_cluster_status().await;
@@ -630,7 +629,7 @@ fn lead_on_recovered_empty_disk_after_immediate_restart() {
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(3)).await;
         let plan = processes[index].node.plan_recovery().await.unwrap();
-        processes[index].node.force_recovery(&plan.plan_id).await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
@@ -646,7 +645,7 @@ fn fail_recovery_until_survivor_has_replaced_positions() {
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(3)).await;
         let node = processes[(index + 1) % 3].node.clone();
-        let run_recovery = async || node.force_recovery(&node.plan_recovery().await?.plan_id).await;
+        let run_recovery = async || node.force_recovery(&node.plan_recovery().await?.plan_id, false).await;
         // The second plan is empty.
         for _ in 0..2 {
             let error = run_recovery().await.unwrap_err();
@@ -700,7 +699,7 @@ fn recover_unreplicated_cluster_on_backups_of_all_nodes() {
         let processes = launcher.start_nodes(&backups);
         wait_for_ownership(&processes, Ownership::Superseded).await;
         let plan = processes[0].node.plan_recovery().await.unwrap();
-        processes[0].node.force_recovery(&plan.plan_id).await.unwrap();
+        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
         drop(processes);
         check_streams(&launcher.start_nodes(&backups)[0], STREAM_COUNT).await;
     });
@@ -808,7 +807,7 @@ fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
 
 /// The drill has the node's latest directory, and the original only its backup.
 #[test]
-fn close_streams_on_backup_after_recovery_has_discarded_drill() {
+fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
     run_test(async |mut launcher| {
         let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
         let backup = snapshot_to_new_machine(&machines[index]);
@@ -822,8 +821,9 @@ fn close_streams_on_backup_after_recovery_has_discarded_drill() {
         machines[index] = backup;
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        try_recovery(&originals[0]).await.unwrap();
-        crate::forced_recovery::check_streams_closed(&originals[0], 0..STREAM_COUNT).await;
+        originals[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&originals, Ownership::Owner).await;
+        assert_no_quorum(&[&originals[index]]).await;
     });
 }
 

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use tailwater_testkit::fetch_text;
 
 use super::cluster::Cluster;
-use super::disk::copy_directory;
+use super::disk::snapshot_directory;
 
 const OTHER_PREFIX: &str = "mistyped";
 
@@ -30,14 +30,13 @@ impl Cluster {
     }
 
     /// Stops the cluster, runs a copy of it in which every stream expires, and starts the cluster again.
-    /// The copy must recognize itself, so that the cluster needs no command afterwards.
     pub fn run_cluster_copy(&mut self, duration: Duration) -> anyhow::Result<()> {
         let nodes = 0..self.nodes.len();
         nodes.clone().for_each(|node| self.kill_node(node));
         let directories: Vec<_> =
             nodes.clone().map(|node| self.get_data_directory(node).with_extension("drill")).collect();
         for (node, directory) in directories.iter().enumerate() {
-            copy_directory(&self.get_data_directory(node), directory)?;
+            snapshot_directory(&self.get_data_directory(node), directory)?;
             // No client knows the copy's ports.
             let settings = [
                 "http.listen=127.0.0.1:0",
@@ -54,7 +53,8 @@ impl Cluster {
             fs::remove_file(Self::get_marker_path(directory)?).ok();
             fs::remove_dir_all(directory)?;
         }
-        self.heal_faults()
+        self.heal_faults()?;
+        self.repeat_cluster_command(&["claim-bucket"])
     }
 
     fn start_node_with_settings(&mut self, node: usize, settings: &[String]) -> anyhow::Result<()> {

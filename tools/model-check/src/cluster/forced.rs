@@ -1,6 +1,6 @@
 //! `cluster recover`, and a shard's handling of epochs.
 
-use tailwater_raft::{EpochCheck, Replica, find_acknowledged_index, get_epoch, may_be_overwritten};
+use tailwater_raft::{EpochCheck, get_epoch, may_be_overwritten};
 use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Trust};
 
 use super::{Cluster, Weakness};
@@ -24,25 +24,17 @@ impl Cluster {
         let drops_entries =
             best.get_log().get_last().index > LogIndex::ZERO && may_be_overwritten(membership, get_trust);
         let replicas = reachable_nodes.iter().map(|&id| self.get_replica(id));
-        let is_in_epoch = |replica: &&Replica| get_epoch(replica.get_term()) == get_epoch(term);
-        let acknowledged_index = find_acknowledged_index(membership, |id| {
-            get_replica(id).filter(is_in_epoch).map_or(Vec::new(), |replica| match self.weakness {
-                Some(Weakness::KeepOnlyKnownCommits) => Vec::new(),
-                Some(Weakness::KeepEntriesOfAnyMajority) => vec![replica.get_log().get_last()],
-                _ => replica.list_acknowledged_positions(),
-            })
-        });
-        let committed_index = (replicas.filter(is_in_epoch).map(Replica::get_commit_index).max())
-            .max(acknowledged_index)
+        let commit_indexes = replicas
+            .filter(|replica| get_epoch(replica.get_term()) == get_epoch(term))
+            .map(|replica| replica.get_commit_index());
+        let committed_index = commit_indexes
+            .max()
             .filter(|_| drops_entries && self.weakness != Some(Weakness::KeepUncommittedEntries));
-        let is_intact = |id: &&NodeId| !self.get_node(**id).has_lost_state();
-        let intact_nodes = reachable_nodes.iter().filter(is_intact);
-        let trusted_count = intact_nodes.clone().filter(|&&id| get_trust(id) != Some(Trust::Lost)).count();
-        let must_keep_all =
-            epoch == 1 && (2 * trusted_count > self.nodes.len() || intact_nodes.count() == self.nodes.len());
+        let intact_nodes = reachable_nodes.iter().filter(|&&id| !self.get_node(id).has_lost_state());
+        let must_keep_all = epoch == 1 && 2 * intact_nodes.count() > self.nodes.len();
 
         let replica = &mut self.get_node_mut(survivor).replica;
-        replica.force_recovery(epoch, committed_index, &["start of an epoch".into()]);
+        replica.force_recovery(epoch, committed_index, "start of an epoch".into());
         let replica = replica.clone();
         self.history.start_epoch(&replica, term, must_keep_all);
         self.call_replica(survivor, |_, _| ())

@@ -27,8 +27,6 @@ pub enum Fault {
     },
     /// The disk is empty.
     Wipe,
-    /// The disk is current, but its fingerprint has changed, so the node takes it for a copy.
-    FalseAlarm,
 }
 
 impl Fault {
@@ -213,7 +211,7 @@ impl Node {
 
     pub(super) fn restart_replica(&mut self, id: NodeId, fault: Fault, weakness: Option<Weakness>) {
         match fault {
-            Fault::Crash | Fault::Reboot | Fault::FalseAlarm => {}
+            Fault::Crash | Fault::Reboot => {}
             Fault::CleanStop { .. } => self.back_up_disk(),
             Fault::Rollback { .. } => self.disk = self.backup.clone(),
             Fault::Wipe => self.disk = SavedReplica::create_empty(),
@@ -227,7 +225,7 @@ impl Node {
             }
             Fault::Reboot | Fault::Rollback { is_detected: false } if trusts_disk => Trust::Verified,
             Fault::Reboot | Fault::Rollback { is_detected: false } => Trust::Unverified,
-            Fault::Rollback { is_detected: true } | Fault::Wipe | Fault::FalseAlarm => Trust::Lost,
+            Fault::Rollback { is_detected: true } | Fault::Wipe => Trust::Lost,
         };
         self.has_lost_state |= fault.loses_state();
         self.open_replica(id, trust);

@@ -37,10 +37,6 @@ pub enum Weakness {
     IgnoreEpoch,
     /// The survivor of a forced recovery always keeps its uncommitted entries.
     KeepUncommittedEntries,
-    /// It keeps only what a reachable replica knows to be committed.
-    KeepOnlyKnownCommits,
-    /// It keeps what a majority holds, whatever their terms and their trust at the time.
-    KeepEntriesOfAnyMajority,
 }
 
 impl Weakness {

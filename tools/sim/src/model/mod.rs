@@ -124,8 +124,7 @@ pub(crate) struct StreamModel {
     /// Deletes that are in progress or have an unknown outcome.
     open_delete_count: u32,
     last_delete_event: u64,
-    /// Whether a client has sent a closure, or an operator has started a recovery.
-    pub may_be_closed: bool,
+    is_close_sent: bool,
 }
 
 impl StreamModel {
@@ -153,7 +152,7 @@ impl StreamModel {
         }
         verify!(
             PROTOCOL,
-            self.may_be_closed || !version.is_closed,
+            self.is_close_sent || !version.is_closed,
             "{}: closed, but no client closed it",
             self.name
         );

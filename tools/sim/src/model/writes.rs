@@ -20,7 +20,7 @@ impl StreamModel {
             self.records[index].possible_attempt_count += 1;
         }
         match operation {
-            Operation::Append(append) => self.may_be_closed |= append.close.is_some(),
+            Operation::Append(append) => self.is_close_sent |= append.close.is_some(),
             Operation::Delete => self.open_delete_count += 1,
             Operation::Trim(token) => {
                 let incarnation = self.incarnations.entry(token.stream_id).or_default();
@@ -145,7 +145,7 @@ impl StreamModel {
                 self.check_version(invocation, version, FRESHNESS);
                 self.raise_floor(invocation, version);
             }
-            (Operation::Create(_), StreamError::ConfigurationMismatch) if self.may_be_closed => {}
+            (Operation::Create(_), StreamError::ConfigurationMismatch) if self.is_close_sent => {}
             // The producer workload knows its own sequence numbers, and checks these.
             (
                 Operation::Append(Append { producer: Some(_), .. }),

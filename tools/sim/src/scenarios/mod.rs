@@ -62,7 +62,6 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
-    Scenario { name: "undetected-copy", run: || swarm::run_undetected_copy().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario {

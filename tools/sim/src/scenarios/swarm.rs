@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::faults::{hang_disk, inject_random_faults, pause_process, start_undetected_cluster_copy};
+use crate::faults::{hang_disk, inject_random_faults, pause_process};
 use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
 use crate::run_state::count_path;
@@ -19,7 +19,6 @@ use crate::settings::{BulkRate, Settings};
 use crate::signal::FaultGuard;
 use crate::workloads::{
     append_record, retry_until_answered, run_abandoned_producers, run_fork_tree, start_random_workloads,
-    start_steady_workloads,
 };
 
 /// How long an append may take when a minority has just failed.
@@ -62,15 +61,6 @@ pub(super) async fn run_barriers() {
         cluster.spawn_client(run_abandoned_producers(Client::new(&cluster)));
     }
     run_in_cluster(cluster).await;
-}
-
-/// A drill on snapshots supersedes or contests the cluster. The operator's remedy must lose no acknowledged byte.
-pub(super) async fn run_undetected_copy() {
-    let cluster = Cluster::bootstrap(Settings::draw_swarm()).await;
-    start_steady_workloads(&cluster, 2);
-    sleep(draw_duration(3000, 10_000)).await;
-    start_undetected_cluster_copy(cluster.clone()).await;
-    cluster.verify_recovery().await;
 }
 
 async fn run_with_settings(settings: Settings) {

@@ -98,13 +98,7 @@ impl Producer {
                 }
                 Ok(outcome) => {
                     let (name, producer) = (&self.stream.name, append.get_producer());
-                    let is_closed_by_recovery = self.stream.model.borrow().may_be_closed
-                        && matches!(outcome, Outcome::Rejected(StreamError::Closed { .. }));
-                    verify!(
-                        IDEMPOTENCE,
-                        !self.stream.is_permanent || is_closed_by_recovery,
-                        "{name}: {producer:?} gave {outcome:?}"
-                    );
+                    verify!(IDEMPOTENCE, !self.stream.is_permanent, "{name}: {producer:?} gave {outcome:?}");
                     return false;
                 }
                 Err(_) => {}

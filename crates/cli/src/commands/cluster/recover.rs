@@ -19,8 +19,11 @@ pub(super) struct RecoverArgs {
     /// Carry out the plan with this ID, which an earlier run has shown, without asking
     #[arg(long, value_name = "PLAN_ID")]
     confirm: Option<String>,
+    /// Apply the unconfirmed operations instead of saving them in the bucket. An offset can then get other bytes
+    #[arg(long)]
+    keep_uncommitted: bool,
     /// Print the unconfirmed operations that earlier recoveries have saved, as JSON lines, and change nothing
-    #[arg(long, conflicts_with = "confirm")]
+    #[arg(long, conflicts_with_all = ["confirm", "keep_uncommitted"])]
     pub(super) export: bool,
 }
 
@@ -33,19 +36,33 @@ impl ClusterClient {
         let plan: RecoveryPlan =
             serde_json::from_str(&body).with_context(|| format!("{url} did not return a plan"))?;
         if !plan.groups.is_empty() {
-            writeln!(std::io::stdout(), "{}", format_plan(&plan))?;
+            writeln!(std::io::stdout(), "{}", format_plan(&plan, args.keep_uncommitted))?;
             confirm_plan(&plan.plan_id, args.confirm.as_deref())?;
         }
         // An empty plan still finishes an interrupted recovery.
-        let result =
-            self.post_operation("recover", json!({ "plan_id": plan.plan_id }), BULK_REQUEST_TIMEOUT)?;
+        let request = self
+            .agent
+            .post(&url)
+            .config()
+            .timeout_global(Some(BULK_REQUEST_TIMEOUT))
+            .build()
+            .content_type("application/json");
+        let body =
+            read_body(request.send(
+                json!({ "plan_id": plan.plan_id, "keep_uncommitted": args.keep_uncommitted }).to_string(),
+            ));
+        let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
         Ok(match plan.groups.len() {
             0 if result["epoch"] == 0 => NOTHING_TO_RECOVER.into(),
             0 => format!("{NOTHING_TO_RECOVER} The last recovery has epoch {}.", result["epoch"]),
             group_count => format!(
-                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.\n\
-                 `tailwater cluster recover --export` prints the unconfirmed operations and their streams.",
+                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.{}",
                 result["epoch"],
+                if args.keep_uncommitted {
+                    ""
+                } else {
+                    "\n`tailwater cluster recover --export` prints the unconfirmed operations and their streams."
+                }
             ),
         })
     }
@@ -91,7 +108,7 @@ fn format_nodes(nodes: &[NodeId]) -> String {
     if names.is_empty() { "none".into() } else { names.join(",") }
 }
 
-fn format_plan(plan: &RecoveryPlan) -> String {
+fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
     let mut group_counts = BTreeMap::<_, usize>::new();
     for group in &plan.groups {
         let mut missing_voters = group.missing_voters.clone();
@@ -101,7 +118,7 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             _ if plan.missing_objects.contains_key(&group.group) => {
                 "UPLOADED BYTES of any age, and changes that the survivor lacks"
             }
-            (_, 1..) => "changes that the survivor lacks, and unconfirmed operations",
+            (_, 1..) if !keeps_uncommitted => "changes that the survivor lacks, and unconfirmed operations",
             _ => "changes that the survivor lacks",
         };
         *group_counts.entry((group.survivor, missing_voters, loss)).or_default() += 1;
@@ -109,13 +126,8 @@ fn format_plan(plan: &RecoveryPlan) -> String {
     let format_row = |[groups, survivor, missing, loss]: [&str; 4]| {
         format!("{groups:>6}  {survivor:<8}  {missing:<14}  {loss}")
     };
-    let cause = if plan.is_superseded {
-        "may be outdated, because the cluster is superseded"
-    } else {
-        "have no quorum"
-    };
     let mut lines = vec![
-        format!("Plan {}: {} groups {cause}.", plan.plan_id, plan.groups.len()),
+        format!("Plan {}: {} groups have no quorum.", plan.plan_id, plan.groups.len()),
         format!("Unreachable nodes: {}\n", format_nodes(&plan.unreachable_nodes)),
         format_row(["GROUPS", "SURVIVOR", "MISSING VOTERS", "MAY BE LOST"]),
     ];
@@ -142,18 +154,20 @@ fn format_plan(plan: &RecoveryPlan) -> String {
              acknowledged, or replaced by another operation on the missing voters.",
             unconfirmed.operation_count, unconfirmed.stream_count, unconfirmed.byte_count
         ));
-        lines.push(
-            "They will NOT be applied. They are saved in the bucket first, and --export prints them.".into(),
-        );
+        lines.push(match keeps_uncommitted {
+            true => "They will be APPLIED, so an offset that clients have read can get other bytes.".into(),
+            false => {
+                "They will NOT be applied. They are saved in the bucket first, and --export prints them."
+                    .into()
+            }
+        });
     }
     lines.push(
         "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\
          their open streams will be closed. Stop the unreachable nodes first. If they return, they erase\n\
          their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n\n\
-         If a node runs on a copied or outdated directory, no object is merged, erased or deleted afterwards\n\
-         until you set tiering.accepted_epoch.\n\n\
-         A survivor becomes a quorum by itself, so never run it on a block-level snapshot of its data directory.\n\
-         Offsets can get other bytes if it runs twice, if the snapshot has the last WAL position that the node\n\
+         A survivor becomes a quorum by itself, so never run it on a copy of its data directory, now or later.\n\
+         Offsets can get other bytes if it runs twice, if the copy has the last WAL position that the node\n\
          published in the bucket, or if its old machine starts without a reboot and without the bucket.\n"
             .into(),
     );

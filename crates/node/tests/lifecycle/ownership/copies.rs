@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::time::Duration;
-use tailwater_node::BucketClaimError;
 
 use object_store::ObjectStoreExt;
 use tailwater_node::RecoveryError;
@@ -16,7 +15,6 @@ use super::{
     put_legacy_object_in_group, snapshot_machines, wait_for_ownership,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test};
-use crate::forced_recovery::{check_streams_closed, try_recovery};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 use crate::{check_streams, create_streams};
 
@@ -37,7 +35,7 @@ async fn outdate_snapshots(launcher: &mut Launcher) -> (Vec<Process>, Arc<Faulty
 const LIST_LATENCIES: [(u64, u64); 2] = [(6, 0), (9, 9)];
 
 #[test]
-fn refuse_recovery_of_superseded_copy_beside_running_cluster_with_slow_listings() {
+fn refuse_claim_beside_running_cluster_with_slow_listings() {
     for (original_seconds, copy_seconds) in LIST_LATENCIES {
         run_test(async |mut launcher| {
             let (_originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
@@ -46,8 +44,8 @@ fn refuse_recovery_of_superseded_copy_beside_running_cluster_with_slow_listings(
             wait_for_ownership(&copies, Ownership::Superseded).await;
             store.state.lock().list_latency = Duration::from_secs(original_seconds);
             copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
-            let (result, ()) = tokio::join!(try_recovery(&copies[0]), sleep(Duration::from_secs(70)));
-            assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+            copies[0].node.claim_bucket().await.unwrap();
+            sleep(Duration::from_secs(70)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
         });
     }
@@ -65,7 +63,7 @@ fn refuse_recovery_beside_running_cluster_with_slow_or_stalled_listings() {
             store.state.lock().stalled_list_count = (original_seconds == 0).into();
             store.state.lock().list_latency = Duration::from_secs(original_seconds);
             copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
-            let result = copy.node.force_recovery(&plan_id).await;
+            let result = copy.node.force_recovery(&plan_id, false).await;
             assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{original_seconds}: {result:?}");
         });
     }
@@ -75,22 +73,11 @@ fn refuse_recovery_beside_running_cluster_with_slow_or_stalled_listings() {
 fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
     run_test(async |mut launcher| {
         launcher.lifecycle.gc_interval = Duration::from_secs(1);
-        let store = connect_faulty_store(&mut launcher);
-        let (machines, originals) = launcher.create_cluster().await;
-        sleep(Duration::from_secs(10)).await;
-        store.state.lock().is_down = true;
-        let snapshots = snapshot_machines(&machines);
-        create_streams(&originals[0], 0..STREAM_COUNT).await;
-        launcher.switch_to_new_network();
-        connect_faulty_store(&mut launcher);
+        let (originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
         let copies = launcher.start_nodes(&snapshots);
-        wait_for_ownership(&copies, Ownership::Waiting).await;
-        sleep(Duration::from_secs(1)).await;
-        store.state.lock().is_down = false;
-        wait_until_trimmed(&originals).await;
-        wait_for_ownership(&copies, Ownership::Contested).await;
+        wait_for_ownership(&copies, Ownership::Superseded).await;
         store.state.lock().is_down = true;
-        copies[0].node.claim_bucket(true).await.unwrap();
+        copies[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         create_streams(&copies[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
@@ -116,7 +103,7 @@ fn refuse_resume_through_node_that_later_copy_did_not_use() {
 }
 
 #[test]
-fn wait_for_recovery_on_snapshots_that_only_wal_positions_show_as_outdated() {
+fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
     run_test(async |mut launcher| {
         // No upload causes a heartbeat.
         launcher.flush_interval = Duration::from_secs(3600);
@@ -140,9 +127,8 @@ fn wait_for_recovery_on_snapshots_that_only_wal_positions_show_as_outdated() {
         copies.push(launcher.start_node(3, &snapshots[2]).unwrap());
         sleep(Duration::from_secs(5)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
-        assert_eq!(copies[0].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
-        try_recovery(&copies[0]).await.unwrap();
-        check_streams_closed(&copies[0], 0..STREAM_COUNT).await;
+        copies[0].node.claim_intact_bucket().await.unwrap();
+        wait_for_ownership(&copies, Ownership::Owner).await;
         check_streams(&copies[0], STREAM_COUNT).await;
     });
 }
@@ -178,10 +164,7 @@ fn notice_upload_of_release_0_1_behind_a_million_objects() {
                 .unwrap();
         }
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(127)).await;
-        assert_eq!(
-            copies[0].node.claim_bucket(true).await,
-            Err(BucketClaimError::StillRestricted(Ownership::Unclaimed))
-        );
+        copies[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(10)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
@@ -255,7 +238,7 @@ async fn create_cluster_with_slow_listing(launcher: &mut Launcher) -> ([Machine;
 fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
     run_test(async |mut launcher| {
         let (_machines, processes) = create_cluster_with_slow_listing(&mut launcher).await;
-        processes[0].node.claim_bucket(true).await.unwrap();
+        processes[0].node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(15)).await;
         assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Owner));
     });
@@ -265,7 +248,7 @@ fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
 fn answer_ownership_probe_of_copy_during_search_for_uploads_of_release_0_1() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
-        let claim = async { originals[0].node.claim_bucket(true).await.unwrap() };
+        let claim = async { originals[0].node.claim_bucket().await.unwrap() };
         tokio::join!(claim, async {
             sleep(Duration::from_secs(5)).await;
             launcher.switch_to_new_network();
@@ -285,7 +268,7 @@ fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_relea
         let copy = launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap();
         sleep(Duration::from_secs(2)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
-        let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id), async {
+        let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id, false), async {
             sleep(Duration::from_secs(30)).await;
             launcher.switch_to_new_network();
             launcher.start_nodes(&machines)
@@ -301,9 +284,7 @@ fn refuse_claim_of_copy_whose_original_answers_only_during_search() {
         launcher.switch_to_new_network();
         let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        let claim = async {
-            assert_eq!(copies[0].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
-        };
+        let claim = async { copies[0].node.claim_bucket().await.unwrap() };
         tokio::join!(claim, async {
             sleep(Duration::from_secs(10)).await;
             drop(originals);
@@ -322,14 +303,11 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
         let copies = [launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap()];
         sleep(Duration::from_secs(2)).await;
         let node = &copies[0].node;
-        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
         sleep(Duration::from_secs(15)).await;
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(5)).await;
-        assert_eq!(
-            node.claim_bucket(true).await,
-            Err(BucketClaimError::StillRestricted(Ownership::Unclaimed))
-        );
+        node.claim_bucket().await.unwrap();
         sleep(Duration::from_secs(20)).await;
         assert_eq!(node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
@@ -346,8 +324,7 @@ fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
         let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Superseded).await;
         store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
-        let claim =
-            async { assert_eq!(copies[0].node.claim_bucket(false).await, Err(BucketClaimError::Superseded)) };
+        let claim = async { copies[0].node.claim_intact_bucket().await.unwrap() };
         tokio::join!(claim, async {
             create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
             sleep(Duration::from_secs(10)).await;
@@ -355,5 +332,31 @@ fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
         });
         sleep(Duration::from_secs(25)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+    });
+}
+
+/// An original can merge and delete objects without writing a heartbeat.
+#[test]
+fn refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&originals).await;
+        launcher.switch_to_new_network();
+        let store = connect_faulty_store(&mut launcher);
+        let copies = launcher.start_nodes(&snapshot_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        // The original finishes answering the copy's ownership probe.
+        sleep(Duration::from_secs(5)).await;
+        store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
+        let claim_bucket = async || copies[0].node.claim_intact_bucket().await.unwrap();
+        tokio::join!(claim_bucket(), async {
+            sleep(Duration::from_secs(5)).await;
+            drop(originals);
+        });
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+        claim_bucket().await;
+        wait_for_ownership(&copies, Ownership::Owner).await;
     });
 }

@@ -10,7 +10,6 @@ use tokio::time::sleep;
 
 use super::{STREAM_COUNT, assert_no_answer, disconnect_store, snapshot_machines, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::forced_recovery::try_recovery;
 use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::store_binding::{connect_faulty_store, copy_bucket};
@@ -64,14 +63,14 @@ fn stay_superseded_while_one_voter_restarts() {
 }
 
 #[test]
-fn elect_leaders_after_restart_right_after_recovery() {
+fn elect_leaders_after_restart_right_after_claim() {
     for restarted_ids in [&[][..], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
         run_test(async |mut launcher| {
             let (_, snapshots) = outdate_two_snapshots(&mut launcher).await;
             let mut copies = launcher.start_nodes(&snapshots);
             assert_superseded(&copies[0]).await;
-            try_recovery(&copies[0]).await.unwrap();
-
+            copies[0].node.claim_intact_bucket().await.unwrap();
+            wait_for_ownership(&copies, Ownership::Owner).await;
             copies.retain(|copy| !restarted_ids.contains(&copy.node.get_config().node_id.0));
             for &id in restarted_ids {
                 copies.push(launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
@@ -81,7 +80,7 @@ fn elect_leaders_after_restart_right_after_recovery() {
     }
 }
 
-/// A recovery closes the streams, and so reuses no offset.
+/// Unlike a claim, a recovery closes the streams, and so reuses no offset.
 #[test]
 fn recover_cluster_that_only_positions_supersede() {
     run_test(async |mut launcher| {
@@ -91,8 +90,8 @@ fn recover_cluster_that_only_positions_supersede() {
         let remedies = copies[0].node.get_cluster_status().await.remedies.concat();
         assert!(remedies.contains("on their latest data"), "{remedies}");
         let plan = copies[0].node.plan_recovery().await.unwrap();
-        assert_eq!(plan.groups.len(), 9);
-        copies[0].node.force_recovery(&plan.plan_id).await.unwrap();
+        assert_eq!(plan.groups.len(), 8);
+        copies[0].node.force_recovery(&plan.plan_id, true).await.unwrap();
         wait_for_ownership(&copies, Ownership::Waiting).await;
         check_streams(&copies[0], STREAM_COUNT).await;
     });
@@ -165,7 +164,7 @@ fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
 }
 
 #[test]
-fn route_requests_on_node_that_was_removed_before_recovery() {
+fn route_requests_on_node_that_was_removed_before_claim() {
     run_test(async |mut launcher| {
         let (machines, processes) = grow_cluster(&mut launcher, 4).await;
         drop(processes);
@@ -178,8 +177,8 @@ fn route_requests_on_node_that_was_removed_before_recovery() {
         wait_for_ownership(&processes, Ownership::Superseded).await;
         processes[0].node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
         wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 3).await;
-        try_recovery(&processes[0]).await.unwrap();
-
+        processes[0].node.claim_bucket().await.unwrap();
+        wait_for_ownership(&processes[..3], Ownership::Owner).await;
         sleep(Duration::from_secs(2)).await;
         check_streams(&processes[3], 40).await;
     });

@@ -116,7 +116,7 @@ fn refuse_claim_beside_idle_release_0_1() {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
         let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
-        copies[0].node.claim_bucket(false).await.unwrap();
+        copies[0].node.claim_intact_bucket().await.unwrap();
         sleep(Duration::from_secs(30)).await;
         assert_ne!(copies[0].node.get_bucket_ownership(), Some(Ownership::Owner), "the copy owns the bucket");
     });
@@ -129,7 +129,7 @@ fn serve_original_after_recovery_of_its_copy() {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let copy = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&copy).await;
+        recover_groups(&launcher, &copy).await;
         drop(copy);
         let originals = launcher.start_nodes(&machines);
         assert!(append_text(&originals[0], "more").await.is_some(), "the original is fenced");
@@ -149,7 +149,7 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
         drop(processes);
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         assert_eq!(
             get_stream_info(&survivor, 0).await.tail_offset,
             end.offset,
@@ -187,7 +187,7 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
         let survivor = launcher.start_node(leader_id, &machines[leader_index]).unwrap();
         let _copy = launcher.start_node(copied_id, &copy).unwrap();
         sleep(Duration::from_secs(3)).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         let start = ReadStart::Beginning;
         let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
         let page = survivor.wait_for_router().await.submit_read(request).await.unwrap().unwrap();
@@ -202,7 +202,7 @@ fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         create_streams(&survivor, 0..1).await;
         sleep(Duration::from_secs(20)).await;
