@@ -20,6 +20,9 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
 | [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
+| [Copied directories](copied-directories.md) | Fingerprints of the directory and the bucket, and the one trust function |
+| [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks; built, and reverted |
+| [Version gate](version-gate.md) | Cluster versions, their activation, and the startup probe |
 
 ## Local storage
 
@@ -32,6 +35,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Client budgets and the scheduler](client-budgets.md) | Backpressure for heavy clients, and what it costs them |
 | [Memory budget](memory-budget.md) | Holding the resident size within `node.memory_budget` |
 | [Segment format](segment-format.md) | Block size and compression of fragments and objects |
+| [Full disks](full-disks.md) | The merge reserve, dropped key ranges, and placement by space |
 
 ## Object storage
 
@@ -49,6 +53,8 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
 | [The store stall](store-stall.md) | Ten minutes without the store, on one machine |
 | [Cold reads](cold-reads.md) | Caches, shared fetches, hedged GETs, and an outage of the store |
+| [Read admission](read-admission.md) | Queues instead of polling for reads, the request context, and fairness |
+| [Background pacing](background-pacing.md) | One pacer for replica copies, backlog uploads and merges |
 
 ## Requests
 
@@ -82,6 +88,9 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
 | [Review of the clients](client-review.md) | A collapse after overload, lost tool outputs, and the official proxy's tests |
+| [Append barrier](append-barrier.md) | Ending abandoned appends, the alternatives and the costs |
+| [AI SDK resumption](ai-sdk-resumption.md) | Resuming a response as a send |
+| [Load balancer](load-balancer.md) | SSE delay, dead nodes' tails, and reserved connections |
 
 ## Testing and measurement
 
@@ -107,3 +116,4 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
 | [Review of the structure](structure-review.md) | The path from the README to an append, one structural fault, and the duplicates that were removed or stay |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |
+| [Concurrent CI](concurrent-ci.md) | Suites in namespaces, the test launchers, and directed scenarios for rare paths |

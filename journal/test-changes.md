@@ -776,3 +776,29 @@ No checker, seed or CI step changed. The verdicts come from reading.
 
 An independent tester (a model) read these changes to existing tests, and found none weaker. Python's `test_renew_repeatedly_with_explicit_identity` now leaves its `with` block
 by `FencedError`. It no longer covers a clean exit, but keeps its checks of the renewals and the content.
+
+## Corrections of earlier verdicts
+
+Three changes above made availability tests weaker, to protect against copies. `serve_during_outage_after_resume_and_single_reboots` and
+`serve_without_bucket_until_restart_and_then_wait_for_operator` require a refusal where their predecessors required service, and
+`own_bucket_after_two_disks_were_replaced_without_permit` lost its crash. The check of 30 s is narrower too: since 0598bdc it cannot fail
+for a simulated fork, and since 99022fb it counts from the end of the body.
+
+## Changes after fe32525d
+
+These are the authors' own descriptions. A row without a verdict has had no independent check.
+
+| Commit | Change |
+|---|---|
+| bf510535 | The harness's `rollback` and `old-directory` use recognized copies. `stale-quorum`, `duplicate` and `cluster-copy` remove the fingerprint, and so stay unrecognized |
+| e1f546e8 | Nine expected failures copy files instead of snapshots, and pass. One CLI test of a move stops with SIGTERM instead of SIGKILL. The fingerprint also reveals the rollbacks of the promise check and of two unchanged CLI tests |
+| ab445e6d | In all clients, tests of barriers replace those of `stale_read` and skipped fences. A test of nodes without renewals is removed |
+| d4eba46b | A resumption during a response does nothing, so about ten tests resume or cancel again, which is weaker. Tests of a stopped read and of two copies of `ai` are inverted. Those of SDK versions below the peer range are removed |
+| 0532cd96 | `keep_repeated_attempt_out_of_next_incarnation` expects the original acknowledgement instead of an unknown outcome |
+| 54118433 | `read_queues.rs` replaces three tests of the refusal on which the shard polled. Two router tests count queued reads |
+| 72efd161 | The soak test of a stall gains a slow store, a history and a latency check, and runs 170 s instead of 90 s before the stall |
+| 8143b36e, 2b6222b8 | A weak tag of the current state satisfies `If-Match`. The faulty store refuses a PUT mode with `NotImplemented` |
+| a25965bd | `purge_removed_replicas_in_consecutive_checkpoints` has a backlog of fragments instead of rows, with the same limits |
+| 62085891 | Tests have the new wire and format versions. The census counts `cluster-versions/` as permanent |
+| 30c2686a, 29ccd681, 897bdc7f | Suites get timeouts, reserved cores and shared launchers |
+| d1a4cc24 | Five rare paths are required of directed scenarios instead of the swarm's seeds, all of which still run |
