@@ -155,6 +155,7 @@ impl Shard {
     ) {
         match self.groups.mark_ready(group) {
             Some(group) if group.get_led_term() == Some(term) && group.replica.accepts_proposals() => {
+                group.activate_version(self.context.proposals.accepted_versions.oldest, &mut self.context);
                 group.propose_command(command, Some(proposal_id), &mut self.context);
             }
             _ => self

@@ -94,6 +94,9 @@ pub enum Command {
     },
     /// Raises [`crate::GroupHeader::cluster_version`]. A replica whose binary lacks the version stops here.
     ActivateVersion(ClusterVersion),
+    /// Makes later stream IDs greater than this one. See [`crate::choose_epoch_start_id`].
+    /// It follows the activation of [`ClusterVersion::FIRST_GATED`].
+    ReserveStreamIds(tailwater_types::StreamId),
 }
 
 /// The payload of a log entry.

@@ -4,7 +4,7 @@
 //! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{CloseReason, StreamInfo, Visibility};
+use tailwater_types::{CloseReason, StreamId, StreamInfo, Visibility};
 
 use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
 use crate::rows::StreamRow;
@@ -12,6 +12,14 @@ use crate::transition::Transition;
 
 /// The last epoch whose stream IDs fit in an offset token.
 pub const MAX_EPOCH: u32 = (MAX_TOKEN_NUMBER / STREAM_IDS_PER_EPOCH) as u32;
+
+/// Returns a stream ID in the first half of `epoch`, which counts the epochs of a restored cluster's source.
+///
+/// A bucket that is restored from a backup hands out an epoch again. Streams that start after a random ID then
+/// still differ from those of the epoch's first use, so that no offset token gets a second meaning.
+pub fn choose_epoch_start_id(epoch: u32, random_number: u64) -> StreamId {
+    StreamId(u64::from(epoch) * STREAM_IDS_PER_EPOCH + random_number % (STREAM_IDS_PER_EPOCH / 2))
+}
 
 impl GroupHeader {
     /// Returns the highest stream ID of the earlier epochs, those of a restored cluster's source included.

@@ -251,6 +251,10 @@ impl Group {
                 true
             }
             Command::SaveServiceTime => true,
+            Command::ReserveStreamIds(last_id) => {
+                self.header.last_stream_id = self.header.last_stream_id.max(*last_id);
+                true
+            }
             Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {

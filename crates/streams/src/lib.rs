@@ -48,7 +48,7 @@ pub use changes::{CapturedChanges, GroupChanges};
 pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};
-pub use epoch::MAX_EPOCH;
+pub use epoch::{MAX_EPOCH, choose_epoch_start_id};
 pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME};
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,

@@ -102,6 +102,23 @@ fn ignore_put_that_completes_after_its_streams_are_erased() {
 }
 
 #[test]
+fn use_other_stream_ids_in_each_restore_of_one_source() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let (bucket_backup, mut stream_ids) = (launcher.object_store.fork(), Vec::new());
+        for _ in 0..2 {
+            launcher.object_store = bucket_backup.fork().into();
+            let processes = restore_cluster(&mut launcher).await;
+            create_streams(&processes[0], 0..1).await;
+            stream_ids.push(get_stream_info(&processes[0], 0).await.stream_id);
+        }
+        assert_ne!(stream_ids[0], stream_ids[1]);
+    });
+}
+
+#[test]
 fn repeat_restore_beside_catalog_of_failed_attempt() {
     run_test(async |mut launcher| {
         let (_machines, processes) = launcher.create_cluster().await;

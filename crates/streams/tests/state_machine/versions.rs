@@ -66,6 +66,8 @@ fn list_commands() -> Vec<Command> {
         append_in_epoch(6),
         Command::StartEpoch { epoch: 1 },
         write(Operation::Delete),
+        Command::ReserveStreamIds(choose_epoch_start_id(1, 1 << 50)),
+        build_create("c", Expiry::Retention),
     ]
 }
 

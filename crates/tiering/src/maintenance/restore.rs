@@ -10,7 +10,9 @@ use futures::future::try_join_all;
 use tailwater_segment::{
     EncodedSegment, Footer, Merger, RewriteOutput, RunScanner, SegmentIdentity, StoredSegment,
 };
-use tailwater_streams::{Command, GroupHeader, RestoreProgress, RestoredRun, StreamDescriptor};
+use tailwater_streams::{
+    Command, GroupHeader, RestoreProgress, RestoredRun, StreamDescriptor, choose_epoch_start_id,
+};
 use tailwater_types::{
     Expiry, GroupId, ObjectDescriptor, Priority, RestoreSource, RunSummary, SegmentId, StreamOffset,
 };
@@ -71,12 +73,19 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
     }
 
+    /// Each restore of `source` uses the same epoch, so it starts at a random stream ID.
+    async fn finish_restore(&self, source: RestoreSource) -> Result<()> {
+        let used_epoch_count = source.count_used_epochs();
+        let start_id = choose_epoch_start_id(used_epoch_count, self.context.bucket.first_attempt);
+        self.commit_command(Command::ReserveStreamIds(start_id)).await?;
+        self.commit_command(Command::FinishRestore { used_epoch_count }).await
+    }
+
     /// Continues from the checkpoint. If the log is ahead of it, the first entry is rejected.
     async fn restore_group(&self, bucket: &Bucket, source: RestoreSource, is_retry: bool) -> Result<()> {
         let GroupHeader { restore, open_segment, .. } = self.get_header();
-        let finish = Command::FinishRestore { used_epoch_count: source.count_used_epochs() };
         if !restore.is_partial() && self.is_emptied_after_restore().await? {
-            return self.commit_command(finish).await;
+            return self.finish_restore(source).await;
         }
         let RestoreProgress { next_segment, mut next_run_index, .. } = restore;
         let plan = self.plan_restore(bucket, source, next_segment, is_retry).await?;
@@ -109,7 +118,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             self.wait_for_header(|header| header.restore.next_segment >= end).await;
             self.publish_references(WriteAccess::Upload).await?;
         }
-        self.commit_command(finish).await
+        self.finish_restore(source).await
     }
 
     /// Returns whether a forced recovery has started the group empty, and it may have served clients before.
