@@ -33,7 +33,6 @@ mod listing;
 mod message;
 mod producer;
 mod reader;
-mod replacement;
 mod retry;
 mod routes;
 mod sender;

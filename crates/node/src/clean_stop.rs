@@ -51,7 +51,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Startup waits this long for the object store, and then continues unverified if it can rejoin.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const WAIT_MESSAGE: &str = "not starting until the object store or every other voter answers";
+const WAIT_MESSAGE: &str =
+    "not starting until the object store or every other voter answers, or `cluster resume` runs";
 
 /// Until the last WAL frame is durable, `position.sequence` is zero. Earlier releases saved `None` instead.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -180,6 +181,8 @@ pub(crate) struct StopClaims {
     fingerprints: Arc<Fingerprints>,
     /// Set by the first PUT of a claim or by [`Self::cancel_claim`], whichever is first.
     is_cancelled: OnceLock<bool>,
+    /// Set by [`Self::end_store_wait`].
+    is_resumed: OnceLock<()>,
     /// Why the last request to the object store has failed.
     last_error: Mutex<Option<String>>,
 }
@@ -199,8 +202,14 @@ impl StopClaims {
             position_records: position_records.clone(),
             fingerprints: fingerprints.clone(),
             is_cancelled: OnceLock::new(),
+            is_resumed: OnceLock::new(),
             last_error: Mutex::default(),
         }
+    }
+
+    /// For `cluster resume`: lets the node start unverified although neither the store nor every voter answers.
+    pub(crate) fn end_store_wait(&self) {
+        self.is_resumed.get_or_init(|| ());
     }
 
     /// Keeps this process from starting a claim. Returns false if it has started one.
@@ -399,7 +408,7 @@ impl StopClaims {
         let results = self.node.call_nodes::<Option<DirectoryReport>>(&addresses, &request).await;
         match is_copy {
             true => !results.is_empty() && results.iter().all(|result| matches!(result, Ok(Some(_)))),
-            false => results.iter().all(Result::is_ok),
+            false => results.iter().all(Result::is_ok) || self.is_resumed.get().is_some(),
         }
     }
 

@@ -8,13 +8,16 @@ use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_
 use tailwater_types::NodeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::control::ControlRequest;
 use crate::{BucketClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-const MEMBER_CHANGE_RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The sum of the limits of recording a clean stop. The last publication gets only what they leave.
 const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(6);
+/// `cluster resume` waits this long for starting nodes.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Node {
     /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
@@ -66,7 +69,7 @@ impl Node {
                         result => return result,
                     }
                 }
-                sleep(MEMBER_CHANGE_RETRY_DELAY).await;
+                sleep(RETRY_DELAY).await;
             }
         };
         timeout(MEMBER_CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
@@ -78,9 +81,31 @@ impl Node {
         self.get_running().ok_or(BucketClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
     }
 
+    /// Answers [`ControlRequest::EndStoreWait`].
+    pub(crate) fn end_store_wait(&self) -> bool {
+        self.get_joined().inspect(|joined| joined.stop_claims.end_store_wait());
+        self.get_running().is_none()
+    }
+
+    /// Ends the reachable members' wait for the store, and waits until they have started.
+    async fn finish_starts(&self) {
+        let Some(descriptor) = self.get_descriptor() else { return };
+        let (request, deadline) =
+            (ControlRequest::EndStoreWait(descriptor.cluster_id), Instant::now() + START_TIMEOUT);
+        let peers = self.local.addresses.list_peer_addresses(self.local.config.node_id);
+        while Instant::now() < deadline {
+            let answers = self.local.call_nodes::<bool>(&peers, &request).await;
+            if !self.end_store_wait() && !answers.into_iter().flatten().any(|is_starting| is_starting) {
+                return;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
     /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket
     /// shows another copy of its cluster.
     pub async fn resume_serving(&self) -> bool {
+        self.finish_starts().await;
         let Some(running) = self.get_running() else { return false };
         if running.directory_check.is_outdated_without_permit().await
             || !running.ownership_service.resume_serving().await

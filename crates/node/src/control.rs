@@ -157,6 +157,8 @@ pub(crate) enum ControlRequest {
     TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: crate::trust_disk::DiskEvidence },
     /// Lets the receiver's replicas vote although the bucket does not answer. Answered with `()`.
     WaiveDirectoryCheck(ClusterId),
+    /// Lets the receiver start although the bucket does not answer. Answered with whether it is still starting.
+    EndStoreWait(ClusterId),
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.

@@ -136,6 +136,9 @@ impl Node {
                 }
                 Vec::new()
             }
+            ControlRequest::EndStoreWait(cluster_id) => {
+                codec::encode(&(own_cluster_id == Some(cluster_id) && self.end_store_wait()))
+            }
             ControlRequest::GetReport => {
                 let reporter = running.map(|running| &*running.reporter);
                 codec::encode(&StatusReport::collect_report(local, cluster, reporter).await)

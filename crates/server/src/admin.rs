@@ -80,7 +80,9 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/claim-bucket" if request.method == Method::POST => {
             claim_bucket(&server, &request.body).await
         }
-        "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server).await,
+        "/v1/cluster/resume" if request.method == Method::POST => {
+            crate::resume::resume_cluster(&server).await
+        }
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
         }
@@ -193,20 +195,6 @@ async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
         Err(error @ BucketClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
         Err(error @ BucketClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
         Err(error @ BucketClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
-    }
-}
-
-async fn resume_cluster(server: &Server) -> AdminResponse {
-    if matches!(*server.phase.borrow(), Phase::Starting) {
-        build_problem(503, "not_ready", describe_startup(server))
-    } else if server.node.resume_serving().await {
-        tracing::warn!("an operator has stated that the cluster is not an outdated copy");
-        build_json(&json!({}))
-    } else {
-        let message = "the bucket shows another copy of this cluster, it or a peer shows an outdated data directory (see \
-            `tailwater cluster status`), or it answers this node while another one still waits for it; in that case, \
-            retry or send the command to that node";
-        build_problem(409, "bucket_in_use", message)
     }
 }
 

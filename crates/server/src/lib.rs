@@ -28,6 +28,7 @@ mod pacing;
 mod process;
 mod quarantine;
 mod recover;
+mod resume;
 mod scheduling;
 mod settings;
 mod startup_http;

@@ -193,12 +193,11 @@ class AsyncStream:
         content_type: str = DEFAULT_CONTENT_TYPE,
         *,
         identity: ProducerIdentity | None = None,
-        skips_refused_values: bool = False,
+        fails_on_refused_value: bool = False,
     ) -> AsyncProducer[str | bytes]:
         """Returns a producer of text or bytes. `content_type` must be the stream's.
 
-        After a value without an encoding, the producer refuses all later ones, so that they follow no gap.
-        With `skips_refused_values`, it stores them.
+        With `fails_on_refused_value`, a value without an encoding makes the producer refuse all later ones.
         """
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
@@ -209,11 +208,11 @@ class AsyncStream:
             TextEncoder(),
             identity,
             self._creation,
-            skips_refused_values,
+            fails_on_refused_value,
         )
 
     def create_message_producer(
-        self, *, identity: ProducerIdentity | None = None, skips_refused_values: bool = False
+        self, *, identity: ProducerIdentity | None = None, fails_on_refused_value: bool = False
     ) -> AsyncProducer[object]:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
         return AsyncProducer(
@@ -223,7 +222,7 @@ class AsyncStream:
             MessageEncoder(),
             identity,
             self._creation,
-            skips_refused_values,
+            fails_on_refused_value,
         )
 
     def read_bytes(

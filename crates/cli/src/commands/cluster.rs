@@ -94,15 +94,18 @@ enum Operation {
     Undrain(MemberArgs),
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
     Remove(MemberArgs),
-    /// Let a rebooted node vote although another voter is unreachable. If its data directory is an earlier copy,
-    /// or another copy is started later, acknowledged appends are lost and their offsets get other bytes
+    /// Let a rebooted node vote although another voter is unreachable, or confirm that a directory was moved together
+    /// with its bucket. On a backup, acknowledged appends are lost and their offsets get other bytes
     ///
-    /// The command refuses a copy that lacks the last WAL position which the node published in the bucket. A node
-    /// publishes every 5 s times the number of nodes, and not during an outage of the store. No later copy is
-    /// detected.
+    /// The command refuses a directory that is known to be outdated, and a copy of a node that was not stopped cleanly.
+    /// It cannot detect every snapshot of a volume.
     TrustDisk {
         /// Node ID
-        node: u32,
+        #[arg(required_unless_present = "all")]
+        node: Option<u32>,
+        /// Trust the disks of all reachable nodes, as after a power loss
+        #[arg(long, conflicts_with = "node")]
+        all: bool,
         /// Continue if the bucket, which can show that the directory is outdated, is unavailable
         #[arg(long)]
         skip_bucket_check: bool,
@@ -142,7 +145,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Resume => {
             // A slow store extends its checks.
             client.post_operation("resume", json!({}), BULK_REQUEST_TIMEOUT)?;
-            "The cluster now serves, even if its bucket could not be checked.".into()
+            "Every group is available, even if its bucket could not be checked.".into()
         }
         Operation::FinalizeUpgrade => client.finalize_upgrade()?,
         Operation::Drain(args) => {
@@ -151,7 +154,12 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Undrain(args) => format_status(&client.change_members("undrain", &args, |state| {
             !matches!(state, NodeState::Draining | NodeState::Drained)
         })?),
-        Operation::TrustDisk { node, skip_bucket_check } => client.trust_disk(node, skip_bucket_check)?,
+        Operation::TrustDisk { node: Some(node), skip_bucket_check, .. } => {
+            client.trust_disk(node, skip_bucket_check)?
+        }
+        Operation::TrustDisk { node: None, skip_bucket_check, .. } => {
+            client.trust_all_disks(skip_bucket_check)?
+        }
         Operation::Recover(args) if args.export => return client.export_unconfirmed(),
         Operation::Recover(args) => client.recover_groups(args)?,
         Operation::Remove(args) => format_status(&client.change_members("remove", &args, |_| false)?),
@@ -234,6 +242,18 @@ impl ClusterClient {
             true => format!("The cluster version is already {version}, the newest that its nodes support."),
             false => format!("Raised the cluster version from {previous_version} to {version}."),
         })
+    }
+
+    /// Continues after a refusal, because the other nodes may be a quorum without that one.
+    fn trust_all_disks(&self, skip_bucket_check: bool) -> anyhow::Result<String> {
+        let nodes = self.get_status()?.nodes.into_iter().filter(|node| node.is_reachable);
+        let results: Vec<_> = nodes.map(|node| self.trust_disk(node.id, skip_bucket_check)).collect();
+        anyhow::ensure!(!results.is_empty(), "the node knows no reachable member of a cluster");
+        let is_success = results.iter().all(Result::is_ok);
+        let lines = results.into_iter().map(|result| result.unwrap_or_else(|error| format!("{error:#}")));
+        let output = lines.collect::<Vec<_>>().join("\n");
+        anyhow::ensure!(is_success, "not every disk is trusted:\n{output}");
+        Ok(output)
     }
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {

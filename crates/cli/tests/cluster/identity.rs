@@ -5,7 +5,8 @@ mod backups;
 use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::{
-    append_to_streams, assert_streams_read_back, create_stream_per_group, run_tailwater, start_cluster,
+    append_to_streams, assert_streams_read_back, build_tiering_options, create_stream_per_group,
+    run_tailwater, start_cluster,
 };
 
 #[test]
@@ -107,4 +108,40 @@ fn join_with_id_of_removed_node_that_still_runs() {
         let node = &cluster.get_cluster_status(0)["nodes"][2];
         node["id"] == 3 && node["is_ready"] == true && node["replica_count"].as_u64() > Some(0)
     });
+}
+
+#[test]
+fn name_remedy_if_resume_leaves_groups_unavailable() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
+    let mut streams = create_stream_per_group(&cluster);
+    cluster.kill_node(2);
+    cluster.terminate_node(1);
+    cluster.kill_store();
+    // The node cannot claim its clean stop, and waits for the store or for the dead voter.
+    cluster.restart_node(1);
+    let run_command = |arguments: &[&str]| {
+        run_tailwater(&[&["cluster", "--endpoint", cluster.get_node_url(0)], arguments].concat(), &[])
+    };
+    run_command(&["resume"]).assert_failure(&["only 0 of 6 groups", "tailwater cluster trust-disk 2"]);
+    run_command(&["trust-disk", "2", "--skip-bucket-check"]).expect_success();
+    run_command(&["resume"]).expect_success();
+    append_to_streams(&mut streams, 0, 300);
+}
+
+#[test]
+fn trust_all_reachable_disks_after_power_loss() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 3, ..ClusterOptions::default() });
+    let mut streams = create_stream_per_group(&cluster);
+    cluster.kill_all_nodes();
+    for index in [0, 1] {
+        cluster.remove_freshness_marker(index);
+        cluster.restart_node(index);
+        wait_until("the node has loaded its replicas", || {
+            cluster.get_cluster_status(0)["nodes"][index]["unverified_replica_count"].as_u64() > Some(0)
+        });
+    }
+    run_tailwater(&["cluster", "trust-disk", "--all", "--endpoint", cluster.get_node_url(0)], &[])
+        .expect_success();
+    append_to_streams(&mut streams, 0, 300);
+    streams.iter().for_each(|stream| stream.assert_reads_back(1));
 }
