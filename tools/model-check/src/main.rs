@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
+use tailwater_model_check::archive::{ArchiveFeature, ArchiveModel};
 use tailwater_model_check::copies::{CopyBudget, CopyModel};
 use tailwater_model_check::restart::{Budget, RestartModel};
 use tailwater_model_check::tiering::TieringModel;
@@ -156,6 +157,23 @@ fn list_tiering_models() -> Vec<(&'static str, TieringModel)> {
     ]
 }
 
+fn list_archive_models() -> Vec<(&'static str, ArchiveModel)> {
+    use ArchiveFeature::*;
+    let create_model = |features: &[ArchiveFeature], request_count, run_count, pending_count| ArchiveModel {
+        features: features.to_vec(),
+        request_count,
+        run_count,
+        pending_count,
+        omitted_rule: None,
+    };
+    vec![
+        ("archive/four-runs", create_model(&[Append, Patch], 4, 4, 3)),
+        ("archive/forks", create_model(&[Fork, Fence, Expiry], 3, 3, 2)),
+        ("archive/recovery", create_model(&[Patch, Fork, Recovery], 3, 3, 2)),
+        ("archive/recovery-expiry", create_model(&[Expiry, Recovery], 2, 2, 2)),
+    ]
+}
+
 /// Prints the result of `check` and returns whether all properties hold.
 fn run_check(name: &str, check: impl FnOnce() -> Report) -> bool {
     let started_at = Instant::now();
@@ -175,6 +193,9 @@ fn main() -> ExitCode {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     for (name, model) in list_tiering_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+        results.push(run_check(name, || explore_model(model, thread_count)));
+    }
+    for (name, model) in list_archive_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     if results.is_empty() {
