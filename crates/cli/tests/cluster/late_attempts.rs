@@ -118,8 +118,9 @@ impl RecordingProxy {
     fn intercept_append(&self, response: &'static str) -> mpsc::Receiver<(TcpStream, RecordedRequest)> {
         let (sender, receiver) = mpsc::channel();
         *self.on_append.lock().unwrap() = Some(Box::new(move |mut connection, request| {
+            // The test may drop the receiver as soon as its client has the response.
+            sender.send((connection.try_clone().unwrap(), request)).unwrap();
             connection.write_all(response.as_bytes()).unwrap();
-            sender.send((connection, request)).unwrap();
         }));
         receiver
     }
