@@ -44,7 +44,27 @@ The `apply` benchmark, changed to give each append a condition, ran alternately 
 `tests/producers` found no violation in 30 seeds for each language. When its proxy removed the index and hid the used epoch, two seeds found 9 to 11
 producers with a late value, and both lost values, in each language. The simulator's scenario `barriers` passes 40 seeds; no planted bug has tested its check.
 
+## Two regressions
+
+ab445e6d weakened two promises of release 0.2, and its tests with them.
+
+**A flush after a successor.** A Rust read no longer stored a failed producer's appends. Flushing that producer after its successor stored
+them twice. With that step added, `tests/producers` found 9 such producers in 3 seeds in Rust. The other languages cannot resume values, and had none.
+
+| Option | Result |
+|---|---|
+| A read sends the appends again, as in 0.2 | It needs a second mechanism for when they are refused, as at the hot budget. Release 0.2 repeated refused values there |
+| A barrier ends a stopped producer | Any reader in the process would break `retry_append` |
+| A resumed append requires the barrier's tail, with `If-Match` | It misses a successor whose append is still in flight |
+| A resumption and a successor exclude each other in the process | Built. An independent producer that starts, or appends after a read, also counts as a successor |
+
+Writing its test exposed another fault. A producer that had once got `stream_not_found` from its lookup never registered a barrier afterwards.
+
+**A gap after a refused value.** Python refused later values only with an option. A loop that skips a value and a task that has not seen the
+error make identical calls, so one of them must say which it is. The default now refuses, since a wrong guess then raises an error instead of
+leaving a gap. That also deleted the last comparison of tasks.
+
 ## What it costs
 
-A read without any valid write token now fails where it could miss a refused copy. A Rust read no longer stores a failed producer's appends, so a program
-that continues with a successor must not flush the old producer too. A Rust producer with an explicit ID takes one more round trip before its first append.
+A read without any valid write token now fails where it could miss a refused copy. `retry_append` fails with `ProducerReplaced` where 0.2
+succeeded beside an independent producer. A Rust producer with an explicit ID takes one more round trip before its first append.

@@ -1,7 +1,7 @@
 # A waiting Python task appends after a refused value
 
-**Status: fixed in ab445e6d.** The option `fails_on_refused_value` has replaced the tracking of tasks. Without it, the gap is a [documented limit](../../docs/producers.md#limits).
-The rest of this file describes the code and the tests before that commit.
+**Status: fixed.** A Python producer refuses all values after a refused one, unless it has `skips_refused_values`. [The barrier's entry](../append-barrier.md#two-regressions) has the reasons.
+The rest of this file describes the code and the tests before ab445e6d.
 
 **Found by** an independent tester (a model).
 

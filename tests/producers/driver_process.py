@@ -7,7 +7,7 @@ Commands with the same `token` share a client, which has their `retry_timeout_se
 | `operation` | Does | `result` |
 |---|---|---|
 | `open` | Creates `producer`: with the ID `shared` and `epoch`, or a random ID if that is null | Empty |
-| `append` | Submits `values` through `producer`, and flushes it | The acknowledged offset |
+| `append` | Submits `values`, if any, through `producer`, and flushes it | The acknowledged offset |
 | `cancel` | Stops `producer` during an append | Empty |
 | `fence` | Calls `fence_appends` | The tail |
 | `read` | Reads the stream up to its tail | The text |

@@ -82,6 +82,13 @@ class Scenario:
         await self._proxy.deliver_kept_requests(history.name)
         del self._proxy.outages[history.name]
 
+        # The successor could have appended the missing values, so a flush must not store them.
+        successor = await self._open_producer(driver, f"successor-{index}", True, None)
+        await append_values(driver, successor, 1)
+        if cause == "failure":
+            history.error = None
+            await append_values(driver, history, 0)
+
     async def _reuse_epoch(self, driver: DriverProcess, epoch: int) -> None:
         """If the second producer's value is acknowledged as a duplicate, the checks find it missing."""
         for name in ("first-in-epoch", "second-in-epoch"):
@@ -110,7 +117,7 @@ async def call_producer(
 
 
 async def append_values(driver: DriverProcess, history: ProducerHistory, count: int) -> None:
+    values = history.list_values(history.submitted_count + count)[history.submitted_count :]
     history.submitted_count += count
-    values = history.list_values(history.submitted_count)[-count:]
     if offset := await call_producer(driver, history, "append", values=values):
         history.acknowledgements.append((history.submitted_count, offset))

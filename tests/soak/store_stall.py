@@ -177,6 +177,7 @@ def run_load(
         print(f"{name}: {counts}")
         if exit_code != 0:
             failures.append(f"the {name} generator exited with {exit_code}: {counts}")
+    failures += check_chat_latency(arguments, directory / "chat.json")
     peak_bytes = [read_memory_bytes(node, "VmHWM") for node in cluster["nodes"]]
     print(f"Peak resident MiB: {[byte_count // MIB for byte_count in peak_bytes]} of {arguments.memory_mib}")
     if max(peak_bytes) > arguments.memory_mib * MIB:

@@ -188,7 +188,7 @@ def test_refuse_invalid_arguments(endpoints, stream):
     with pytest.raises(TailwaterError, match="client_closed"):
         client.get_stream("a").create()
     stream.create()
-    with stream.create_producer() as producer:
+    with stream.create_producer(skips_refused_values=True) as producer:
         with pytest.raises(ValueError, match="fewer than"):
             producer.append(bytes(9 << 20))
         with pytest.raises(TypeError):
@@ -274,6 +274,15 @@ def test_close_as_failed_after_refused_value(stream, method_name):
         producer.append("first")
         getattr(producer, method_name)(json.loads("[" * 300 + "]" * 300))
     assert stream.get_info().close_reason == "failed"
+
+
+def test_leave_no_gap_if_thread_pool_continues_after_refused_value(stream):
+    stream.create()
+    producer = stream.create_producer()
+    with ThreadPoolExecutor(1) as executor:
+        futures = [executor.submit(producer.append, value) for value in ["one", 2, "three"]]
+    assert [type(future.exception()) for future in futures] == [type(None), TypeError, TailwaterError]
+    assert "".join(chunk.data for chunk in stream.read_text(live=False)) == "one"
 
 
 def test_read_integer_above_conversion_limit(endpoints):

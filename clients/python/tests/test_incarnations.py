@@ -288,19 +288,38 @@ async def test_send_no_write_after_incomplete_lookup(endpoints, handles, header_
     assert await read_state(handles[1]) == ("old text", None)
 
 
+class SlashMergingTransport(httpx.AsyncHTTPTransport):
+    async def handle_async_request(self, request):
+        request.url = request.url.copy_with(path=request.url.path.replace("//", "/"))
+        return await super().handle_async_request(request)
+
+
+@pytest.mark.parametrize("name", ["merged//name", "/merged", "merged//"])
+async def test_refuse_name_whose_slashes_proxy_has_merged(endpoints, name):
+    http_client = httpx.AsyncClient(transport=SlashMergingTransport())
+    async with AsyncClient(endpoints) as client, AsyncClient(endpoints, http_client=http_client) as proxied:
+        stream = client.get_stream(name)
+        await stream.create()
+        await stream.create_producer().append("text")
+        for send_request in [read_state, *(send_write for send_write, _ in WRITES.values())]:
+            with pytest.raises(ResponseError, match="name_changed_by_proxy"):
+                await send_request(proxied.get_stream(name))
+        assert await read_state(stream) == ("text", None)
+
+
 async def test_leave_no_gap_after_refused_value(handles):
     producer = handles[1].create_producer()
     await asyncio.gather(*map(producer.append, [" one", 2, " three"]), return_exceptions=True)
     assert await read_state(handles[1]) == ("old text one", None)
-    with pytest.raises(TypeError):
-        await producer.append(2)
-    await producer.append(" two")
+    with pytest.raises(TailwaterError, match="previous_value_refused"):
+        await producer.append(" two")
+    await handles[1].create_producer().append(" two")
     assert await read_state(handles[1]) == ("old text one two", None)
 
 
 @pytest.mark.parametrize("uses_new_task", [False, True])
 async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles, uses_new_task):
-    producer, semaphore = handles[1].create_producer(fails_on_refused_value=True), asyncio.Semaphore(1)
+    producer, semaphore = handles[1].create_producer(), asyncio.Semaphore(1)
 
     async def append_value(value):
         async with semaphore:
@@ -313,7 +332,7 @@ async def test_leave_no_gap_if_later_task_waits_for_semaphore(handles, uses_new_
 
 
 async def test_continue_after_refused_value_with_task_for_each_call(handles):
-    producer = handles[1].create_producer()
+    producer = handles[1].create_producer(skips_refused_values=True)
     with pytest.raises(TypeError):
         await asyncio.shield(producer.append(1))
     await asyncio.shield(producer.append(" two"))

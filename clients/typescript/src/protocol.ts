@@ -31,6 +31,12 @@ export function buildStreamPath(name: string, resource: "stream" | "trim" = "str
   return `/v1/${resource}/${segments.map(encodeURIComponent).join("/")}`;
 }
 
+/** With this header, a node refuses a name whose slashes a proxy has merged. */
+export function buildSegmentCountHeader(path: string): Record<string, string> | undefined {
+  if (!path.includes("//")) return undefined;
+  return { "Stream-Name-Segments": `${getStoredName(path).split("/").slice(3).length}` };
+}
+
 export function buildCloseHeaders(reason: CloseReason): Record<string, string> {
   return { "Stream-Closed": "true", "Stream-Close-Reason": reason };
 }

@@ -6,6 +6,7 @@ import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
 import { type HttpOptions, type HttpResponse, normalizeHeaderValue, sendWithFetch } from "./http.js";
 import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
+import { buildSegmentCountHeader } from "./protocol.js";
 import { RouteTable } from "./routes.js";
 import { SetMap } from "./set-map.js";
 
@@ -113,6 +114,7 @@ export class Transport {
       method,
       headers: {
         ...headers,
+        ...buildSegmentCountHeader(path),
         ...(token && { Authorization: `Bearer ${normalizeHeaderValue("token", token)}` }),
       },
       body: body ?? null,

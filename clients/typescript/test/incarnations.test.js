@@ -458,3 +458,22 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     );
   });
 });
+
+test("a name is refused if a proxy has merged its slashes", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const mergeSlashes = (url, options) => fetch(`${url}`.replace(/([^:])\/\//, "$1/"), options);
+  for (const name of ["merged//name", "/merged", "merged//"]) {
+    const stream = new Client({ endpoints }).getStream(name);
+    await stream.create();
+    await stream.createProducer().append("text");
+    const proxied = new Client({ endpoints, fetch: mergeSlashes }).getStream(name);
+    for (const sendRequest of [
+      () => proxied.create(),
+      () => proxied.createProducer().append("other"),
+      () => collectText(proxied.readText({ live: false })),
+      () => proxied.delete(),
+    ])
+      await assert.rejects(sendRequest, { code: "name_changed_by_proxy" });
+    assert.equal(await collectText(stream.readText({ live: false })), "text");
+  }
+});

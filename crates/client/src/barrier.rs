@@ -144,6 +144,7 @@ impl Stream {
 
     /// Returns when no stopped producer of this process can change the stream.
     pub(crate) async fn complete_barriers(&self) -> Result<(), ClientError> {
+        self.record_read();
         for barrier in list_barriers(&self.name) {
             barrier.complete_for_reader(self).await.map_err(ClientError::clear_unknown_outcome)?;
         }

@@ -22,6 +22,7 @@ use crate::client::ClientState;
 use crate::endpoint::Endpoint;
 use crate::message::{Request, Response};
 use crate::retry::AttemptFailure;
+use crate::stream::NAME_SEGMENTS_HEADER;
 
 /// Larger appends gain nothing from a batch.
 const MAX_ITEM_BYTES: usize = 64 << 10;
@@ -92,7 +93,7 @@ impl Drop for QueueGuard {
 
 fn encode_line(name: &StreamName, request: &Request) -> Option<Vec<u8>> {
     let mut fields = BTreeMap::from([("stream", name.as_str())]);
-    for (key, value) in &request.headers {
+    for (key, value) in request.headers.iter().filter(|(key, _)| *key != NAME_SEGMENTS_HEADER) {
         fields.insert(key.as_str(), str::from_utf8(value.as_bytes()).ok()?);
     }
     let mut line = serde_json::to_vec(&fields).ok()?;

@@ -39,6 +39,10 @@ pub enum ClientError {
     /// The producer's previous append has not been acknowledged. See [`crate::Producer::retry_append`].
     #[error("the producer's previous append has not been acknowledged")]
     AppendPending,
+    /// Another producer of this process has continued the stream since this one stopped, possibly with the same
+    /// values. The appends after [`crate::Producer::get_acknowledged_end`] are not stored, and never will be.
+    #[error("another producer has continued the stream, so this producer's pending appends are not stored")]
+    ProducerReplaced,
 }
 
 impl ClientError {

@@ -33,6 +33,7 @@ mod listing;
 mod message;
 mod producer;
 mod reader;
+mod replacement;
 mod retry;
 mod routes;
 mod sender;

@@ -8,6 +8,7 @@ use tailwater_types::StreamName;
 
 use crate::barrier::list_pending_names;
 use crate::message::Request;
+use crate::replacement::list_stopped_names;
 use crate::{Client, ClientError};
 
 /// One stream of a [`Listing`].
@@ -57,7 +58,7 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
-        for mut name in list_pending_names(prefix) {
+        for mut name in list_pending_names(prefix).into_iter().chain(list_stopped_names(prefix)) {
             convert_to_addressable_name(&mut name);
             self.get_stream(&name).complete_barriers().await?;
         }

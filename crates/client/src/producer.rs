@@ -14,6 +14,7 @@ use crate::barrier::PendingBarrier;
 use crate::error::ClientError;
 use crate::incarnation::Incarnation;
 use crate::message::Request;
+use crate::replacement::StopRecord;
 use crate::sender::{AppendSender, Progress};
 use crate::stream::Stream;
 
@@ -25,7 +26,9 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 ///
 /// An append that fails after it was sent, or whose future is dropped, stays pending: a delayed attempt
 /// could still be stored, and the server would then take other bytes with its sequence number for a
-/// duplicate. Call [`Self::retry_append`], or read the stream and continue with a new producer.
+/// duplicate. Call [`Self::retry_append`], or read the stream and continue with a new producer. Once
+/// another producer of this process may have continued, this one stores none of its pending appends any more, and
+/// reports [`ClientError::ProducerReplaced`].
 ///
 /// No such attempt is stored after a read in this process, unless you use this producer again: a new reader and
 /// [`Stream::get_metadata`] first send a barrier. Another process calls [`Stream::fence_appends`] before it reads.
@@ -41,6 +44,8 @@ pub struct Producer {
     has_final_refusal: bool,
     /// Present while the producer is stopped, if a node may yet store one of its attempts.
     barrier: Option<Arc<PendingBarrier>>,
+    /// Present while the producer is stopped, if a resumption could store an append.
+    stop_record: Option<StopRecord>,
 }
 
 #[derive(Debug)]
@@ -114,6 +119,7 @@ impl Producer {
             last_end: None,
             has_final_refusal: false,
             barrier: None,
+            stop_record: None,
         }
     }
 
@@ -177,7 +183,7 @@ impl Producer {
         Ok(self.last_end)
     }
 
-    /// Sends the pending appends again, and returns the position after the last.
+    /// Sends the pending appends again, and returns the position after the last. An earlier read may lack them.
     pub async fn retry_append(&mut self) -> Result<OffsetToken, ClientError> {
         if self.pending.is_empty() {
             return Err(ClientError::InvalidArgument("the producer has no pending append".to_owned()));
@@ -190,17 +196,47 @@ impl Producer {
         &mut self,
         needs_acknowledgement: fn(&VecDeque<PendingAppend>) -> bool,
     ) -> Result<(), ClientError> {
+        self.withdraw_stop_record().await?;
         self.sender.progress.send_if_modified(|progress| std::mem::take(&mut progress.is_stopped));
         let mut guard = StopGuard { producer: self, has_succeeded: false };
         let producer = &mut *guard.producer;
         while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
             if let Err(error) = producer.acknowledge_oldest().await {
                 producer.pending.iter_mut().for_each(PendingAppend::abort_task);
-                producer.has_final_refusal |= error.excludes_all_attempts();
+                // An unbound producer can still append to a stream that is created later.
+                let is_bound = producer.sender.progress.borrow().incarnation.is_some();
+                producer.has_final_refusal |= is_bound && error.excludes_all_attempts();
                 return Err(error);
             }
         }
         guard.has_succeeded = true;
+        Ok(())
+    }
+
+    /// Fails if the producer has been replaced, unless all its pending appends were stored before that.
+    async fn withdraw_stop_record(&mut self) -> Result<(), ClientError> {
+        if self.stop_record.as_ref().is_some_and(|record| !record.try_withdraw()) {
+            Box::pin(self.acknowledge_stored_appends()).await?;
+        }
+        self.stop_record = None;
+        Ok(())
+    }
+
+    /// The producer stays stopped. After its barrier, a node therefore acknowledges only duplicates.
+    async fn acknowledge_stored_appends(&mut self) -> Result<(), ClientError> {
+        self.pending.iter_mut().for_each(PendingAppend::abort_task);
+        self.sender.stream.complete_barriers().await?;
+        while let Some(append) = self.pending.front() {
+            if self.barrier.is_none() && append.sequence >= self.sender.progress.borrow().stored_count {
+                return Err(ClientError::ProducerReplaced);
+            }
+            match self.acknowledge_oldest().await {
+                Err(error) if error.has_code("stale_barrier_index") => {
+                    return Err(ClientError::ProducerReplaced);
+                }
+                result => result?,
+            }
+        }
         Ok(())
     }
 
@@ -238,6 +274,9 @@ impl Producer {
         let first_append = self.pending.iter().find(|append| append.sequence >= stored_count);
         let may_be_stored =
             first_append.is_some_and(|append| append.task.is_some() || append.request.may_be_stored());
+        if first_append.is_some() && !self.has_final_refusal {
+            self.stop_record = Some(StopRecord::register_producer(self.sender.stream.clone()));
+        }
         self.replace_barrier(incarnation.filter(|_| is_started && may_be_stored && !self.has_final_refusal));
     }
 
@@ -262,8 +301,9 @@ impl Producer {
         close: Option<CloseReason>,
     ) -> Result<&mut PendingAppend, ClientError> {
         self.check_pending_appends()?;
+        self.withdraw_stop_record().await?;
         match self.build_append(data, close) {
-            Ok(request) => self.push_request(request),
+            Ok(request) => Ok(self.push_request(request)),
             Err(error) => {
                 // After any error, the caller may continue from a read, which no submitted append must follow.
                 // A failure among those registers their barrier, and the next call reports it.
@@ -280,18 +320,19 @@ impl Producer {
         }
         let mut request = self.sender.stream.build_append(data);
         request.set_header("content-type", &self.content_type)?;
+        self.sender.set_identity(&mut request)?;
+        request.set_header("producer-seq", self.next_sequence)?;
         if let Some(reason) = close {
             request.set_close_reason(reason);
         }
         Ok(request)
     }
 
-    fn push_request(&mut self, mut request: Request) -> Result<&mut PendingAppend, ClientError> {
-        self.sender.set_identity(&mut request)?;
-        request.set_header("producer-seq", self.next_sequence)?;
+    fn push_request(&mut self, request: Request) -> &mut PendingAppend {
+        self.sender.stream.replace_stopped_producers(self.next_sequence == 0);
         let (sequence, request) = (self.next_sequence, Arc::new(request));
         self.next_sequence += 1;
         self.pending.push_back(PendingAppend { sequence, request, task: None });
-        Ok(self.pending.back_mut().expect("an append was pushed"))
+        self.pending.back_mut().expect("an append was pushed")
     }
 }

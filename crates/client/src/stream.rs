@@ -16,6 +16,7 @@ use crate::message::{Request, Response};
 use crate::producer::Producer;
 use crate::reader::Reader;
 
+pub(crate) const NAME_SEGMENTS_HEADER: &str = "stream-name-segments";
 const ESCAPED_PATH_BYTES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// The first time that RFC 3339 cannot express: the start of the year 10000.
@@ -120,7 +121,8 @@ impl Stream {
 
     /// Discards the bytes before `offset`. Returns the position of the first retained byte.
     pub async fn trim(&self, offset: OffsetToken) -> Result<OffsetToken, ClientError> {
-        let request = Request::new(Method::POST, &format!("/v1/trim/{}?offset={offset}", self.encoded_name));
+        let mut request = self.build_resource_request(Method::POST, "trim");
+        request.target += &format!("?offset={offset}");
         let response = self.send_to_current_incarnation(&request).await?;
         let start = response.get_header("stream-start-offset").and_then(OffsetToken::parse);
         start.ok_or(ClientError::InvalidResponse("Stream-Start-Offset"))
@@ -128,7 +130,7 @@ impl Stream {
 
     /// Returns the stream's group, leader, hot and cold ranges, producers and readers, for diagnosis.
     pub async fn inspect(&self) -> Result<serde_json::Value, ClientError> {
-        let request = Request::new(Method::GET, &format!("/v1/inspect/{}", self.encoded_name));
+        let request = self.build_resource_request(Method::GET, "inspect");
         self.send_request(&request).await?.parse_json()
     }
 
@@ -196,8 +198,17 @@ impl Stream {
     }
 
     pub(crate) fn build_request(&self, method: Method) -> Request {
-        let request = Request::new(method, &format!("/v1/stream/{}", self.encoded_name));
-        Request { stream: Some(self.name.clone()), ..request }
+        Request { stream: Some(self.name.clone()), ..self.build_resource_request(method, "stream") }
+    }
+
+    fn build_resource_request(&self, method: Method, resource: &str) -> Request {
+        let mut request = Request::new(method, &format!("/v1/{resource}/{}", self.encoded_name));
+        // If a proxy removes such a segment, the node refuses the request.
+        let segments = self.name.as_str().split('/');
+        if segments.clone().any(|segment| matches!(segment, "" | "." | "..")) {
+            request.headers.insert(NAME_SEGMENTS_HEADER, segments.count().into());
+        }
+        request
     }
 
     pub(crate) fn build_append(&self, data: Bytes) -> Request {

@@ -123,8 +123,8 @@ async fn retry_an_append_with_the_same_tuple() {
 #[tokio::test]
 async fn never_reuse_the_sequence_number_of_an_unacknowledged_append() {
     let (url, server) = start_server(vec![DISCONNECT, build_response(204, 3, "", "")]).await;
-    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
-    let mut producer = create_producer(&[&url], config);
+    // Another test's producer for the same name would replace this one.
+    let mut producer = create_named_producer(&get_named_stream(&url, "unacknowledged"));
     let result = producer.append_bytes("abc").await;
     assert!(matches!(result, Err(ClientError::Unavailable { is_outcome_unknown: true, .. })), "{result:?}");
     assert_eq!(producer.append_bytes("other").await, Err(ClientError::AppendPending));
@@ -252,10 +252,10 @@ async fn resend_an_append_after_a_gap_without_a_flush() {
 
 #[tokio::test]
 async fn resend_every_submitted_append_in_one_retry() {
-    let mut responses = vec![DISCONNECT];
+    let mut responses = vec![build_response(200, 0, "", ""), DISCONNECT];
     responses.extend([1, 2, 3].map(|end| build_response(200, end, "", "")));
-    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
-    let ([mut producer], _server) = open_producers(config, responses).await;
+    let (url, _server) = start_server(responses).await;
+    let mut producer = get_named_stream(&url, "resent").open_producer().await.unwrap();
     for data in ["a", "b", "c"] {
         producer.submit_bytes(data).await.unwrap();
     }

@@ -281,6 +281,10 @@ impl EmptyNode {
     ) -> Result<(), CatalogError> {
         let ClusterDescriptor { cluster_id, group_count, ref nodes, .. } = *descriptor;
         let store = &*self.node.environment.object_store;
+        // A restore must work in any store that holds a cluster.
+        if selection.is_none() {
+            tailwater_tiering::verify_store_features(store, cluster_id).await?;
+        }
         create_catalog(store, cluster_id, group_count, selection).await?;
         let addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
         let results = self.node.call_nodes(&addresses, &ControlRequest::FindCatalog(cluster_id)).await;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
+use tailwater_tiering::MonitoredStore;
 use tailwater_types::{ClusterId, UnixMillis};
 use tokio::time::Instant;
 
@@ -18,6 +19,8 @@ use crate::{AddressBook, Environment, Mailboxes, NodeConfig, VersionGate};
 pub(crate) struct LocalNode {
     pub config: NodeConfig,
     pub environment: Environment,
+    /// Wraps the host's client, and replaces it in `environment`.
+    pub monitored_store: MonitoredStore,
     pub start_time: Instant,
     pub workers: Workers,
     pub addresses: AddressBook,
@@ -30,8 +33,11 @@ pub(crate) struct LocalNode {
 }
 
 impl LocalNode {
-    pub fn new(config: NodeConfig, environment: Environment, versions: VersionGate) -> Self {
+    pub fn new(config: NodeConfig, mut environment: Environment, versions: VersionGate) -> Self {
+        let monitored_store = MonitoredStore::new(environment.object_store);
+        environment.object_store = Arc::new(monitored_store.clone());
         Self {
+            monitored_store,
             start_time: Instant::now(),
             workers: Workers { mailboxes: Mailboxes::new(config.worker_count) },
             addresses: AddressBook::default(),

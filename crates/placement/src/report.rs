@@ -99,6 +99,8 @@ pub struct NodeReport {
     pub restore_errors: BTreeMap<GroupId, String>,
     /// Why the groups in which the node is the sole voter have no leader, and what an operator can do.
     pub remedy: Option<String>,
+    /// The age and the text of a recent error from the object store.
+    pub last_store_error: Option<String>,
     /// The reporting process.
     pub run_id: RunId,
 }

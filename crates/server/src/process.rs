@@ -149,6 +149,10 @@ fn configure_process(log_format: LogFormat) -> anyhow::Result<()> {
         std::process::abort();
     }));
 
+    // Hooks for log rotation and certificate renewal send SIGHUP. Keys and certificates reload by themselves.
+    // SAFETY: `SIG_IGN` runs no handler.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

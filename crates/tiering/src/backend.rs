@@ -11,7 +11,7 @@ use object_store::client::DnsResolver;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::local_directory::LocalDirectory;
@@ -161,8 +161,9 @@ fn build_s3(
     builder = apply_setting(builder, &config.region, AmazonS3Builder::with_region);
     builder = apply_setting(builder, &config.access_key_id, AmazonS3Builder::with_access_key_id);
     builder = apply_setting(builder, &config.secret_access_key, AmazonS3Builder::with_secret_access_key);
-    builder =
-        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
+    builder = builder
+        .with_client_options(build_client_options(config, "AWS_", options)?)
+        .with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
 
@@ -176,8 +177,9 @@ fn build_gcs(
     let mut builder = if config.use_ambient_credentials { Builder::from_env() } else { Builder::new() };
     builder = apply_setting(builder, &config.endpoint, |builder, endpoint| builder.with_base_url(&endpoint));
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_service_account_key);
-    builder =
-        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
+    builder = builder
+        .with_client_options(build_client_options(config, "GOOGLE_", options)?)
+        .with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
 
@@ -193,8 +195,9 @@ fn build_azure(
     builder = apply_setting(builder, &config.endpoint, Builder::with_endpoint);
     builder = apply_setting(builder, &config.access_key_id, Builder::with_account);
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_access_key);
-    builder =
-        builder.with_client_options(build_client_options(config, options)?).with_retry(build_retry_config());
+    builder = builder
+        .with_client_options(build_client_options(config, "AZURE_", options)?)
+        .with_retry(build_retry_config());
     Ok(Box::new(builder.with_container_name(container).build()?))
 }
 
@@ -211,11 +214,20 @@ fn require_credential(
     }
 }
 
+/// The result replaces all client options of a builder, so it must include those of the provider's variables.
 fn build_client_options(
     config: &ObjectStoreConfig,
+    variable_prefix: &str,
     options: ClientOptions,
 ) -> Result<ClientOptions, BackendError> {
-    let options = options.with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+    let mut options = options.with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+    for (name, value) in std::env::vars_os().filter(|_| config.use_ambient_credentials) {
+        if let Some(name) = name.to_str().and_then(|name| name.strip_prefix(variable_prefix))
+            && let Ok(key) = name.to_ascii_lowercase().parse::<ClientConfigKey>()
+        {
+            options = options.with_config(key, value.to_string_lossy());
+        }
+    }
     let Some(endpoint) = &config.endpoint else { return Ok(options) };
     match Url::parse(endpoint).as_ref().map(Url::scheme) {
         Ok("https") => Ok(options),

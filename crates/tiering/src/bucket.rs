@@ -49,6 +49,11 @@ pub fn parse_object_path(path: &Path) -> Option<(ClusterId, GroupId, ObjectKey)>
     (format_object_path(cluster_id, group, key) == *path).then_some((cluster_id, group, key))
 }
 
+/// Returns the path of the object that tests of the store write and delete.
+pub(crate) fn build_probe_path(cluster_id: ClusterId) -> Path {
+    Path::from(format!("{cluster_id}/probe"))
+}
+
 /// Returns the timeout of a request that transfers `byte_count` bytes.
 pub fn get_transfer_timeout(byte_count: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
@@ -202,7 +207,7 @@ impl Bucket {
 
     /// Writes and deletes the object `<cluster ID>/probe`, with `byte_count` zero bytes.
     pub async fn put_probe(&self, byte_count: u64, timeout: Duration) -> Result<(), RequestError> {
-        let path = Path::from(format!("{}/probe", self.cluster_id));
+        let path = build_probe_path(self.cluster_id);
         let result =
             self.put_bytes(&path, vec![0; byte_count as usize].into(), PutMode::Overwrite, timeout).await;
         send_request(timeout, self.store.delete(&path)).await.ok();

@@ -26,11 +26,14 @@ mod local_directory;
 mod maintenance;
 mod metrics;
 mod missing_objects;
+mod monitored_store;
 mod ownership;
 mod pacing;
 mod phase;
 mod read;
 mod scheduler;
+mod store_features;
+mod throttle;
 mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store, build_store_with_resolver};
@@ -47,6 +50,7 @@ pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 pub use maintenance::{GroupEpochs, LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 pub use metrics::{Counter, TieringMetrics};
 pub use missing_objects::ManifestPage;
+pub use monitored_store::MonitoredStore;
 pub use object_store::ObjectStore;
 pub use object_store::client::{DnsFuture, DnsResolver};
 pub use ownership::{
@@ -57,3 +61,4 @@ pub use ownership::{
 pub use pacing::{AdjustableRate, TieringPacing};
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;
+pub use store_features::verify_store_features;

@@ -83,7 +83,7 @@ async fn append_values(producer: &mut Producer, values: &[String]) -> Result<Str
     for value in values {
         producer.submit_bytes(value.clone()).await?;
     }
-    Ok(producer.flush_appends().await?.expect("values is not empty").to_string())
+    Ok(producer.flush_appends().await?.map(|end| end.to_string()).unwrap_or_default())
 }
 
 async fn read_text(stream: &Stream) -> Result<String, ClientError> {

@@ -193,11 +193,12 @@ class AsyncStream:
         content_type: str = DEFAULT_CONTENT_TYPE,
         *,
         identity: ProducerIdentity | None = None,
-        fails_on_refused_value: bool = False,
+        skips_refused_values: bool = False,
     ) -> AsyncProducer[str | bytes]:
         """Returns a producer of text or bytes. `content_type` must be the stream's.
 
-        With `fails_on_refused_value`, a value without an encoding makes the producer refuse all later ones.
+        After a value without an encoding, the producer refuses all later ones, so that they follow no gap.
+        With `skips_refused_values`, it stores them.
         """
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
@@ -208,11 +209,11 @@ class AsyncStream:
             TextEncoder(),
             identity,
             self._creation,
-            fails_on_refused_value,
+            skips_refused_values,
         )
 
     def create_message_producer(
-        self, *, identity: ProducerIdentity | None = None, fails_on_refused_value: bool = False
+        self, *, identity: ProducerIdentity | None = None, skips_refused_values: bool = False
     ) -> AsyncProducer[object]:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
         return AsyncProducer(
@@ -222,7 +223,7 @@ class AsyncStream:
             MessageEncoder(),
             identity,
             self._creation,
-            fails_on_refused_value,
+            skips_refused_values,
         )
 
     def read_bytes(

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 from ._errors import ResponseError, TailwaterError, read_response_error
-from ._protocol import InvalidResponseError
+from ._protocol import InvalidResponseError, add_segment_count
 from ._retry import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     MIN_UPLOAD_BYTES_PER_SECOND,
@@ -64,7 +64,7 @@ class Cluster:
         """
         if self.is_closed:
             raise TailwaterError("client_closed", "the client is closed")
-        target, headers = request.target, request.headers
+        target, headers = request.target, add_segment_count(request.target, request.headers)
         if route.query:
             target += ("&" if "?" in target else "?") + route.query
         if token:

@@ -11,7 +11,6 @@ import uuid
 from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
-from copy import copy
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
@@ -71,7 +70,7 @@ class AsyncProducer(Generic[T]):
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
         creation: Creation | None,
-        fails_on_refused_value: bool,
+        skips_refused_values: bool,
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
@@ -98,11 +97,9 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
-        self._fails_on_refused_value = fails_on_refused_value
-        # With that option, the error of all values after a refused one.
+        self._skips_refused_values = skips_refused_values
+        # Without that option, the error of all values after a refused one.
         self._gap_error: TailwaterError | None = None
-        # The task whose value was refused in this iteration of the event loop.
-        self._refused_task: asyncio.Task[object] | None = None
         self._is_closing = False
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
@@ -238,22 +235,17 @@ class AsyncProducer(Generic[T]):
             raise TailwaterError("producer_closed", "close has been called on this producer")
         if self._gap_error:
             raise self._gap_error
-        # Another task, like the next one of `gather`, cannot know of the gap that its value would follow.
-        if self._refused_task and self._refused_task is not asyncio.current_task():
-            # The value's own error takes precedence. The copy keeps the encoder's state unchanged.
-            copy(self._encoder).encode_value(value)
-            detail = "the previous value was refused; pass this value again to store it after that gap"
-            raise TailwaterError("previous_value_refused", detail)
         try:
             data = self._encoder.encode_value(value)
         except Exception as error:
-            if self._fails_on_refused_value:
-                detail = f"an earlier value was refused with {error!r}, and fails_on_refused_value is set"
+            # The next value may come from a task or thread that has not seen this error.
+            if not self._skips_refused_values:
+                detail = (
+                    f"an earlier value was refused with {error!r}; "
+                    "to store the values after such a gap, create the producer with skips_refused_values=True"
+                )
                 self._gap_error = TailwaterError("previous_value_refused", detail)
-            self._refused_task = asyncio.current_task()
-            asyncio.get_running_loop().call_soon(setattr, self, "_refused_task", None)
             raise
-        self._refused_task = None
         self._enqueue_bytes(data)
 
     def _enqueue_bytes(self, data: bytes) -> None:

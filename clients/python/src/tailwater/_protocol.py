@@ -67,6 +67,14 @@ def build_stream_path(name: str, operation: str = "stream") -> str:
     return f"/v1/{operation}/{quote(name)}"
 
 
+def add_segment_count(target: str, headers: Mapping[str, str]) -> Mapping[str, str]:
+    """With this header, a node refuses a name whose slashes a proxy has merged."""
+    if "//" not in target:
+        return headers
+    segments = get_stored_name(target.partition("?")[0]).split("/")[3:]
+    return {**headers, "stream-name-segments": str(len(segments))} if "" in segments else headers
+
+
 def build_optional_headers(values: Mapping[str, object]) -> dict[str, str]:
     return {name: str(value) for name, value in values.items() if value is not None}
 

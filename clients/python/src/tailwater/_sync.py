@@ -168,20 +168,20 @@ class Stream:
         content_type: str = DEFAULT_CONTENT_TYPE,
         *,
         identity: ProducerIdentity | None = None,
-        fails_on_refused_value: bool = False,
+        skips_refused_values: bool = False,
     ) -> Producer[str | bytes]:
         return self._wrap_producer(
             lambda: self._stream.create_producer(
-                content_type, identity=identity, fails_on_refused_value=fails_on_refused_value
+                content_type, identity=identity, skips_refused_values=skips_refused_values
             )
         )
 
     def create_message_producer(
-        self, *, identity: ProducerIdentity | None = None, fails_on_refused_value: bool = False
+        self, *, identity: ProducerIdentity | None = None, skips_refused_values: bool = False
     ) -> Producer[object]:
         return self._wrap_producer(
             lambda: self._stream.create_message_producer(
-                identity=identity, fails_on_refused_value=fails_on_refused_value
+                identity=identity, skips_refused_values=skips_refused_values
             )
         )
 

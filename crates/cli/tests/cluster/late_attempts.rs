@@ -200,6 +200,38 @@ fn keep_every_write_out_of_later_incarnations() {
 }
 
 #[test]
+fn refuse_every_request_whose_name_a_proxy_has_normalized() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for (name, path, normalized_path) in
+            [("a//b", "a//b", "a/b"), ("/c", "//c", "/c"), ("d//", "d%2F", "d/"), ("e/./f", "e/./f", "e/f")]
+        {
+            let stream = open_stream(&proxy.url, name);
+            create_stream(&stream, "one ").await;
+            let mut producer = stream.open_producer().await.unwrap();
+            for value in ["two ", "three"] {
+                producer.submit_bytes(value).await.unwrap();
+            }
+            assert_eq!(producer.flush_appends().await.unwrap().unwrap().offset.0, 13);
+            stream.open_reader(ReadStart::Beginning).read_page().await.unwrap();
+            stream.inspect().await.unwrap();
+            stream.fence_appends().await.unwrap();
+            stream.trim(OffsetToken::parse("1").unwrap()).await.unwrap();
+            stream.purge().await.unwrap();
+            let (batches, requests): (Vec<_>, Vec<_>) =
+                proxy.take_requests().into_iter().partition(|request| request.url.ends_with("/v1/batch"));
+            assert_eq!((batches.len(), requests.is_empty()), (1, false));
+            for mut request in requests {
+                request.url = request.url.replace(path, normalized_path);
+                let response = request.send_to_node();
+                let code = response.get_header("stream-error-code");
+                assert_eq!(code, Some("name_changed_by_proxy"), "{} {}", request.method, request.url);
+            }
+        }
+    });
+}
+
+#[test]
 fn follow_a_reused_name_with_a_handle_but_not_with_its_producers() {
     let proxy = RecordingProxy::start();
     run_async(async {
@@ -233,18 +265,21 @@ fn store_no_append_of_a_failed_producer_after_a_read() {
         ] {
             let stream = open_stream(&proxy.url, name);
             create_stream(&stream, "one ").await;
-            let mut producer = stream.open_producer().await.unwrap();
+            let mut producer = create_producer(&stream);
             proxy.is_dropping.store(true, Ordering::SeqCst);
             producer.append_bytes("two ").await.unwrap_err();
             let late_append = proxy.take_requests().pop().unwrap();
             proxy.is_dropping.store(false, Ordering::SeqCst);
-            let _kept_producer = (!drops_producer).then_some(producer);
+            let kept_producer = (!drops_producer).then_some(producer);
 
             let stream = open_stream(reader_url, name);
             let content = stream.open_reader(ReadStart::Beginning).read_page().await.unwrap().unwrap().data;
             late_append.send_to_node();
             let mut successor = stream.open_producer().await.unwrap();
             successor.append_bytes(&"one two three"[content.len()..]).await.unwrap();
+            if let Some(mut producer) = kept_producer {
+                assert_eq!(producer.retry_append().await, Err(ClientError::ProducerReplaced));
+            }
             assert_eq!(proxy.read_stream(name).1, "one two three", "{name}");
         }
     });
@@ -304,6 +339,7 @@ const NO_LEADER: &str =
 const HOST_NOT_ALLOWED: &str = "HTTP/1.1 403 Status\r\nconnection: close\r\nstream-error-code: host_not_allowed\r\ncontent-length: 0\r\n\r\n";
 const HOT_BUDGET_EXHAUSTED: &str = "HTTP/1.1 503 Status\r\nconnection: close\r\nstream-error-code: hot_budget_exhausted\r\ncontent-length: 0\r\n\r\n";
 const TOKEN_EXPIRED: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-error-code: token_expired\r\ncontent-length: 0\r\n\r\n";
+const TOKEN_INSUFFICIENT: &str = "HTTP/1.1 401 Status\r\nconnection: close\r\nstream-error-code: token_insufficient\r\ncontent-length: 0\r\n\r\n";
 /// Only detects a hang.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -369,17 +405,96 @@ fn fail_reads_and_successors_until_a_refused_copy_is_fenced() {
     });
 }
 
+#[test]
+fn store_no_value_twice_when_a_replaced_producer_is_flushed() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for (refusal_index, refusal) in
+            [GATEWAY_TIMEOUT, NO_LEADER, TOKEN_INSUFFICIENT].into_iter().enumerate()
+        {
+            for case in 0..16 {
+                let [has_random_id, is_stored, is_successor_running, is_concurrent] =
+                    [1, 2, 4, 8].map(|bit| case & bit != 0);
+                // Every copy of a request with an insufficient token is refused.
+                let has_copy = refusal != TOKEN_INSUFFICIENT;
+                let name = format!("replaced-{refusal_index}-{case}");
+                let stream = open_stream(&proxy.url, &name);
+                create_stream(&stream, "one").await;
+                let mut successor = stream.open_producer().await.unwrap();
+                let mut producer = if has_random_id {
+                    stream.open_producer().await.unwrap()
+                } else {
+                    create_producer(&stream)
+                };
+                if is_successor_running { &mut successor } else { &mut producer }
+                    .append_bytes(" ")
+                    .await
+                    .unwrap();
+                let late_copy = Some(refuse_copy(&proxy, &mut producer, refusal).await).filter(|_| has_copy);
+                let stored_copy = late_copy.as_ref().filter(|_| is_stored).map(RecordedRequest::send_to_node);
+
+                let length = stream.get_metadata().await.unwrap().tail.offset.0 as usize;
+                successor.submit_bytes(&"one two three"[length..]).await.unwrap();
+                if !is_concurrent {
+                    successor.flush_appends().await.unwrap();
+                }
+                let expected_result = stored_copy.map(|_| Some(8)).ok_or(ClientError::ProducerReplaced);
+                for _ in 0..2 {
+                    let result = producer.flush_appends().await;
+                    assert_eq!(result.map(|end| end.map(|end| end.offset.0)), expected_result, "{name}");
+                }
+                successor.flush_appends().await.unwrap();
+                late_copy.as_ref().map(RecordedRequest::send_to_node);
+                assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
+            }
+        }
+    });
+}
+
+#[test]
+fn keep_the_stream_of_a_successor_open_when_a_failed_closure_is_flushed() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "replaced-closure");
+        create_stream(&stream, "one ").await;
+        let (mut producer, _late_append) = (create_producer(&stream), proxy.intercept_append(NO_LEADER));
+        producer.append_and_close("two ", CloseReason::Completed).await.unwrap_err();
+        // A new producer replaces it without a read.
+        stream.open_producer().await.unwrap().append_bytes("two ").await.unwrap();
+        assert_eq!(producer.flush_appends().await, Err(ClientError::ProducerReplaced));
+        assert_eq!(proxy.read_stream("replaced-closure"), (200, "one two ".to_owned(), None));
+    });
+}
+
+#[test]
+fn fence_a_failed_producer_that_was_created_before_its_stream() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "created-later");
+        let mut producer = create_producer(&stream);
+        assert_code(producer.append_bytes("late").await, "stream_not_found");
+        stream.create(&CreateOptions::default()).await.unwrap();
+        let late_append = proxy.intercept_append(GATEWAY_TIMEOUT);
+        producer.retry_append().await.unwrap_err();
+        stream.get_metadata().await.unwrap();
+        late_append.recv().unwrap().1.send_to_node();
+        assert_eq!(proxy.read_stream("created-later").1, "");
+    });
+}
+
 fn retry_after_another_producer(has_random_id: bool) {
     let proxy = RecordingProxy::start();
     run_async(async {
         let stream = open_stream(&proxy.url, "independent");
-        create_stream(&stream, "zero ").await;
+        stream.create(&CreateOptions::default()).await.unwrap();
+        let mut other_producer = stream.open_producer().await.unwrap();
+        other_producer.append_bytes("zero ").await.unwrap();
         let mut producer =
             if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
         producer.append_bytes("one ").await.unwrap();
         let late_append = refuse_copy(&proxy, &mut producer, NO_LEADER).await;
+        other_producer.append_bytes("other ").await.unwrap();
         stream.get_metadata().await.unwrap();
-        stream.open_producer().await.unwrap().append_bytes("other ").await.unwrap();
         assert_eq!(producer.retry_append().await.unwrap().offset.0, 19);
         producer.append_bytes("three").await.unwrap();
         late_append.send_to_node();
@@ -388,12 +503,12 @@ fn retry_after_another_producer(has_random_id: bool) {
 }
 
 #[test]
-fn retry_a_refused_append_after_a_read_and_another_producers_append() {
+fn retry_a_refused_append_after_a_running_producers_append_and_a_read() {
     retry_after_another_producer(true);
 }
 
 #[test]
-fn retry_with_an_explicit_id_after_a_read_and_another_producers_append() {
+fn retry_with_an_explicit_id_after_a_running_producers_append_and_a_read() {
     retry_after_another_producer(false);
 }
 

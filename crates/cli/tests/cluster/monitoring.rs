@@ -79,6 +79,26 @@ fn count_down_to_refusal_during_object_store_outage() {
 }
 
 #[test]
+fn name_last_store_error_in_status_and_log() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..build_tiering_options() });
+    cluster.set_store_faults(r#"{"outage": true}"#);
+    wait_until("the status and the log name the store's answer", || {
+        let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
+        String::from_utf8(output.expect_success()).unwrap().contains("503 Service Unavailable")
+            && cluster.read_node_log(0).contains("a request to the object store failed")
+    });
+}
+
+#[test]
+fn keep_serving_after_sighup_of_log_rotation() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    rustix::process::kill_process(cluster.get_node_pid(0), rustix::process::Signal::HUP).unwrap();
+    let mut stream = RecordedStream::create(&cluster, 0, "chat/1");
+    stream.append_generated_bytes(0, 100);
+    assert_streams_read_back(&[stream], &[0]);
+}
+
+#[test]
 fn print_completions_for_nested_commands() {
     for shell in ["bash", "zsh", "fish"] {
         let script = String::from_utf8(run_tailwater(&["completions", shell], b"").expect_success()).unwrap();

@@ -41,7 +41,10 @@ impl ExtendedRequest {
         match method {
             "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query, headers)),
             "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),
-            "GET" => path.strip_prefix(INSPECT_PATH_PREFIX).map(|name| parse_name(name).map(Self::Inspect)),
+            "GET" => path.strip_prefix(INSPECT_PATH_PREFIX).map(|name| {
+                headers.check_name_segments(name)?;
+                parse_name(name).map(Self::Inspect)
+            }),
             _ => None,
         }
     }
@@ -52,6 +55,7 @@ fn parse_trim(
     query: &str,
     headers: &RequestHeaders<'_>,
 ) -> Result<ExtendedRequest, Problem> {
+    headers.check_name_segments(encoded_name)?;
     let [offset] = find_parameters(query, ["offset"])?;
     let offset = offset.ok_or_else(|| reject_query("a trim requires offset, the first byte to keep"))?;
     Ok(ExtendedRequest::Trim {

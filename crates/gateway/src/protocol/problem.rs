@@ -39,6 +39,7 @@ macro_rules! define_error_codes {
 define_error_codes! {
     MalformedRequest = 400 "malformed_request",
     InvalidName = 400 "invalid_name",
+    NameChangedByProxy = 400 "name_changed_by_proxy",
     InvalidHeader = 400 "invalid_header",
     InvalidQuery = 400 "invalid_query",
     InvalidOffset = 400 "invalid_offset",

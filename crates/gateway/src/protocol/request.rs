@@ -133,6 +133,7 @@ impl StreamRequest {
     }
 
     pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
+        head.headers.check_name_segments(head.encoded_name)?;
         let conditions = &head.headers.conditions;
         let parse_precondition = || conditions.parse_precondition(head.cluster_id);
         if matches!(head.method, "PUT" | "DELETE") {

@@ -1,7 +1,9 @@
 //! The request headers that the protocol reads.
 
 use chrono::DateTime;
-use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER};
+use tailwater_types::limits::{
+    MAX_HEADER_VALUE_BYTES, MAX_NAME_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER,
+};
 use tailwater_types::{
     BarrierIndex, CloseReason, CreationToken, Expiry, IncarnationCondition, ProducerFence, ProducerIdentity,
     ProducerTuple, SegmentId, StreamId, UnixMillis,
@@ -9,6 +11,7 @@ use tailwater_types::{
 
 use super::entity_tag::ConditionalHeaders;
 use super::problem::{ErrorCode, Problem};
+use super::request::parse_name;
 use super::response::get_close_reason_name;
 
 /// 100 years. It keeps deadline arithmetic far from overflow.
@@ -25,6 +28,7 @@ pub struct RequestHeaders<'a> {
     pub forked_from: Option<&'a [u8]>,
     pub fork_offset: Option<&'a [u8]>,
     pub fork_sub_offset: Option<&'a [u8]>,
+    name_segment_count: Option<&'a [u8]>,
     writer_timeout: Option<&'a [u8]>,
     content_type: Option<&'a [u8]>,
     closed: Option<&'a [u8]>,
@@ -77,6 +81,7 @@ impl<'a> RequestHeaders<'a> {
             "stream-fork-offset" => (&mut self.fork_offset, false),
             "stream-fork-sub-offset" => (&mut self.fork_sub_offset, false),
             "stream-writer-timeout" => (&mut self.writer_timeout, false),
+            "stream-name-segments" => (&mut self.name_segment_count, false),
             _ => return Ok(()),
         };
         let value = value.trim_ascii();
@@ -84,6 +89,23 @@ impl<'a> RequestHeaders<'a> {
             return Err(reject_header(name, "is repeated with different values"));
         }
         Ok(())
+    }
+
+    /// Refuses a path from which a proxy has removed segments, as nginx does when it merges slashes. It would address
+    /// another stream than a batch item or a fork with the same name.
+    pub fn check_name_segments(&self, encoded_name: &str) -> Result<(), Problem> {
+        let Some(value) = self.name_segment_count else { return Ok(()) };
+        let expected_count = parse_number("Stream-Name-Segments", value, MAX_NAME_BYTES as u64 + 1)?;
+        let name = parse_name(encoded_name)?;
+        let segment_count = name.as_str().split('/').count() as u64;
+        if segment_count == expected_count {
+            return Ok(());
+        }
+        let detail = format!(
+            "a proxy has changed a name of {expected_count} segments to one of {segment_count}; \
+             it must forward paths unchanged, without merging slashes. The changed name is {name}"
+        );
+        Err(Problem::new(ErrorCode::NameChangedByProxy, detail))
     }
 
     /// Returns `Content-Type` with its parameters. An empty value counts as absent.

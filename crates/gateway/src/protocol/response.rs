@@ -88,7 +88,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
-         Stream-Barrier, Stream-Barrier-Index, If-Match, traceparent, tracestate, baggage, *",
+         Stream-Barrier, Stream-Barrier-Index, Stream-Name-Segments, If-Match, traceparent, tracestate, baggage, *",
     ),
 ];
 

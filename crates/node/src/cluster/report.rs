@@ -330,6 +330,7 @@ impl Reporter {
             describe_group(self.node.config.node_id, status, load, first_segment)
         });
         NodeReport {
+            last_store_error: self.node.monitored_store.describe_last_error(),
             map_version: map.version,
             accepted_versions: self.node.versions.get_accepted_range(),
             release: crate::RELEASE.into(),

@@ -172,6 +172,18 @@ pub struct NodeStatus {
     pub untiered_bytes: u64,
     /// Its hot budget.
     pub hot_budget_bytes: u64,
+    /// The size of its replicas' rows.
+    #[serde(default)]
+    pub row_bytes: u64,
+    /// The value of `row_bytes` at which the rows alone make its disk full.
+    #[serde(default)]
+    pub row_capacity_bytes: u64,
+    /// Whether it refuses appends for lack of disk space.
+    #[serde(default)]
+    pub is_disk_full: bool,
+    /// The age and the text of its last error from the object store, for five minutes.
+    #[serde(default)]
+    pub last_store_error: Option<String>,
     /// Sealed segments that it has to upload.
     pub upload_backlog_segments: u64,
 }
@@ -466,6 +478,10 @@ impl StatusCollector {
                 lost_replica_count: usage.lost_replica_count,
                 untiered_bytes: usage.untiered_bytes,
                 hot_budget_bytes: usage.hot_budget_bytes,
+                row_bytes: usage.row_bytes,
+                row_capacity_bytes: usage.row_capacity_bytes,
+                is_disk_full: usage.is_disk_full,
+                last_store_error: report.and_then(|report| report.last_store_error.clone()),
                 upload_backlog_segments: usage.upload_backlog_segments,
             }
         };

@@ -571,3 +571,20 @@ fn lead_again_after_outage_of_store_that_refuses_every_head() {
         assert!(count_led_groups(&processes[2]).await > 0, "the node stays cut off");
     });
 }
+
+#[test]
+fn refuse_to_initialize_in_store_without_create_only_puts() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let processes = launcher.start_nodes(&Default::default());
+        for is_condition_ignored in [false, true] {
+            store.state.lock().refuses_put_mode = !is_condition_ignored;
+            store.state.lock().ignores_put_mode = is_condition_ignored;
+            let error = processes[0].node.initialize_cluster(8, None).await.unwrap_err();
+            assert!(error.to_string().contains("If-None-Match"), "{error}");
+            assert_eq!(store.list_with_delimiter(None).await.unwrap().common_prefixes, []);
+        }
+        store.state.lock().ignores_put_mode = false;
+        processes[0].node.initialize_cluster(8, None).await.unwrap();
+    });
+}

@@ -127,26 +127,41 @@ async fn remove_only_abandoned_staging_files_when_listing() {
     assert_eq!(files.map(|(name, _)| group_directory.join(name).exists()), [false, true, true]);
 }
 
-/// Runs itself in a child process, because the variable must not affect other tests.
-#[test]
-fn prefer_configured_endpoint_to_ambient_one() {
-    const VARIABLE: &str = "AWS_ENDPOINT_URL_S3";
-    const AMBIENT_ENDPOINT: &str = "http://127.0.0.1:2";
-    if std::env::var(VARIABLE).ok().as_deref() != Some(AMBIENT_ENDPOINT) {
+/// Returns settings with static keys if this process has `variables`. Otherwise runs the test `test_name` in a child
+/// process that has them, because they must not affect other tests.
+fn build_ambient_config(test_name: &str, variables: &[(&str, &str)]) -> Option<ObjectStoreConfig> {
+    if variables.iter().any(|&(name, value)| std::env::var(name).ok().as_deref() != Some(value)) {
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        command.arg("prefer_configured_endpoint_to_ambient_one").env(VARIABLE, AMBIENT_ENDPOINT);
-        let output = command.output().unwrap();
-        return assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+        let output = command.arg(test_name).envs(variables.iter().copied()).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+        return None;
     }
     let key = Some("test".to_owned());
-    let config = ObjectStoreConfig {
+    Some(ObjectStoreConfig {
         access_key_id: key.clone(),
         secret_access_key: key,
         use_ambient_credentials: true,
         ..build_config("s3://bucket")
+    })
+}
+
+#[test]
+fn prefer_configured_endpoint_to_ambient_one() {
+    let variables = [("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:2")];
+    let Some(config) = build_ambient_config("prefer_configured_endpoint_to_ambient_one", &variables) else {
+        return;
     };
     let description = format!("{:?}", build_object_store(&config).unwrap());
     assert!(description.contains("http://127.0.0.1:1/bucket"), "{description}");
+}
+
+#[test]
+fn apply_ambient_client_options_only_with_ambient_credentials() {
+    let variables = [("AWS_ALLOW_HTTP", "maybe")];
+    let Some(config) = build_ambient_config("apply_ambient_client_options", &variables) else { return };
+    let config = ObjectStoreConfig { endpoint: Some("https://127.0.0.1:1".into()), ..config };
+    assert!(build_object_store(&config).unwrap_err().to_string().contains("maybe"));
+    build_object_store(&ObjectStoreConfig { use_ambient_credentials: false, ..config }).unwrap();
 }
 
 /// A NAT that has forgotten an idle connection drops its packets, so a retry must not find another one.

@@ -51,6 +51,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
     {
         lines.push(format!("Warning: {restriction}"));
     }
+    lines.extend(format_storage_warnings(&status.nodes));
     lines.extend(format_restore_errors(status));
     lines.extend(status.nodes.iter().filter_map(|node| {
         Some(format!(
@@ -94,6 +95,25 @@ fn format_versions(status: &ClusterStatus) -> Option<String> {
         text += ". Run `tailwater cluster finalize-upgrade` once you no longer need to roll back.";
     }
     Some(text)
+}
+
+fn format_storage_warnings(nodes: &[NodeStatus]) -> Vec<String> {
+    let mut lines = Vec::new();
+    let full_ids: Vec<_> = nodes.iter().filter(|node| node.is_disk_full).map(|node| node.id).collect();
+    if !full_ids.is_empty() {
+        lines.push(format!(
+            "Warning: the disks of the nodes {full_ids:?} are nearly full; free space or add nodes"
+        ));
+    }
+    let errors: Vec<_> =
+        nodes.iter().filter_map(|node| Some((node.id, node.last_store_error.as_ref()?))).collect();
+    if let Some((id, error)) = errors.first() {
+        let (error_count, node_count) = (errors.len(), nodes.len());
+        lines.push(format!(
+            "Object store: recent errors on {error_count} of {node_count} nodes. Node {id}, {error}"
+        ));
+    }
+    lines
 }
 
 pub(super) fn format_restore_errors(status: &ClusterStatus) -> Vec<String> {

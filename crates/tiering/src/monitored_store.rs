@@ -1,0 +1,175 @@
+//! Observes all of a node's requests to the object store: keeps the last error, and slows down when asked to.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::TryFutureExt;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::bucket::find_http_response;
+use crate::throttle::Throttle;
+
+/// How long [`MonitoredStore::describe_last_error`] reports an error.
+const ERROR_RETENTION: Duration = Duration::from_mins(5);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_ERROR_CHARACTER_COUNT: usize = 600;
+
+/// Each kind is slowed down separately, so that cold reads do not delay uploads or their checks.
+#[derive(Debug, Clone, Copy)]
+enum RequestKind {
+    Get,
+    Head,
+    Put,
+    List,
+    Delete,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    last_error: Option<(Instant, String)>,
+    last_log_time: Option<Instant>,
+}
+
+/// A client of the object store. Clones share their state.
+#[derive(Debug, Clone)]
+pub struct MonitoredStore {
+    store: Arc<dyn ObjectStore>,
+    /// Indexed by [`RequestKind`].
+    throttles: Arc<[Throttle; 5]>,
+    state: Arc<Mutex<State>>,
+}
+
+impl MonitoredStore {
+    /// Wraps `store`.
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, throttles: Arc::default(), state: Arc::default() }
+    }
+
+    /// Returns one line with the age and the text of the last error, if it is recent.
+    pub fn describe_last_error(&self) -> Option<String> {
+        let state = self.state.lock();
+        let (time, text) = state.last_error.as_ref().filter(|(time, _)| time.elapsed() < ERROR_RETENTION)?;
+        Some(format!("{} s ago: {text}", time.elapsed().as_secs()))
+    }
+
+    /// Waits until a request may be sent, and returns that time.
+    async fn wait_for_turn(&self, kind: RequestKind) -> Result<Instant> {
+        self.throttles[kind as usize].wait_for_turn().await.ok_or_else(|| {
+            let source =
+                format!("the store has asked to slow down, and too many {kind:?} requests are waiting");
+            Error::Generic { store: "throttle", source: source.into() }
+        })
+    }
+
+    fn record_error(&self, kind: RequestKind, send_time: Instant, error: &Error) {
+        // These answer a question of the caller. A PUT is not found only if the bucket is missing.
+        match (error, kind) {
+            (Error::NotFound { .. }, RequestKind::Get | RequestKind::Head | RequestKind::Delete)
+            | (Error::AlreadyExists { .. }, _) => return,
+            _ => {}
+        }
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        // The answer to a HEAD has no body that could tell throttling from an outage.
+        let is_any_kind_throttled = || self.throttles.iter().any(Throttle::is_active);
+        let is_unexplained = matches!((kind, find_http_response(error)), (RequestKind::Head, Some((503, _))));
+        if is_throttling(error) || (is_unexplained && is_any_kind_throttled()) {
+            self.throttles[kind as usize].record_throttling(send_time);
+        }
+        let text: String = (error.to_string().chars().take(MAX_ERROR_CHARACTER_COUNT))
+            .map(|character| if character.is_control() { ' ' } else { character })
+            .collect();
+        if state.last_log_time.is_none_or(|time| now >= time + LOG_INTERVAL) {
+            state.last_log_time = Some(now);
+            tracing::warn!(error = text, "a request to the object store failed");
+        }
+        state.last_error = Some((now, text));
+    }
+
+    async fn send_request<T>(
+        &self,
+        kind: RequestKind,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let send_time = self.wait_for_turn(kind).await?;
+        request.await.inspect_err(|error| self.record_error(kind, send_time, error))
+    }
+
+    fn send_paged_request<T: Send + 'static>(
+        &self,
+        kind: RequestKind,
+        results: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let store = self.clone();
+        let start_request = async move {
+            let send_time = store.wait_for_turn(kind).await?;
+            Ok(results.inspect_err(move |error| store.record_error(kind, send_time, error)))
+        };
+        start_request.try_flatten_stream().boxed()
+    }
+}
+
+/// S3 answers 503 `SlowDown`, Azure 503 `ServerBusy`, and GCS 429.
+fn is_throttling(error: &Error) -> bool {
+    find_http_response(error).is_some_and(|(status, body)| {
+        status == 429 || (status == 503 && (body.contains("SlowDown") || body.contains("ServerBusy")))
+    })
+}
+
+impl fmt::Display for MonitoredStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.store.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for MonitoredStore {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let kind = if options.head { RequestKind::Head } else { RequestKind::Get };
+        self.send_request(kind, self.store.get_opts(path, options)).await
+    }
+
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.send_request(RequestKind::Put, self.store.put_opts(path, payload, options)).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.send_request(RequestKind::Put, self.store.put_multipart_opts(path, options)).await
+    }
+
+    async fn copy_opts(&self, source: &Path, target: &Path, options: CopyOptions) -> Result<()> {
+        self.send_request(RequestKind::Put, self.store.copy_opts(source, target, options)).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.send_paged_request(RequestKind::Delete, self.store.delete_stream(paths))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.send_paged_request(RequestKind::List, self.store.list(prefix))
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.send_paged_request(RequestKind::List, self.store.list_with_offset(prefix, offset))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.send_request(RequestKind::List, self.store.list_with_delimiter(prefix)).await
+    }
+}

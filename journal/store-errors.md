@@ -1,0 +1,34 @@
+# What the object store refuses
+
+An independent tester (a model) put a proxy between the nodes and the store, and found three faults.
+
+| The store | Effect |
+|---|---|
+| Answers create-only PUTs with 501 | `cluster init` and status looked healthy. A later clean restart beside a dead node left all groups unavailable |
+| Answers GETs with 403 `InvalidObjectState` | Reads got "the object store is unreachable", and no log or status named the cause |
+| Allows 60 requests a second | The cluster kept sending about 350 |
+
+## Testing features
+
+| Option | Verdict |
+|---|---|
+| A warning in `cluster init` | The fault shows months later, in a recovery |
+| A test at each start | Would stop existing clusters, and make every start depend on more requests |
+| `cluster init` fails | Chosen. A restore skips the test, because the data is already in that store |
+
+## One wrapper for all requests
+
+Claims, heartbeats and recovery records use the store directly, and not through `Bucket`. So `MonitoredStore` wraps the client itself, where it sees every request.
+It does not see a timeout, which is the caller's: a dropped request looks like a hedge that has lost.
+
+## Slowing down
+
+| Option | Verdict |
+|---|---|
+| Longer backoff in each caller | Each of thousands of groups and readers backs off alone, so the sum stays high |
+| Fail a share of the requests locally | An upload with four checks would rarely finish |
+| An interval between requests, which shrinks with each success | Recovery from 500 ms would take about 25 s, by calculation |
+| An interval that doubles with a refusal, and halves each second | Chosen. It settles at about one refusal a second, and ends within 13 s of the last |
+
+Each method has its own interval, so that cold reads cannot delay uploads. A request that would wait for over a second fails at once.
+In the unit test, a store that accepts 60 of 350 requests a second gets over 55 a second, and refuses fewer than 2. No real provider was tested.
