@@ -1,6 +1,6 @@
 # A crash of a reader's node shortened the TTL by up to a third
 
-**Found by** a developer (a model). An independent tester (a model) showed it with a SIGTERM during a leader's pause. It is **fixed** for faults of up to 25 s that leave the leader in office. The rest is a documented limit.
+**Found by** a developer (a model). An independent tester (a model) showed it with a SIGTERM during a leader's pause. It is **fixed** by [TTL holds](../ttl-holds.md). A pause of over 25 s is a documented limit.
 
 **How it showed.** 30 streams with `Stream-TTL: 20` were tailed through one of five nodes. The first got 404 at 15.7 s after a SIGKILL of that node.
 
@@ -36,10 +36,9 @@ the connection open and sends its buffered bytes for as long as the client takes
 subscribed node would have been the wrong signal: an idle subscriber is probed only after 8 s, which exceeds a short TTL, and a link reset drops its subscriptions.
 
 **Its effect.** 30 streams with a TTL of 5 s were tailed through one of three nodes, which then got SIGSTOP (one run each). Release 0.2 removed all after 8.4 to 9.2 s.
-Now 23 last 33 to 34 s. The other 7, about the share that the paused node leads, still last 9 s.
+With it, 23 lasted 33 to 34 s. The other 7, about the share that the paused node led, still lasted 9 s.
 
-**Its cost.** After the crash of a reader's node, a stream with a TTL below 1,250 s expires up to 25 s later, and gets one more log entry. Each leader's heartbeat scans
-its tailed streams with such a TTL. The expectation is not replicated, so it is lost if the leader fails before the postponement.
+**Third fix.** The expectation was not replicated, so it was lost with the leader. [TTL holds](../ttl-holds.md) replace it, and all 30 streams last 33 to 34 s.
 
-**Tests.** `keep_stream_for_one_ttl_after_the_next_renewal_is_due` in `crates/replication` and `renew_ttl_within_its_margin_in_case_of_a_crash` in `crates/router` fail without the first fix,
-and `count_tail_for_25_s_after_its_missed_renewal` and `keep_more_unrenewed_streams_than_one_burst_can_postpone` without the second.
+**Tests.** `keep_stream_for_one_ttl_after_the_next_renewal_is_due` in `crates/replication` and `renew_ttl_within_its_margin_in_case_of_a_crash` in `crates/router` fail without the first fix.
+The simulator's scenario `tail-ttl` fails without the third. `count_tail_for_25_s_after_its_missed_renewal` covers leader changes and late or concurrent releases.

@@ -45,7 +45,8 @@ impl MessageDispatcher {
         if let Message::Push { workers, group, stream_id, .. } = message {
             // These workers existed only in an earlier run, so no router would end their subscriptions.
             for worker in WorkerSet(workers.0 & !self.get_all_workers().0).iter() {
-                let unsubscribe = Message::Unsubscribe { group, worker, stream_id };
+                let unsubscribe =
+                    Message::Unsubscribe { group, worker, stream_id, last_request_id: u64::MAX };
                 self.add_event(self.own_worker, Event::Send(source, unsubscribe), 0);
             }
         }

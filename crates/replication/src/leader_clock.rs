@@ -338,7 +338,8 @@ impl Group {
                 node == context.config.node_id || context.health.get_silence(node, now) <= max_silence
             })
         };
-        let is_stalled = self.leader.clock.waiting_index == Some(self.get_applied_index());
+        let applied_index = self.get_applied_index();
+        let is_stalled = self.leader.clock.waiting_index == Some(applied_index);
         let result = if !has_quorum_contact(NODE_TIMEOUT) || self.check_availability(true, context).is_some()
         {
             CheckResult::Unavailable
@@ -347,8 +348,7 @@ impl Group {
         } else {
             CheckResult::Available
         };
-        self.leader.clock.waiting_index =
-            (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
+        self.leader.clock.waiting_index = (log.get_last().index > applied_index).then_some(applied_index);
         let has_silent_voter = self.has_silent_voter(context);
         let has_congested_link = log.get_membership().voters.iter().any(|&node| {
             context.health.has_backlog(node, now)
@@ -360,14 +360,13 @@ impl Group {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
         clock.record_check(result, has_silent_voter, log.get_membership(), context);
+        let time = clock.read_time(now);
+        self.leader.subscriptions.ttl_holds.remove_ended_holds(time, applied_index);
         let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
         if result == CheckResult::Available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
             self.save_service_time(context);
-        }
-        if !self.leader.subscriptions.renewals.is_empty() {
-            self.postpone_unrenewed_streams(context);
         }
     }
 
@@ -376,32 +375,6 @@ impl Group {
             && !self.leader.proposals.is_full()
             && !context.health.is_disk_stalled()
             && self.check_availability(true, context).is_none()
-    }
-
-    /// Postpones the TTL of each stream whose tails have missed a renewal. Stops the service clock while that is not
-    /// possible for one that is about to expire.
-    fn postpone_unrenewed_streams(&mut self, context: &mut Context) {
-        let can_propose = self.can_propose_postponements(context);
-        let Some(clock) = &mut self.leader.clock.service else { return };
-        let now = clock.read_time(context.now);
-        let mut commands = Vec::new();
-        self.leader.subscriptions.renewals.remove_overdue(now, |renewal| {
-            let is_postponed = can_propose && context.postponement_budget.try_reserve_entries(1);
-            if is_postponed {
-                let delay_ms = renewal.required_deadline.saturating_distance_from(now) as u32;
-                commands.push(Command::PostponeTimers {
-                    name: renewal.name.clone(),
-                    is_write: false,
-                    delay_ms,
-                });
-            } else if renewal.current_deadline <= now + MAX_CHECK_INTERVAL.as_millis() as u64 {
-                clock.stop_until(context.now);
-            }
-            is_postponed
-        });
-        for command in commands {
-            self.propose_command(command, None, context);
-        }
     }
 
     /// Postpones each timer of `names` that could fire before its request arrives, so that a delayed client does not

@@ -176,7 +176,8 @@ impl Group {
         context: &mut Context,
     ) -> LogIndex {
         context.machines.prefetch_rows(self.id, &command);
-        let is_activity = matches!(command, Command::Stream(_) | Command::Renew { .. });
+        let is_activity =
+            matches!(command, Command::Stream(_) | Command::Renew { .. } | Command::HoldTtl { .. });
         let record = LogRecord { time: self.assign_entry_time(is_activity, context), command };
         self.append_proposal(Proposed::Maintenance { record, proposal_id }, context)
     }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
-    Bytes, Expiry, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamInfo,
-    StreamOffset, TailEvent, Unavailability,
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamOffset,
+    TailEvent, Unavailability,
 };
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
+use crate::subscriptions::HoldOutcome;
 use crate::{Job, ReadTicket, Shard, StoredReadFailure};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -26,8 +27,10 @@ const SUFFIX_BUDGET_DIVISOR: usize = 4;
 pub(crate) struct PendingRead {
     pub(crate) requester: Requester,
     request: ReadRequest,
-    /// The original value in `request`, which is cleared once the renewal is proposed.
-    renews_ttl: bool,
+    /// Whether the read renews a tail.
+    holds_ttl: bool,
+    /// The incarnation whose TTL hold is applied by `index`.
+    held_stream_id: Option<StreamId>,
     pub(crate) request_context: RequestContext,
     /// The round that confirms leadership.
     round: u64,
@@ -74,7 +77,8 @@ impl Group {
     ) {
         let read = PendingRead {
             requester,
-            renews_ttl: request.renews_ttl,
+            holds_ttl: request.subscribes && request.renews_ttl,
+            held_stream_id: None,
             request,
             request_context,
             round: 0,
@@ -130,7 +134,31 @@ impl Group {
             );
         }
         let time = self.read_time(context);
-        match context.machines.plan_read(self.id, &read.request, time) {
+        let plan = context.machines.plan_read(self.id, &read.request, time);
+        if read.holds_ttl
+            && time.service.is_some()
+            && matches!(
+                plan,
+                Ok(ReadPlan::Ready(Ok(_)) | ReadPlan::Stored(_) | ReadPlan::Propose(Command::Renew { .. }))
+            )
+            && let Some(hold) = context.machines.find_ttl_hold(self.id, &read.request.name)
+            && read.held_stream_id.replace(hold.stream_id) != Some(hold.stream_id)
+        {
+            let now = time.get_timer_bounds().get_latest();
+            match self.hold_ttl(&read.request.name, hold, read.requester, now, context) {
+                HoldOutcome::Covered(index) if index <= self.get_applied_index() => {}
+                HoldOutcome::Covered(index) => return Some(PendingRead { index, ..read }),
+                HoldOutcome::Proposed(index) => {
+                    read.request.renews_ttl = false;
+                    return Some(PendingRead { index, ..read });
+                }
+                HoldOutcome::Refused => {
+                    context.send_reply(read.requester, self.build_not_leader_reply());
+                    return None;
+                }
+            }
+        }
+        match plan {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.
@@ -140,7 +168,7 @@ impl Group {
             Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
-                    self.subscribe_reader(&read, &page.info, context);
+                    self.subscribe_reader(&read, page.info.stream_id, context);
                     context.page_windows.record_page(node, page.data.len());
                 }
                 context.stats.read_count += 1;
@@ -165,29 +193,15 @@ impl Group {
         requests.suffix_bytes += suffix_bytes;
         requests.begin_job(read.requester, self.id, context.now);
         context.page_windows.begin_stored_read(read.requester.node, page_bytes);
-        self.subscribe_reader(&read, &stored.info, context);
+        self.subscribe_reader(&read, stream_id, context);
         read.request_context = read.request_context.limit_remaining_time(read.deadline - context.now);
         let ticket = ReadTicket { group: self.id, stream_id, read, page_bytes, suffix_bytes };
         context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
     }
 
-    fn subscribe_reader(&mut self, read: &PendingRead, info: &StreamInfo, context: &mut Context) {
+    fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
         if read.request.subscribes {
-            let (stream_id, node, worker) = (info.stream_id, read.requester.node, read.requester.worker);
-            self.leader.subscriptions.insert(stream_id, node, worker, context);
-            if let Expiry::IdleSeconds(ttl_seconds) = info.expiry {
-                let renewals = &mut self.leader.subscriptions.renewals;
-                match self.leader.clock.read_own_time(context.now).filter(|_| read.renews_ttl) {
-                    Some(time) => renewals.expect_renewal(
-                        stream_id,
-                        &read.request.name,
-                        ttl_seconds,
-                        (node, worker),
-                        time,
-                    ),
-                    None => renewals.remove_worker(stream_id, (node, worker)),
-                }
-            }
+            self.leader.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
             // The requester may have restarted while the read waited, and then ignores the reply.
             if read.link_reset_count != context.health.get_link_reset_count() {
                 context.probe_subscription(read.requester, self.id, stream_id);

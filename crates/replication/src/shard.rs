@@ -120,9 +120,10 @@ impl Shard {
                     context,
                 );
             }
-            Message::Unsubscribe { group, worker, stream_id } => {
-                if let Some(group) = self.groups.get_mut(group) {
+            Message::Unsubscribe { group, worker, stream_id, last_request_id } => {
+                if let Some(group) = self.groups.mark_ready(group) {
                     group.leader.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
+                    group.release_ttl_hold(stream_id, (from, worker), last_request_id, &mut self.context);
                 }
             }
             Message::DelayedRequests { group, is_write, names } => {

@@ -79,6 +79,11 @@ impl Tail {
         self.handle.update_router(|router| router.tails.poll_reader(&mut router.requests, self.slot, context))
     }
 
+    /// Returns whether the tail has lost its subscription for good, and so renews `Stream-TTL` no more.
+    pub fn has_failed(&self) -> bool {
+        self.handle.inspect_router(|router| router.tails.has_reader_failed(self.slot))
+    }
+
     /// Returns whether the reader should reconnect, so that a load balancer can choose another node.
     pub fn should_reconnect(&self) -> bool {
         self.handle.inspect_router(|router| {

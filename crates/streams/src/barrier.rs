@@ -16,7 +16,7 @@ use crate::transition::Transition;
 impl StreamRow {
     #[inline]
     pub fn get_barrier_index(&self) -> BarrierIndex {
-        self.extension.as_ref().map_or(BarrierIndex(0), |extension| extension.barrier_index)
+        self.extension.as_ref().map_or(BarrierIndex(0), |extension| extension.suffix.barrier_index)
     }
 
     /// Fails unless `index` is the current one. An attempt with a higher index would outlast the next barrier.
@@ -52,7 +52,7 @@ impl Transition<'_> {
             if index.0 - current_index.0 > 1 {
                 return Err(StreamError::BarrierIndexTooHigh(current_index));
             }
-            stream.extension.get_or_insert_default().barrier_index = index;
+            stream.extension.get_or_insert_default().suffix.barrier_index = index;
             self.is_row_changed = true;
         }
         self.renew_ttl(stream);

@@ -10,7 +10,7 @@ use tailwater_types::{
 
 use crate::manifest::Replacement;
 use crate::restore::RestoredRun;
-use crate::time::GroupTime;
+use crate::time::{GroupTime, ServiceMillis};
 
 /// A replicated change to a group. Variants are encoded by position: add new ones at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,17 @@ pub enum Command {
     /// Makes later stream IDs greater than this one. See [`crate::choose_epoch_start_id`].
     /// It follows the activation of [`ClusterVersion::FIRST_GATED`].
     ReserveStreamIds(tailwater_types::StreamId),
+    /// Replaces the time until which tails may be open. The stream's `Stream-TTL` counts from it at the earliest.
+    HoldTtl {
+        /// The stream.
+        name: StreamName,
+        /// Its incarnation. Another one stays unchanged.
+        stream_id: StreamId,
+        /// May be before the previous value.
+        end_time: ServiceMillis,
+        /// Whether the entry also has the effect of [`Self::Renew`].
+        renews_ttl: bool,
+    },
 }
 
 /// The payload of a log entry.

@@ -4,10 +4,11 @@
 //! wall-clock bound, which can be a wrong clock's. A *suspect* deadline is indexed as due, and the first
 //! check with a reliable time starts it again.
 
-use tailwater_types::{ClusterVersion, Expiry, UnixMillis};
+use tailwater_types::{ClusterVersion, Expiry, StreamId, UnixMillis};
 
 use crate::keys;
 use crate::rows::StreamRow;
+use crate::time::ServiceMillis;
 use crate::transition::Transition;
 
 /// Time bounds that are further apart than this may include a wrong clock.
@@ -15,7 +16,37 @@ pub const MAX_CLOCK_SPREAD_MS: u64 = 10_000;
 /// The time under which the expiry index lists the streams with a suspect deadline.
 pub const SUSPECT_INDEX_TIME: UnixMillis = UnixMillis::ZERO;
 
+/// The state that [`crate::Command::HoldTtl`] changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TtlHold {
+    /// The incarnation.
+    pub stream_id: StreamId,
+    /// Its `Stream-TTL`.
+    pub ttl_seconds: u64,
+    /// The time until which tails may be open, or zero.
+    pub end_time: ServiceMillis,
+}
+
 impl StreamRow {
+    pub fn find_ttl_hold(&self) -> Option<TtlHold> {
+        let Expiry::IdleSeconds(ttl_seconds) = self.expiry else { return None };
+        let end_time =
+            self.extension.as_ref().map_or(UnixMillis::ZERO, |extension| extension.suffix.ttl_hold_end);
+        self.check_visibility().is_ok().then_some(TtlHold {
+            stream_id: self.stream_id,
+            ttl_seconds,
+            end_time,
+        })
+    }
+
+    /// Returns when `Stream-TTL` ends, which is after both the last renewal and the hold.
+    pub fn get_ttl_deadline(&self) -> UnixMillis {
+        let hold = self.find_ttl_hold().filter(|hold| hold.end_time > UnixMillis::ZERO);
+        hold.map_or(self.idle_deadline, |hold| {
+            self.idle_deadline.max(hold.end_time.saturating_add(hold.ttl_seconds.saturating_mul(1000)))
+        })
+    }
+
     /// Returns whether the expiry counts from a time after `time`.
     fn is_renewed_after(&self, time: UnixMillis) -> bool {
         match self.expiry {
@@ -50,6 +81,28 @@ impl Transition<'_> {
         if stream.idle_deadline > self.header.last_idle_deadline && self.time.service.is_some() {
             self.header.last_idle_deadline = stream.idle_deadline;
         }
+    }
+
+    /// Returns whether `row` is the incarnation `stream_id`, and so was changed.
+    pub fn hold_ttl(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        stream_id: StreamId,
+        end_time: ServiceMillis,
+        renews_ttl: bool,
+    ) -> bool {
+        self.remove_if_expired(row, None);
+        let Some(stream) = row.as_mut().filter(|stream| stream.stream_id == stream_id) else { return false };
+        stream.extension.get_or_insert_default().suffix.ttl_hold_end = end_time;
+        if renews_ttl {
+            self.renew_expiry(stream);
+        }
+        self.header.last_idle_deadline = self.header.last_idle_deadline.max(stream.get_ttl_deadline());
+        if stream.indexed_time > stream.get_index_time() {
+            self.update_expiry_row(stream);
+        }
+        self.is_row_changed = true;
+        true
     }
 
     /// Returns whether the stream was removed. Otherwise brings its expiry index row up to date.

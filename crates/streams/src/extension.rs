@@ -1,4 +1,4 @@
-//! The state that only forks, their sources and streams with a writer timeout or a barrier have, and their timers.
+//! The state that only forks, their sources and streams with a writer timeout, a barrier or a TTL hold have, and their timers.
 //!
 //! A stream has at most one row in the timer index. Appends do not move it: when it is due,
 //! [`tailwater_types::Operation::CheckTimer`] either acts or moves it to the current deadline.
@@ -59,20 +59,27 @@ pub(crate) struct Extension {
     pub writer_timeout_seconds: Option<u32>,
     /// The time in the key of the stream's timer index row. At most the timer's deadline.
     pub indexed_timer: Option<UnixMillis>,
-    /// Stored as a suffix.
     #[serde(skip)]
+    pub suffix: ExtensionSuffix,
+}
+
+/// The fields that [`tailwater_types::ClusterVersion::FIRST_GATED`] has added. Not stored while all have their defaults.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExtensionSuffix {
     pub barrier_index: BarrierIndex,
+    /// See [`crate::Command::HoldTtl`].
+    pub ttl_hold_end: UnixMillis,
 }
 
 impl Suffixed for Box<Extension> {
-    type Suffix = BarrierIndex;
+    type Suffix = ExtensionSuffix;
 
-    fn get_suffix(&self) -> Option<BarrierIndex> {
-        Some(self.barrier_index).filter(|index| index.0 > 0)
+    fn get_suffix(&self) -> Option<ExtensionSuffix> {
+        (self.suffix != ExtensionSuffix::default()).then(|| self.suffix.clone())
     }
 
-    fn set_suffix(&mut self, index: BarrierIndex) {
-        self.barrier_index = index;
+    fn set_suffix(&mut self, suffix: ExtensionSuffix) {
+        self.suffix = suffix;
     }
 }
 

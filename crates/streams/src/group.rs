@@ -119,7 +119,10 @@ impl Group {
     pub fn prefetch_rows(&self, cache: &mut RowCache, command: &Command) {
         match command {
             Command::Stream(command) => self.prefetch_write_rows(cache, command),
-            Command::Renew { name } | Command::Expire { name, .. } | Command::PostponeTimers { name, .. } => {
+            Command::Renew { name }
+            | Command::Expire { name, .. }
+            | Command::PostponeTimers { name, .. }
+            | Command::HoldTtl { name, .. } => {
                 _ = self.find_stream_slot(cache, name);
             }
             Command::RestoreRun(restored) => _ = self.find_stream_slot(cache, &restored.run.name),
@@ -223,6 +226,11 @@ impl Group {
             Command::PostponeTimers { name, is_write, delay_ms } => {
                 return self.maintain_stream(cache, name, record.time, |change, row| {
                     change.postpone_timers(row, *is_write, *delay_ms)
+                });
+            }
+            Command::HoldTtl { name, stream_id, end_time, renews_ttl } => {
+                return self.maintain_stream(cache, name, record.time, |change, row| {
+                    change.hold_ttl(row, *stream_id, *end_time, *renews_ttl)
                 });
             }
             Command::Seal { segment_id } => self.seal_segment(*segment_id),

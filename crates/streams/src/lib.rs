@@ -49,7 +49,7 @@ pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::{MAX_EPOCH, choose_epoch_start_id};
-pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME};
+pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME, TtlHold};
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
     list_objects, list_queued_deletions, list_referenced_keys, list_tombstones,

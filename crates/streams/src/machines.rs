@@ -8,6 +8,7 @@ use tailwater_types::{
 use crate::cache::{Owner, Row, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
+use crate::expiry::TtlHold;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
@@ -246,6 +247,14 @@ impl StateMachines {
                 row.as_ref().is_some_and(|stream| stream.has_timeout_by(time, is_write))
             }
             _ => true,
+        }
+    }
+
+    /// Returns the applied hold of `name`, if that is a visible stream with a `Stream-TTL` whose row is loaded.
+    pub fn find_ttl_hold(&self, group: GroupId, name: &StreamName) -> Option<TtlHold> {
+        match self.cache.peek_stream_row(self.find_open_group(group)?.owner, name)? {
+            Row::Stream(row) => row.as_ref()?.find_ttl_hold(),
+            _ => None,
         }
     }
 

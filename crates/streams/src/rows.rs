@@ -225,7 +225,7 @@ impl StreamRow {
     pub fn get_index_time(&self) -> UnixMillis {
         match self.expiry {
             Expiry::Retention => self.lifecycle.last_append_time,
-            Expiry::IdleSeconds(_) => self.idle_deadline,
+            Expiry::IdleSeconds(_) => self.get_ttl_deadline(),
             Expiry::At(deadline) => deadline,
         }
     }

@@ -256,6 +256,8 @@ pub enum Message {
         worker: WorkerIndex,
         /// The stream.
         stream_id: StreamId,
+        /// The worker's later requests have greater IDs. They can arrive before this message.
+        last_request_id: u64,
     },
     /// To every router: the sender has dropped all of the receiving node's subscriptions in `group`.
     SubscriptionsLost {

@@ -83,6 +83,11 @@ fn refuse_cold_reads_while_the_store_fails() {
 }
 
 #[test]
+fn count_ttl_from_the_end_of_tails_on_failed_nodes() {
+    assert_seeds_reach("tail-ttl", 0..24, &["tailed stream expired"]);
+}
+
+#[test]
 fn plan_reads_again_after_compaction() {
     assert_seeds_reach("outdated-read-plans", 0..24, &["read planned again"]);
 }

@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadStart, StreamInfo};
+use tailwater_router::Tail;
+use tailwater_types::{Expiry, ReadStart, StreamInfo};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::read_ahead::PageSource;
 
-/// A shorter download needs no renewal at its end, unless it exceeds the renewal interval.
+/// A shorter download needs no renewal, unless it exceeds the renewal interval.
 const MAX_UNRENEWED_DURATION: Duration = Duration::from_millis(100);
-/// The first page may have taken most of the TTL. The reports of that delay protect the stream for longer than this.
-const MAX_FIRST_DELAY: Duration = Duration::from_secs(1);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Sends an empty read after each 5% of the TTL and when it is dropped, until the stream rejects the read.
+/// Keeps a tail open until it is dropped, so that a download renews and holds the TTL as a tail does.
 pub struct TtlRenewal {
     _end_sender: oneshot::Sender<()>,
 }
@@ -25,21 +25,18 @@ impl TtlRenewal {
         let Expiry::IdleSeconds(ttl_seconds) = info.expiry else { return None };
         let interval = Duration::from_millis(Expiry::compute_renewal_interval_ms(ttl_seconds));
         let PageSource { router, name, stream_id, .. } = create_source();
-        let start = ReadStart::At(OffsetToken { stream_id, offset: info.tail_offset });
-        let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: true, subscribes: false };
         let (end_sender, mut end_receiver) = oneshot::channel();
-        let start_time = Instant::now();
         spawn_local(async move {
-            let mut delay = interval.min(MAX_FIRST_DELAY);
-            loop {
-                let has_ended = timeout(delay, &mut end_receiver).await.is_ok();
-                if has_ended && start_time.elapsed() < interval.min(MAX_UNRENEWED_DURATION) {
-                    return;
+            let (mut delay, mut tail) = (interval.min(MAX_UNRENEWED_DURATION), None);
+            while timeout(delay, &mut end_receiver).await.is_err() {
+                if tail.as_ref().is_none_or(Tail::has_failed) {
+                    match router.open_tail(name.clone(), ReadStart::Tail).await {
+                        Ok(Ok(opened)) if opened.get_info().stream_id == stream_id => tail = Some(opened),
+                        Ok(_) => return,
+                        Err(_) => {}
+                    }
                 }
-                if matches!(router.submit_read(request.clone()).await, Ok(Err(_))) || has_ended {
-                    return;
-                }
-                delay = interval;
+                delay = interval.min(MAX_CHECK_INTERVAL);
             }
         });
         Some(Self { _end_sender: end_sender })

@@ -160,7 +160,12 @@ fn continue_tail_after_late_unsubscribe() {
         let (router, name) = (processes[0].wait_for_router().await, build_name(0));
         let mut tail = router.open_tail(name.clone(), ReadStart::Tail).await.unwrap().unwrap();
         let group = name.get_group(router.get_group_count());
-        let unsubscribe = Message::Unsubscribe { group, worker: 0, stream_id: tail.get_info().stream_id };
+        let unsubscribe = Message::Unsubscribe {
+            group,
+            worker: 0,
+            stream_id: tail.get_info().stream_id,
+            last_request_id: 0,
+        };
         for process in &processes {
             let mut dispatcher = MessageDispatcher::new(process.node.get_mailboxes().clone(), 0);
             dispatcher.dispatch_message(NodeId(1), unsubscribe.clone(), 0);

@@ -1,6 +1,6 @@
 //! A leader's tail subscriptions. Its work for each commit is one message for each subscribed node.
 
-mod renewals;
+mod ttl_holds;
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{GroupId, Message, NodeId, StreamId, TailEvent, WorkerIndex, WorkerSet};
 
-use self::renewals::ExpectedRenewals;
+pub(crate) use self::ttl_holds::HoldOutcome;
+use self::ttl_holds::TtlHolds;
 use crate::Shard;
 use crate::group::Context;
 
@@ -64,12 +65,12 @@ impl Context {
 pub(crate) struct Subscriptions {
     /// No list or worker set is empty.
     subscribers: FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>,
-    pub(crate) renewals: ExpectedRenewals,
+    pub(crate) ttl_holds: TtlHolds,
 }
 
 impl Subscriptions {
     pub(crate) fn is_empty(&self) -> bool {
-        self.subscribers.is_empty() && self.renewals.is_empty()
+        self.subscribers.is_empty() && self.ttl_holds.is_empty()
     }
 
     /// Loads the subscribers of `stream_id` into the CPU cache.
@@ -102,7 +103,6 @@ impl Subscriptions {
         worker: WorkerIndex,
         context: &mut Context,
     ) {
-        self.renewals.remove_worker(stream_id, (node, worker));
         let Entry::Occupied(mut entry) = self.subscribers.entry(stream_id) else { return };
         entry.get_mut().retain(|(subscriber, workers)| {
             if *subscriber == node && workers.iter().any(|subscribed| subscribed == worker) {
@@ -132,11 +132,8 @@ impl Subscriptions {
         event: TailEvent,
         context: &mut Context,
     ) {
-        let is_last_event = matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted);
-        if is_last_event {
-            self.renewals.remove_stream(stream_id);
-        }
         let Some(subscribers) = self.subscribers.get(&stream_id) else { return };
+        let is_last_event = matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted);
         for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
             context.output.send_message(node, Message::Push { workers, group, stream_id, event });

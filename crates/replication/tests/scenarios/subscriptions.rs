@@ -33,7 +33,11 @@ fn report_unsubscribe_that_takes_effect() {
     let mut cluster = TestCluster::create();
     let stream_id = cluster.read_stream(1, true).info.stream_id;
     for _ in 0..2 {
-        cluster.send_message(1, 1, Message::Unsubscribe { group: GROUP, worker: 0, stream_id });
+        cluster.send_message(
+            1,
+            1,
+            Message::Unsubscribe { group: GROUP, worker: 0, stream_id, last_request_id: 0 },
+        );
     }
     assert_eq!(list_pushed_events(&cluster, 1), [&TailEvent::Unsubscribed]);
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tailwater_replication::{Job, NodeCondition};
 use tailwater_streams::{Command, RowSource};
 use tailwater_types::{
-    Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, OffsetToken, Operation, Query, Reply,
-    Request, StreamCommand, StreamError, StreamId, StreamOffset,
+    Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, Message, OffsetToken, Operation, Query,
+    Reply, Request, StreamCommand, StreamError, StreamId, StreamOffset,
 };
 
 use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
@@ -255,41 +255,71 @@ fn keep_stream_for_one_ttl_after_the_next_renewal_is_due() {
     }
 }
 
-/// Sends the read with which a tail on node 3 keeps its subscription.
-fn refresh_tail(cluster: &mut TestCluster, name: &str, renews_ttl: bool) {
+/// Sends the read with which a tail on `node` renews its stream, and returns the request's ID.
+fn renew_tail(cluster: &mut TestCluster, node: u32, name: &str) -> u64 {
     let Request::Read(mut read) = build_read(name, true) else { unreachable!() };
-    read.renews_ttl = renews_ttl;
-    cluster.send_request(3, 1, Request::Read(read));
+    read.renews_ttl = true;
+    let leader = cluster.wait_for_leader(&NODES);
+    let request_id = cluster.send_request(node, leader, Request::Read(read));
+    assert!(matches!(cluster.find_reply(request_id), Some(Reply::Read(Ok(_)))));
+    request_id
+}
+
+fn unsubscribe_tail(cluster: &mut TestCluster, node: u32, last_request_id: u64) {
+    let leader = cluster.wait_for_leader(&NODES);
+    let stream_id = cluster.read_stream(leader, false).info.stream_id;
+    let message = Message::Unsubscribe { group: GROUP, worker: 0, stream_id, last_request_id };
+    cluster.send_message(node, leader, message);
+}
+
+fn replace_leader(cluster: &mut TestCluster) {
+    cluster.isolate_node(1);
+    cluster.wait_for_leader(&[2, 3]);
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_secs(1));
 }
 
 #[test]
 fn count_tail_for_25_s_after_its_missed_renewal() {
-    for resets_link in [false, true] {
+    let events: [fn(&mut TestCluster, u64); 6] = [
+        |_, _| {},
+        |cluster, _| cluster.restart_node(3),
+        |cluster, _| replace_leader(cluster),
+        // An earlier `Unsubscribe` of the same worker arrives late.
+        |cluster, request_id| unsubscribe_tail(cluster, 3, request_id - 1),
+        |cluster, _| {
+            let request_id = renew_tail(cluster, 2, "stream");
+            unsubscribe_tail(cluster, 2, request_id);
+        },
+        |cluster, _| {
+            replace_leader(cluster);
+            let request_id = renew_tail(cluster, 2, "stream");
+            unsubscribe_tail(cluster, 2, request_id);
+        },
+    ];
+    for (index, run_event) in events.into_iter().enumerate() {
         let mut cluster = start_timer(Timer::Ttl);
-        refresh_tail(&mut cluster, "stream", true);
-        if resets_link {
-            cluster.restart_node(3);
-        }
+        let request_id = renew_tail(&mut cluster, 3, "stream");
+        run_event(&mut cluster, request_id);
         cluster.advance_time(TIMEOUT + Duration::from_secs(25));
-        assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry with resets_link = {resets_link}");
-        cluster.advance_time(TIMEOUT / 10);
-        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry with resets_link = {resets_link}");
+        assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry after event {index}");
+        // An election also stops the service clock.
+        let has_election = cluster[1].get_status().term > start_timer(Timer::Ttl)[1].get_status().term;
+        cluster.advance_time(TIMEOUT / 10 + Duration::from_secs(if has_election { 3 } else { 0 }));
+        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry after event {index}");
     }
 }
 
 #[test]
-fn expect_no_renewal_after_a_tail_has_ended() {
-    let endings: [fn(&mut TestCluster); 3] = [
-        |cluster| refresh_tail(cluster, "stream", false),
-        |cluster| {
-            let stream_id = cluster.read_stream(1, false).info.stream_id;
-            cluster.send_message(
-                3,
-                1,
-                tailwater_types::Message::Unsubscribe { group: GROUP, worker: 0, stream_id },
-            );
+fn hold_no_ttl_after_a_tail_has_ended() {
+    let endings: [fn(&mut TestCluster, u64); 3] = [
+        |cluster, request_id| unsubscribe_tail(cluster, 3, request_id),
+        |cluster, _| {
+            let request_id = renew_tail(cluster, 2, "stream");
+            unsubscribe_tail(cluster, 3, request_id);
+            unsubscribe_tail(cluster, 2, request_id);
         },
-        |cluster| {
+        |cluster, _| {
             cluster.restart_node(3);
             cluster.call_node(1, build_write(Operation::Delete));
             cluster.create_stream(Expiry::IdleSeconds(TIMEOUT.as_secs()), None);
@@ -297,22 +327,34 @@ fn expect_no_renewal_after_a_tail_has_ended() {
     ];
     for (index, end_tail) in endings.into_iter().enumerate() {
         let mut cluster = start_timer(Timer::Ttl);
-        refresh_tail(&mut cluster, "stream", true);
-        end_tail(&mut cluster);
+        let request_id = renew_tail(&mut cluster, 3, "stream");
+        end_tail(&mut cluster, request_id);
         cluster.advance_time(TIMEOUT * 11 / 10 + Duration::from_millis(300));
         assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry after ending {index}");
     }
 }
 
 #[test]
-fn keep_more_unrenewed_streams_than_one_burst_can_postpone() {
+fn count_ttl_from_the_unsubscribe_of_a_tail_whose_renewals_have_failed() {
+    let mut cluster = start_timer(Timer::Ttl);
+    let request_id = renew_tail(&mut cluster, 3, "stream");
+    cluster.advance_time(Duration::from_secs(15));
+    unsubscribe_tail(&mut cluster, 3, request_id);
+    cluster.advance_time(TIMEOUT * 99 / 100);
+    assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry");
+    cluster.advance_time(TIMEOUT / 10);
+    assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry");
+}
+
+#[test]
+fn keep_many_unrenewed_streams() {
     let mut cluster = TestCluster::create();
     let names: Vec<_> = (0..1500).map(|index| format!("stream-{index}")).collect();
     for name in &names {
         let operation = Operation::Create(build_creation_with_short_ttl(None));
         let command = StreamCommand { name: build_name(name), session: None, condition: None, operation };
         cluster.call_node(1, Request::Write(command));
-        refresh_tail(&mut cluster, name, true);
+        renew_tail(&mut cluster, 3, name);
     }
     for (elapsed_seconds, expected_count) in [(25, names.len()), (20, 0)] {
         cluster.advance_time(Duration::from_secs(elapsed_seconds));
@@ -334,7 +376,7 @@ fn build_creation_with_short_ttl(writer_timeout_seconds: Option<u32>) -> Create 
 
 fn report_delay(cluster: &mut TestCluster, name: &str, is_write: bool) {
     let names = vec![build_name(name)];
-    cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, is_write, names });
+    cluster.send_message(2, 1, Message::DelayedRequests { group: GROUP, is_write, names });
 }
 
 #[test]
@@ -367,11 +409,7 @@ fn heed_report_that_reached_only_the_followers_before_a_change_of_leader() {
     cluster.call_node(1, build_write(Operation::CheckTimer));
     for id in [2, 3] {
         let names = vec![build_name("stream")];
-        cluster.send_message(
-            2,
-            id,
-            tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names },
-        );
+        cluster.send_message(2, id, Message::DelayedRequests { group: GROUP, is_write: true, names });
     }
     cluster.restart_node(1);
     cluster.advance_time(Duration::from_millis(3500));
@@ -533,7 +571,7 @@ fn expire_at_absolute_time_despite_fast_leader_and_dead_follower() {
 }
 
 fn build_unnamed_report() -> tailwater_types::Message {
-    tailwater_types::Message::DelayedRequests { group: GROUP, is_write: true, names: Vec::new() }
+    Message::DelayedRequests { group: GROUP, is_write: true, names: Vec::new() }
 }
 
 /// The rows of a replica without a checkpoint.
@@ -602,9 +640,7 @@ fn ignore_every_backlog_on_the_link_of_a_voter() {
 #[test]
 fn fire_timer_while_the_link_of_one_follower_stays_congested() {
     let mut cluster = start_timer(Timer::WriterTimeout);
-    cluster.drop_packets(|packet| {
-        packet.source == 3 && matches!(packet.message, tailwater_types::Message::Raft { .. })
-    });
+    cluster.drop_packets(|packet| packet.source == 3 && matches!(packet.message, Message::Raft { .. }));
     for index in 0..(TIMEOUT + Duration::from_secs(1)).as_millis() / 100 {
         cluster.advance_time(Duration::from_millis(100));
         let now = cluster.now;

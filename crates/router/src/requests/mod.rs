@@ -254,6 +254,11 @@ impl Requests {
         self.reserved_bytes
     }
 
+    /// Returns an ID that is at least that of each sent request, and below that of each later one.
+    pub fn get_last_request_id(&self) -> u64 {
+        build_request_id(self.last_attempt_number, (1 << SLOT_BITS) - 1)
+    }
+
     /// Attempts sent after this call have higher numbers.
     pub fn get_last_attempt_number(&self) -> u64 {
         self.last_attempt_number

@@ -127,7 +127,8 @@ impl Tails {
     pub(super) fn send_unsubscribe(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
         self.record_ending(requests, stream);
         let StreamKey { group, stream_id } = stream;
-        let message = Message::Unsubscribe { group, worker: requests.config.worker, stream_id };
+        let (worker, last_request_id) = (requests.config.worker, requests.get_last_request_id());
+        let message = Message::Unsubscribe { group, worker, stream_id, last_request_id };
         requests.outgoing.push((node, message));
     }
 

@@ -79,6 +79,10 @@ impl Tails {
         &self.subscriptions[self.readers[slot].subscription_slot as usize].name
     }
 
+    pub fn has_reader_failed(&self, slot: usize) -> bool {
+        self.subscriptions[self.readers[slot].subscription_slot as usize].failure.is_some()
+    }
+
     pub fn read_buffered_chunk(&mut self, slot: usize) -> Option<Rc<Chunk>> {
         let Reader { subscription_slot, offset, .. } = self.readers[slot];
         self.read_window(subscription_slot as usize, offset)

@@ -81,6 +81,14 @@ impl Subscription {
         StreamKey { group: self.group, stream_id: self.info.stream_id }
     }
 
+    /// A stream's TTL counts from the `Unsubscribe` at the earliest, so that must follow within the TTL's tolerance.
+    fn get_linger_time(&self) -> Millis {
+        match self.info.expiry {
+            Expiry::IdleSeconds(seconds) => LINGER_TIME.min(Expiry::compute_renewal_interval_ms(seconds)),
+            Expiry::Retention | Expiry::At(_) => LINGER_TIME,
+        }
+    }
+
     /// Returns the item that ends the readers of a deleted stream.
     pub fn find_deletion(&self) -> Option<TailItem> {
         self.is_deleted.then_some(if self.is_soft_deleted {
@@ -265,7 +273,7 @@ impl Tails {
     pub(super) fn update_linger(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         if subscription.reader_slots.is_empty() {
-            subscription.removal_time = self.now + LINGER_TIME;
+            subscription.removal_time = self.now + subscription.get_linger_time();
             self.free_window(slot);
             self.update_timer(slot);
         } else {
@@ -322,7 +330,7 @@ impl Tails {
             if !is_renewing || subscription.failure.is_some() {
                 return self.remove_subscription(requests, slot);
             }
-            subscription.removal_time = now + LINGER_TIME;
+            subscription.removal_time = now + subscription.get_linger_time();
         }
         if now >= subscription.sweep_time {
             subscription.sweep_time = now + SWEEP_INTERVAL;

@@ -114,7 +114,7 @@ async fn wait_for_events(
 }
 
 fn build_message(group: u32) -> Message {
-    Message::Unsubscribe { group: GroupId(group), worker: 0, stream_id: StreamId(1) }
+    Message::Unsubscribe { group: GroupId(group), worker: 0, stream_id: StreamId(1), last_request_id: 0 }
 }
 
 #[tokio::test]

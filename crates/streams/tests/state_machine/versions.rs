@@ -64,6 +64,12 @@ fn list_commands() -> Vec<Command> {
         write(Operation::Barrier(BarrierIndex(1))),
         write(Operation::ProducerKeepAlive(ProducerIdentity { id: "producer".into(), epoch: 6 })),
         append_in_epoch(6),
+        Command::HoldTtl {
+            name: parse_name("a"),
+            stream_id: StreamId(1),
+            end_time: UnixMillis(990_000),
+            renews_ttl: true,
+        },
         Command::StartEpoch { epoch: 1 },
         write(Operation::Delete),
         Command::ReserveStreamIds(choose_epoch_start_id(1, 1 << 50)),

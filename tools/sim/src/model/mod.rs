@@ -10,6 +10,7 @@ mod content;
 mod outages;
 mod reads;
 mod records;
+mod ttl;
 mod writes;
 
 use std::cell::RefCell;
@@ -22,6 +23,7 @@ use self::content::Incarnation;
 use self::outages::Outages;
 pub(crate) use self::outages::record_availability;
 use self::records::Record;
+use self::ttl::TtlHistory;
 use crate::cluster::Cluster;
 use crate::host::get_true_time;
 use crate::run_state::{count_path, verify};
@@ -119,6 +121,7 @@ pub(crate) struct StreamModel {
     pub floor: Floor,
     records: Vec<Record>,
     incarnations: BTreeMap<StreamId, Incarnation>,
+    ttl_histories: RefCell<BTreeMap<StreamId, TtlHistory>>,
     /// Orders the starts of requests and the ends of deletes.
     last_event: u64,
     /// Deletes that are in progress or have an unknown outcome.
@@ -209,6 +212,7 @@ impl StreamModel {
             _ => start_time + self.retention_ms,
         };
         count_path("stream expired");
+        self.observe_expiry_time(floor.version.stream_id, get_true_time());
         let early_ms = deadline.saturating_distance_from(get_true_time());
         verify!(
             DURABILITY,

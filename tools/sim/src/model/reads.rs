@@ -12,6 +12,9 @@ impl StreamModel {
     pub fn observe_page(&mut self, invocation: &Invocation, request: &ReadRequest, page: &ReadPage) {
         let ReadPage { info, offset, data } = page;
         self.observe_start(invocation, request.start, info, *offset);
+        if request.renews_ttl {
+            self.observe_read_time(info.stream_id, invocation.time);
+        }
         let max_byte_count =
             u64::from(request.max_bytes).min(info.tail_offset.saturating_distance_from(*offset));
         verify!(

@@ -16,6 +16,7 @@ mod slow_nodes;
 mod slow_store;
 mod store_stall;
 mod swarm;
+mod tail_ttl;
 mod upgrade;
 
 use std::time::Duration;
@@ -63,6 +64,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
+    Scenario { name: "tail-ttl", run: || tail_ttl::run_tail_ttl().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario {
         name: "forced-recovery",

@@ -1,6 +1,7 @@
 //! Tails that stay open through faults, fall behind, and must get every byte in the end.
 
 use std::rc::Rc;
+use std::task::Context;
 use std::time::Duration;
 
 use futures::future::poll_fn;
@@ -11,20 +12,24 @@ use tokio::time::{sleep, timeout};
 use super::reads::draw_start;
 use crate::client::{Client, check_error};
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
+use crate::host::get_true_time;
 use crate::model::{FRESHNESS, Floor, Invocation, ORDER, PROTOCOL, Stream};
+use crate::process::Process;
 use crate::random::{draw_chance, draw_duration, draw_option};
 use crate::run_state::{count_path, extend_trace, report_violation, verify};
 
 pub(crate) async fn run_tail_reader(client: Client) {
     while client.wait_for_turn().await {
         let Some((process, router)) = client.draw_router() else { continue };
-        process.run(follow_stream(client.cluster.clone(), router)).await;
+        process.run(follow_stream(client.cluster.clone(), process.clone(), router)).await;
     }
 }
 
-async fn follow_stream(cluster: Rc<Cluster>, router: RouterHandle) {
+async fn follow_stream(cluster: Rc<Cluster>, process: Rc<Process>, router: RouterHandle) {
     let stream = cluster.draw_stream();
     let Some(mut reader) = TailReader::open(&router, &stream, draw_start(&stream)).await else { return };
+    // A pause can follow another fault, and a hold covers only 25 s of both.
+    reader.count_toward_ttl(process, Duration::ZERO);
     let lifetime = if draw_chance(0.3) { Duration::from_secs(3600) } else { draw_duration(50, 5000) };
     let stall_probability = draw_option(&[0.0, 0.0, 0.1]);
     let read_items = async {
@@ -53,6 +58,8 @@ pub(crate) struct TailReader {
     /// The latest floor of the tail's own incarnation.
     floor: Floor,
     next_offset: StreamOffset,
+    /// The tail's process, and the part of its `paused_time` that does not shorten the tail for the TTL.
+    counted_process: Option<(Rc<Process>, Duration)>,
 }
 
 impl TailReader {
@@ -71,12 +78,42 @@ impl TailReader {
         model.observe_start(&invocation, start, &info, next_offset);
         let floor =
             if model.floor.version.stream_id == info.stream_id { model.floor } else { Floor::default() };
-        Some(Self { tail, stream: stream.clone(), stream_id: info.stream_id, invocation, floor, next_offset })
+        Some(Self {
+            tail,
+            stream: stream.clone(),
+            stream_id: info.stream_id,
+            invocation,
+            floor,
+            next_offset,
+            counted_process: None,
+        })
+    }
+
+    /// Requires the stream to last for its TTL after this tail, less the pauses of `process` beyond `max_pause`.
+    pub fn count_toward_ttl(&mut self, process: Rc<Process>, max_pause: Duration) {
+        let max_paused_time = process.paused_time.get() + max_pause;
+        self.counted_process = Some((process, max_paused_time));
+    }
+
+    fn record_open_time(&self) {
+        let Some((process, max_paused_time)) = &self.counted_process else { return };
+        let excess_ms = process.paused_time.get().saturating_sub(*max_paused_time).as_millis() as u64;
+        self.stream.model.borrow().observe_read_time(self.stream_id, get_true_time() - excess_ms);
     }
 
     /// Waits for the next item. Returns false if the tail has ended. Cancelling it loses nothing.
     pub async fn read_item(&mut self) -> bool {
-        let item = poll_fn(|context| self.tail.poll_next(context)).await;
+        let mut has_waited = false;
+        let poll_item = |context: &mut Context<'_>| {
+            let result = self.tail.poll_next(context);
+            // An item that is ready at the first poll may have ended the tail earlier.
+            has_waited |= result.is_pending();
+            if has_waited {
+                self.record_open_time();
+            }
+            result
+        };
+        let item = poll_fn(poll_item).await;
         let (name, mut model) = (&self.stream.name, self.stream.model.borrow_mut());
         match item {
             TailItem::Chunk(chunk) => {
