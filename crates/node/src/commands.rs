@@ -129,15 +129,8 @@ impl Node {
     }
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
-    ///
-    /// `keeps_uncommitted` applies the unconfirmed operations instead of saving them in the bucket. It is off by
-    /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
-    /// See journal/forced-recovery.md.
-    pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
-        self.require_phase(self.get_running())?
-            .forced_recovery
-            .force_recovery(plan_id, keeps_uncommitted)
-            .await
+    pub async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
+        self.require_phase(self.get_running())?.forced_recovery.force_recovery(plan_id).await
     }
 
     /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.

@@ -61,6 +61,8 @@ pub(crate) struct DirectoryCheck {
     run_history: Arc<RunHistory>,
     evidence: Mutex<Evidence>,
     progress: Mutex<Progress>,
+    /// The result of [`Self::check_lost_replicas`].
+    had_successor_at_start: Mutex<Option<bool>>,
     /// Held from a decision until the workers have applied it, so that they receive the verdicts in order.
     verdict_lock: tokio::sync::Mutex<()>,
 }
@@ -80,6 +82,7 @@ impl DirectoryCheck {
             fingerprints: joined.fingerprints.clone(),
             tiering: tiering.clone(),
             run_history: run_history.clone(),
+            had_successor_at_start: Mutex::new(evidence.was_outdated.then_some(true)),
             evidence: Mutex::new(evidence),
             progress: Mutex::default(),
             verdict_lock: Default::default(),
@@ -365,6 +368,23 @@ impl DirectoryCheck {
     pub(crate) async fn find_outdated(&self) -> bool {
         let bucket = BucketEvidence::Answered(self.compare_positions().await.0);
         decide_replica_trust(&Evidence { bucket, ..self.evidence.lock().clone() }).has_successor
+    }
+
+    /// Collects the evidence for [`Self::has_later_directory`]. [`Self::check_directory`] does not ask the bucket about
+    /// replicas that are lost anyway, as those of a copy are.
+    pub(crate) async fn check_lost_replicas(&self) {
+        let replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
+        let is_needed = self.is_copy() || replicas.iter().any(|replica| replica.evidence.is_only_suspected());
+        let is_lacked = |position: &WalPosition| !self.run_history.obsolete_positions.contains(position);
+        let has_successor = is_needed
+            && (self.list_observed_positions().await.iter().any(is_lacked) || self.find_outdated().await);
+        self.had_successor_at_start.lock().get_or_insert(has_successor);
+    }
+
+    /// Returns whether the node is known to have run on a later directory than the one that this run started from.
+    /// Returns `None` until the bucket has answered.
+    pub(crate) fn has_later_directory(&self) -> Option<bool> {
+        if self.has_known_successor() { Some(true) } else { *self.had_successor_at_start.lock() }
     }
 
     /// Returns whether the directory is a copy, or this node has no serving permit and its directory is outdated.

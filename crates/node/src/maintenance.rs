@@ -43,9 +43,12 @@ pub(crate) async fn run_maintenance(
         running.retention.adopt_configured_retention().map(Ok),
         joined.duplicate_detector.watch_for_duplicate(&running.shared.active_runs),
         // A publication deletes the positions that the check looks for.
-        (running.directory_check.check_directory())
-            .then(|()| running.position_publisher.publish_wal_positions())
-            .map(Ok),
+        futures::future::join(
+            running.directory_check.check_directory(),
+            running.directory_check.check_lost_replicas()
+        )
+        .then(|_| running.position_publisher.publish_wal_positions())
+        .map(Ok),
         running.directory_check.resolve_origin().map(Ok),
         joined.fingerprints.delete_stop_objects(&joined.binding).map(Ok),
         joined.fingerprints.rotate_periodically(&shared.wal).map(Ok),

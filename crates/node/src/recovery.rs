@@ -208,7 +208,7 @@ impl JoinedNode {
         };
         let was_outdated = run_history.was_outdated || claim == StopClaim::Lost;
         let evidence = Evidence { startup, was_outdated, ..Evidence::default() };
-        let Verdict { trust, origin, .. } = decide_replica_trust(&evidence);
+        let Verdict { trust, is_lost_by_fingerprint, origin, .. } = decide_replica_trust(&evidence);
         let may_be_refused =
             trust == Trust::Lost || (trust == Trust::Unverified && marker.load_position().is_none());
         if may_be_refused && marker.load_displaced_position().is_none() {
@@ -239,8 +239,11 @@ impl JoinedNode {
             || queue.has_found_corruption()
             || may_lack_checkpoint_record
         {
-            let batch =
-                if trust == Trust::Verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
+            let batch = match trust {
+                Trust::Verified => encode_empty_batch(),
+                _ if is_lost_by_fingerprint => recovery.encode_copy_batch(),
+                _ => encode_distrust_batch(trust),
+            };
             // A marker also verifies the frame after its position. The second frame keeps the marker on the
             // stopped machine from verifying a backup of this directory once the stop record is removed.
             let frame_count = if matches!(claim, StopClaim::Won(_)) { 2 } else { 1 };

@@ -27,7 +27,12 @@ impl Replica {
                 if index <= self.commit_index || self.log.get_term(index) == Some(entry.term) {
                     continue;
                 }
+                let is_floor_replaced = self.has_vote_floor_from(index);
                 self.log.truncate_after(index - 1);
+                if is_floor_replaced {
+                    let last = self.log.get_last();
+                    self.update_hard_state(|hard_state| hard_state.vote_floor = last);
+                }
             }
             self.push_entry(entry);
         }
@@ -83,6 +88,8 @@ impl Replica {
         // Acknowledged entries after the snapshot may be committed, so a matching suffix must stay.
         if self.log.get_term(position.index) == Some(position.term) {
             self.log.iter_from(position.index + 1).for_each(|entry| log.push_entry(entry.clone()));
+        } else if self.has_vote_floor_from(self.commit_index + 1) {
+            self.hard_state.vote_floor = position;
         }
         self.log = log;
         self.commit_index = position.index;

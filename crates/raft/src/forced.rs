@@ -5,10 +5,9 @@
 //! recovery increases, and a replica erases itself before it takes part in a later epoch.
 
 use tailwater_types::{
-    Bytes, Generation, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
+    Bytes, Generation, LogIndex, LogPosition, Membership, Payload, RaftBody, RaftMessage, Term, Trust,
 };
 
-use crate::quorum::has_any_majority;
 use crate::replica::Role;
 use crate::{Replica, SavedReplica};
 
@@ -17,15 +16,6 @@ const EPOCH_SHIFT: u32 = 32;
 /// Returns the epoch of `term`.
 pub fn get_epoch(term: Term) -> u32 {
     (term.0 >> EPOCH_SHIFT) as u32
-}
-
-/// Returns whether a later leader may have committed other entries in place of the uncommitted ones of the
-/// most complete reachable log, which has `membership`. `get_trust` is `None` for an unreachable node.
-///
-/// A survivor must then drop them, or an offset that clients have read would get other bytes.
-pub fn may_be_overwritten(membership: &Membership, get_trust: impl Fn(NodeId) -> Option<Trust>) -> bool {
-    let is_sole_voter = matches!(crate::get_members(membership)[..], [node] if get_trust(node).is_some());
-    !is_sole_voter && has_any_majority(membership, |node| matches!(get_trust(node), None | Some(Trust::Lost)))
 }
 
 /// What a replica's owner does with a message before [`Replica::receive_message`].
@@ -44,8 +34,8 @@ pub enum EpochCheck {
 impl Replica {
     /// Makes this replica the only voter, in the first term of `epoch`, with `command` as its last entry.
     ///
-    /// Given `committed_index`, it first drops the entries after both that and its own commit index.
-    pub fn force_recovery(&mut self, epoch: u32, committed_index: Option<LogIndex>, command: Bytes) {
+    /// Given `kept_index`, it first drops the entries after both that and its own commit index.
+    pub fn force_recovery(&mut self, epoch: u32, kept_index: Option<LogIndex>, command: Bytes) {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
         self.adopt_term(Term(u64::from(epoch) << EPOCH_SHIFT));
         self.update_hard_state(|hard_state| {
@@ -53,7 +43,7 @@ impl Replica {
                 (Trust::Verified, true, Generation::ZERO);
             (hard_state.removed_at, hard_state.vote_floor) = (None, LogPosition::default());
         });
-        let last_kept_index = committed_index.map(|index| index.max(self.commit_index));
+        let last_kept_index = kept_index.map(|index| index.max(self.commit_index));
         if let Some(index) = last_kept_index.filter(|&index| index < self.log.get_last().index) {
             self.log.truncate_after(index);
         }
@@ -99,7 +89,7 @@ impl Replica {
     pub fn fence(&mut self) {
         self.role = Role::Follower { leader: None };
         if self.hard_state.trust != Trust::Lost {
-            self.update_hard_state(|hard_state| hard_state.trust = Trust::Lost);
+            self.suspect_disk(Trust::Lost);
         }
     }
 

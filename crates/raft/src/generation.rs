@@ -60,7 +60,8 @@ impl Replica {
         }
         self.is_superseded |= self.is_verified();
         let trust = if is_lost { Trust::Lost } else { Trust::Unverified };
-        self.update_hard_state(|hard_state| hard_state.trust = hard_state.trust.max(trust));
+        let last = self.log.get_last();
+        self.update_hard_state(|hard_state| hard_state.lower_trust(trust, last));
         self.role = Role::Follower { leader: self.get_leader().filter(|leader| *leader != self.node) };
     }
 

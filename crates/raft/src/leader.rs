@@ -338,6 +338,7 @@ impl Replica {
         if self.is_leader() {
             self.iter_followers()
                 .for_each(|follower| self.send(follower.node, RaftBody::Resign, environment));
+            self.exclude_uncommitted_proposals();
             self.role = Role::Follower { leader: None };
         }
     }

@@ -33,6 +33,7 @@ mod election;
 mod follower;
 mod forced;
 mod generation;
+mod kept_entries;
 mod leader;
 mod log;
 mod quorum;
@@ -42,7 +43,8 @@ mod saved;
 mod verification;
 mod versions;
 
-pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
+pub use forced::{EpochCheck, get_epoch};
+pub use kept_entries::{LogEvidence, find_kept_index};
 pub use leader::FollowerStatus;
 pub use log::{Log, get_entry_bytes};
 pub use quorum::{can_elect_unanimously, get_members, get_quorum_value, has_quorum, is_member, is_voter};

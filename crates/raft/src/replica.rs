@@ -254,6 +254,7 @@ impl Replica {
     }
 
     pub(crate) fn adopt_term(&mut self, term: Term) {
+        self.exclude_uncommitted_proposals();
         self.update_hard_state(|hard_state| (hard_state.term, hard_state.has_voted) = (term, false));
         self.role = Role::Follower { leader: None };
     }
@@ -264,6 +265,7 @@ impl Replica {
     }
 
     pub(crate) fn push_entry(&mut self, entry: tailwater_types::Entry) -> LogIndex {
+        self.count_whole_log();
         self.log.push_entry(entry);
         let index = self.log.get_last().index;
         self.first_unsaved_index = Some(self.first_unsaved_index.map_or(index, |first| first.min(index)));

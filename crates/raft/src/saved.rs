@@ -16,10 +16,39 @@ pub struct HardState {
     pub trust: Trust,
     /// Present in a tombstone: a committed index at which the replica was not a member.
     pub removed_at: Option<LogIndex>,
-    /// The last entry before a removal discarded the log. A candidate's log must not be older.
+    /// The last entry that may have counted toward a commit, if the replica has stopped counting: by a removal, which
+    /// discards the log, by a lowered trust, or as a leader that steps down. A candidate's log must not be older.
     pub vote_floor: LogPosition,
     /// The generation in which the replica was last verified.
     pub generation: Generation,
+}
+
+impl HardState {
+    /// Returns the last entry that may have counted toward a commit, in a log that ends at `last`.
+    /// Returns `None` if the replica is known to lack state.
+    pub(crate) fn find_last_counted(&self, last: LogPosition) -> Option<LogPosition> {
+        if self.vote_floor == LogPosition::default() {
+            (self.trust != Trust::Lost).then_some(last)
+        } else {
+            (self.vote_floor <= last).then_some(self.vote_floor)
+        }
+    }
+
+    /// Lowers the trust to `trust`, without evidence that the log, which ends at `last`, lacks anything.
+    pub(crate) fn suspect_disk(&mut self, trust: Trust, last: LogPosition) {
+        if trust != Trust::Verified {
+            self.vote_floor = self.find_last_counted(last).unwrap_or(self.vote_floor);
+            self.trust = self.trust.max(trust);
+        }
+    }
+
+    /// Like [`Self::suspect_disk`], but [`Trust::Lost`] means that the replica is known to lack state.
+    pub(crate) fn lower_trust(&mut self, trust: Trust, last: LogPosition) {
+        self.suspect_disk(trust, last);
+        if trust == Trust::Lost && self.vote_floor <= last {
+            self.vote_floor = LogPosition::default();
+        }
+    }
 }
 
 /// A replica's whole durable state, beside a state machine that has applied the log through `applied`.
@@ -67,9 +96,21 @@ impl SavedReplica {
         saved
     }
 
-    /// Lowers the trust to `trust`, unless it is already lower.
+    fn get_last(&self) -> LogPosition {
+        let term = self.entries.last().map_or(self.applied.term, |entry| entry.term);
+        LogPosition { term, index: self.applied.index + self.entries.len() as u64 }
+    }
+
+    /// Lowers the trust to `trust`, unless it is already lower. [`Trust::Lost`] means that state is known to be missing.
     pub fn lower_trust(&mut self, trust: Trust) {
-        self.hard_state.trust = self.hard_state.trust.max(trust);
+        self.hard_state.lower_trust(trust, self.get_last());
+    }
+
+    /// Returns the hard state for a copy of this replica: it is [`Trust::Lost`], but may have the latest log.
+    pub fn build_copied_hard_state(&self) -> HardState {
+        let mut hard_state = self.hard_state;
+        hard_state.suspect_disk(Trust::Lost, self.get_last());
+        hard_state
     }
 
     /// Returns whether entries before `first_index` are missing.

@@ -69,13 +69,16 @@ impl Replica {
     /// This is safe only if the disk has lost nothing, and no other disk of this node is used again.
     pub fn trust_disk(&mut self) -> bool {
         self.is_trusted = self.hard_state.trust == Trust::Unverified;
+        if self.is_trusted {
+            self.count_whole_log();
+        }
         self.is_trusted
     }
 
     /// Ends this replica's verification, and with it its leadership.
     pub fn distrust_disk(&mut self) {
         if self.counts_toward_quorum() {
-            self.update_hard_state(|hard_state| hard_state.trust = Trust::Unverified);
+            self.suspect_disk(Trust::Unverified);
             (self.role, self.is_trusted) = (Role::Follower { leader: None }, false);
         }
     }

@@ -2,11 +2,11 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch, is_member};
+use tailwater_raft::{EpochCheck, LogEvidence, get_entry_bytes, get_epoch, is_member};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
     Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload, RaftBody,
-    RaftMessage, SegmentId, StreamCommand, Term, Trust,
+    RaftMessage, SegmentId, StreamCommand, Term,
 };
 
 use crate::group::{Context, Group};
@@ -64,12 +64,10 @@ pub struct ReplicaReport {
     pub epoch: u32,
     /// The last entry of the log.
     pub last: LogPosition,
-    /// The last index that it knows to be committed.
-    pub commit_index: LogIndex,
-    /// What its log holds after `commit_index`.
+    /// The replica's trust, and what it shows about the commit of entries.
+    pub evidence: LogEvidence,
+    /// What its log holds after its commit index.
     pub uncommitted: OperationCounts,
-    /// The replica's trust.
-    pub trust: Trust,
     /// The membership in effect.
     pub membership: Membership,
     /// Whether the replica leads and has committed an entry of its term.
@@ -120,9 +118,11 @@ impl Shard {
             group: group.id,
             epoch: get_epoch(group.replica.get_term()),
             last: group.replica.get_log().get_last(),
-            commit_index: group.replica.get_commit_index(),
+            evidence: LogEvidence {
+                trust: group.get_effective_trust(&self.context),
+                ..group.replica.collect_log_evidence()
+            },
             uncommitted: group.count_uncommitted_operations(),
-            trust: group.get_effective_trust(&self.context),
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
             is_corrupt: group.is_corrupt(self.context.now),
@@ -155,14 +155,14 @@ impl Shard {
     /// Makes this node the only voter of `id` and starts `epoch`, in one WAL batch.
     ///
     /// Does nothing unless the replica's log still reaches `expected_last` and the group has no leader here.
-    /// Given `committed_index`, later entries are dropped. The log must then end at `expected_last`, because
+    /// Given `kept_index`, later entries are dropped. The log must then end at `expected_last`, because
     /// the caller has saved it only that far.
     pub fn force_recovery(
         &mut self,
         id: GroupId,
         epoch: u32,
         expected_last: LogPosition,
-        committed_index: Option<LogIndex>,
+        kept_index: Option<LogIndex>,
     ) {
         if self.groups.get_mut(id).is_none() {
             self.open_group(RecoveredGroup::create_empty(id));
@@ -172,15 +172,13 @@ impl Shard {
         if group.is_frozen()
             || replica.is_established_leader()
             || replica.get_log().get_last() < expected_last
-            || (committed_index.is_some() && replica.get_log().get_last() != expected_last)
+            || (kept_index.is_some() && replica.get_log().get_last() != expected_last)
             || get_epoch(replica.get_term()) >= epoch
         {
             return;
         }
         let record = LogRecord { time: GroupTime::default(), command: Command::StartEpoch { epoch } };
-        group.call_replica(context, |replica, _| {
-            replica.force_recovery(epoch, committed_index, record.encode())
-        });
+        group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, record.encode()));
         context.directory.groups.remove(&id);
         group.timers = crate::leadership::Timers::new(context.now);
     }

@@ -183,6 +183,17 @@ impl Recovery {
         }
     }
 
+    /// Returns the WAL batch that takes the place of [`encode_distrust_batch`] in a copied directory that has lost
+    /// nothing since the copy. It makes every replica [`Trust::Lost`], and preserves the evidence of its log.
+    pub fn encode_copy_batch(&self) -> Vec<u8> {
+        let mut batch = encode_empty_batch();
+        for (&group, recovered) in &self.groups {
+            let hard_state = recovered.state.replica.build_copied_hard_state();
+            batch.extend(codec::encode(&WalRecord::<Entry>::HardState { group, hard_state }));
+        }
+        batch
+    }
+
     /// Returns the replicas, each for the shard of worker `group.get_worker(worker_count)`.
     pub fn finish(self) -> impl Iterator<Item = RecoveredGroup> {
         self.groups.into_values()

@@ -12,18 +12,15 @@ use crate::admin::{build_json, build_problem};
 #[serde(deny_unknown_fields)]
 struct Confirmation {
     plan_id: String,
-    #[serde(default)]
-    keep_uncommitted: bool,
 }
 
 pub(crate) async fn handle_recover_request(node: &Node, request: &AdminRequest) -> AdminResponse {
     let result = match request.method {
         Method::GET => node.plan_recovery().await.map(|plan| build_json(&plan)),
         Method::POST => match serde_json::from_slice(&request.body) {
-            Ok(Confirmation { plan_id, keep_uncommitted }) => node
-                .force_recovery(&plan_id, keep_uncommitted)
-                .await
-                .map(|epoch| build_json(&json!({ "epoch": epoch }))),
+            Ok(Confirmation { plan_id }) => {
+                node.force_recovery(&plan_id).await.map(|epoch| build_json(&json!({ "epoch": epoch })))
+            }
             Err(error) => return build_problem(400, "invalid_confirmation", error),
         },
         _ => {

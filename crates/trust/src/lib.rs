@@ -21,6 +21,8 @@ pub use evidence::{BucketEvidence, Evidence, PositionComparison, StartupEvidence
 pub struct Verdict {
     /// The highest trust with which a replica starts this run. It depends only on [`Evidence::startup`].
     pub trust: Trust,
+    /// Whether `trust` is [`Trust::Lost`] only because of the fingerprint, so that the logs may be the latest ones.
+    pub is_lost_by_fingerprint: bool,
     /// Whether the directory is a copy.
     pub origin: DirectoryOrigin,
     /// Whether there is evidence that the node has run on a later directory.
@@ -78,6 +80,9 @@ pub enum VoteRestriction {
 /// Decides how far the replicas of the directory that `evidence` describes are trusted.
 pub fn decide_replica_trust(evidence: &Evidence) -> Verdict {
     let (trust, origin) = decide_startup_trust(&evidence.startup);
+    let without_fingerprint = StartupEvidence { has_other_fingerprint: false, ..evidence.startup };
+    let is_lost_by_fingerprint =
+        trust == Trust::Lost && decide_startup_trust(&without_fingerprint).0 != Trust::Lost;
     let origin = if evidence.is_origin_resolved { DirectoryOrigin::Original } else { origin };
     let (state, restriction) = match &evidence.bucket {
         BucketEvidence::Pending => (DirectoryState::Unchecked, VoteRestriction::All),
@@ -94,7 +99,7 @@ pub fn decide_replica_trust(evidence: &Evidence) -> Verdict {
         _ if evidence.is_claimed => (state, VoteRestriction::None),
         _ => (state, restriction),
     };
-    Verdict { trust, origin, has_successor, state, restriction }
+    Verdict { trust, is_lost_by_fingerprint, origin, has_successor, state, restriction }
 }
 
 fn decide_startup_trust(evidence: &StartupEvidence) -> (Trust, DirectoryOrigin) {

@@ -19,6 +19,16 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
     let create_forced_model = |budget| RestartModel::create(3, budget).with_deposed_leader();
     let duplicate = Budget { campaign_count: 1, duplicate_count: 1, switch_count: 1, ..Budget::default() };
     let create_led_model = |budget| RestartModel::create(3, budget).with_leader();
+    let copies = Budget { proposal_count: 1, current_copy_count: 3, membership_step_count: 0, ..forced };
+    let two_copies = Budget { current_copy_count: 2, ..copies };
+    let old_copies = Budget {
+        current_copy_count: 0,
+        outdated_copy_count: 2,
+        backup_count: 1,
+        campaign_count: 1,
+        ..copies
+    };
+    let moved_voter = Budget { membership_step_count: 1, campaign_count: 0, ..copies };
     vec![
         (
             "identity/two-processes",
@@ -118,6 +128,47 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
         ("forced/power-loss", create_forced_model(Budget { power_loss_count: 1, ..forced })),
         ("forced/unsynced", create_forced_model(Budget { crash_count: 1, ..forced })),
         ("forced/snapshots", create_forced_model(Budget { checkpoint_count: 1, ..forced })),
+        ("kept/three-copies", create_led_model(copies)),
+        (
+            "kept/wiped-disk",
+            create_led_model(Budget { state_loss_count: 1, campaign_count: 1, ..two_copies }),
+        ),
+        (
+            "kept/deposed-leader",
+            create_forced_model(Budget { state_loss_count: 1, proposal_count: 0, ..two_copies }),
+        ),
+        ("kept/resignation", create_led_model(Budget { resignation_count: 1, ..two_copies })),
+        ("kept/snapshots", create_led_model(Budget { checkpoint_count: 1, campaign_count: 1, ..two_copies })),
+        (
+            "kept/trust-disk",
+            create_led_model(Budget {
+                reboot_count: 1,
+                trust_disk_count: 1,
+                campaign_count: 1,
+                ..two_copies
+            }),
+        ),
+        ("kept/outdated-copies", create_led_model(old_copies)),
+        (
+            "kept/outdated-and-wiped",
+            create_led_model(Budget { state_loss_count: 1, outdated_copy_count: 1, ..old_copies }),
+        ),
+        ("kept/replace-leader", RestartModel::create_replacement(0, moved_voter)),
+        ("kept/replace-follower", RestartModel::create_replacement(2, moved_voter)),
+        (
+            "kept/replace-wiped-disk",
+            RestartModel::create_replacement(
+                0,
+                Budget { state_loss_count: 1, current_copy_count: 2, proposal_count: 0, ..moved_voter },
+            ),
+        ),
+        (
+            "kept/replace-election",
+            RestartModel::create_replacement(
+                0,
+                Budget { campaign_count: 1, current_copy_count: 2, proposal_count: 0, ..moved_voter },
+            ),
+        ),
     ]
 }
 

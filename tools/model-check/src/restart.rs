@@ -44,7 +44,15 @@ pub struct Budget {
     pub checkpoint_count: u8,
     /// Steps of the membership change.
     pub membership_step_count: u8,
-    /// Runs of `cluster recover` that reach one or two nodes. The others keep running.
+    /// Starts on a copy of the current disk.
+    pub current_copy_count: u8,
+    /// Starts on a copy of the backup, beside evidence of a later disk.
+    pub outdated_copy_count: u8,
+    /// Starts on a copy of the backup that only its fingerprint reveals.
+    pub undetected_old_copy_count: u8,
+    /// Leaders that step down.
+    pub resignation_count: u8,
+    /// Runs of `cluster recover` that reach any set of nodes. The others keep running.
     pub forced_recovery_count: u8,
 }
 
@@ -60,6 +68,8 @@ pub struct RestartModel {
     /// Whether any number of nodes may lose state, provided that each detects it. The group must
     /// then stay safe, but need not recover.
     pub allows_detected_majority_loss: bool,
+    /// Whether `cluster recover` runs only with all nodes reachable.
+    pub reaches_all_nodes: bool,
 }
 
 /// A state of [`RestartModel`].
@@ -92,10 +102,12 @@ pub enum RestartAction {
     TrustDisk(NodeId),
     BackUp(NodeId),
     Checkpoint(NodeId),
-    ForceRecovery(NodeId, NodeId),
+    Resign(NodeId),
+    /// With one bit for each reachable node.
+    ForceRecovery(u32),
 }
 
-const FAULTS: [Fault; 7] = [
+const FAULTS: [Fault; 10] = [
     Fault::Crash,
     Fault::Reboot,
     Fault::CleanStop { is_claimed: false },
@@ -103,6 +115,9 @@ const FAULTS: [Fault; 7] = [
     Fault::Rollback { is_detected: false },
     Fault::Rollback { is_detected: true },
     Fault::Wipe,
+    Fault::CurrentCopy,
+    Fault::OldCopy { has_successor: true },
+    Fault::OldCopy { has_successor: false },
 ];
 
 impl Budget {
@@ -120,6 +135,10 @@ impl Budget {
             Restart(_, Fault::Reboot) => &mut self.reboot_count,
             Restart(_, Fault::Rollback { .. } | Fault::Wipe) => &mut self.state_loss_count,
             Restart(_, Fault::CleanStop { .. }) => &mut self.clean_stop_count,
+            Restart(_, Fault::CurrentCopy) => &mut self.current_copy_count,
+            Restart(_, Fault::OldCopy { has_successor: true }) => &mut self.outdated_copy_count,
+            Restart(_, Fault::OldCopy { has_successor: false }) => &mut self.undetected_old_copy_count,
+            Resign(_) => &mut self.resignation_count,
             StartDuplicate(..) => &mut self.duplicate_count,
             SwitchProcess(_) => &mut self.switch_count,
             TrustDisk(_) => &mut self.trust_disk_count,
@@ -135,7 +154,13 @@ impl RestartModel {
     /// Starts from `voter_count` initial voters without a leader.
     pub fn create(voter_count: u32, budget: Budget) -> Self {
         let cluster = Cluster::create(voter_count, voter_count);
-        Self { target: cluster.list_nodes().collect(), cluster, budget, allows_detected_majority_loss: false }
+        Self {
+            target: cluster.list_nodes().collect(),
+            cluster,
+            budget,
+            allows_detected_majority_loss: false,
+            reaches_all_nodes: false,
+        }
     }
 
     /// Starts with node 0 leading the voters 0, 1 and 2, which node 3 joins in place of `removed_node`.
@@ -149,7 +174,7 @@ impl RestartModel {
         cluster.deliver_all();
         cluster.send_heartbeat(NodeId(0));
         cluster.deliver_all();
-        Self { cluster, target, budget, allows_detected_majority_loss: false }
+        Self { cluster, target, budget, allows_detected_majority_loss: false, reaches_all_nodes: false }
     }
 
     /// Lets node 0 win an election and commit its first entry everywhere, before the search starts.
@@ -195,7 +220,7 @@ impl RestartModel {
         if self.budget.forced_recovery_count > 0 {
             // A survivor is the only voter at first, so its loss would need another recovery.
             let has_recovered = get_epoch(cluster.get_replica(id).get_term()) > 0;
-            return !fault.loses_state()
+            return !(fault.loses_state() || fault == Fault::CurrentCopy)
                 || !(has_recovered || fault == Fault::Rollback { is_detected: false });
         }
         if self.allows_detected_majority_loss {
@@ -215,6 +240,7 @@ impl RestartModel {
                 Read(id),
                 AdvanceMembership(id),
                 Checkpoint(id),
+                Resign(id),
             ]);
         } else {
             actions.push(Campaign(id));
@@ -224,8 +250,6 @@ impl RestartModel {
         if self.is_fault_allowed(cluster, id, Fault::Rollback { is_detected: false }) {
             actions.extend(DuplicateDisk::ALL.map(|disk| StartDuplicate(id, disk)));
         }
-        actions
-            .extend(cluster.list_nodes().filter(|other| *other >= id).map(|other| ForceRecovery(id, other)));
         let is_allowed = |fault: &Fault| self.is_fault_allowed(cluster, id, *fault);
         actions.extend(FAULTS.into_iter().filter(is_allowed).map(|fault| Restart(id, fault)));
     }
@@ -269,6 +293,9 @@ impl Model for RestartModel {
         if state.cluster.network.is_empty() {
             state.cluster.list_nodes().for_each(|id| self.list_node_actions(&state.cluster, id, actions));
             actions.push(LosePower);
+            let all_nodes = (1 << state.cluster.list_nodes().count()) - 1;
+            actions
+                .extend((if self.reaches_all_nodes { all_nodes } else { 1 }..=all_nodes).map(ForceRecovery));
         } else {
             actions.extend([Deliver, DeliverAndCrash, Drop, Delay]);
         }
@@ -315,10 +342,13 @@ impl Model for RestartModel {
             TrustDisk(id) => cluster.trust_disk(id).then_some(())?,
             BackUp(id) => cluster.back_up_disk(id),
             Checkpoint(id) => cluster.write_checkpoint(id, LogIndex::MAX),
-            ForceRecovery(first, second) => {
+            Resign(id) => {
+                cluster.call_replica(id, |replica, environment| replica.resign_leadership(environment))?
+            }
+            ForceRecovery(nodes) => {
                 last_epoch += 1;
                 let reachable_nodes: Vec<_> =
-                    cluster.list_nodes().filter(|id| [first, second].contains(id)).collect();
+                    cluster.list_nodes().filter(|id| nodes >> id.0 & 1 == 1).collect();
                 cluster.force_recovery(&reachable_nodes, last_epoch)?
             }
         }

@@ -144,3 +144,68 @@ fn require_current_disk_for_trust_disk() {
     let model = RestartModel::create(3, Budget { trust_disk_count: 1, ..create_budget() });
     assert_rule_is_necessary(model.with_leader(), Weakness::TrustOutdatedDisk);
 }
+
+fn create_recovery_budget() -> Budget {
+    Budget { forced_recovery_count: 1, ..Budget::default() }
+}
+
+#[test]
+fn keep_committed_entries_of_three_current_copies() {
+    let budget = Budget { proposal_count: 1, current_copy_count: 3, ..create_recovery_budget() };
+    assert_rule_is_necessary(RestartModel::create(3, budget).with_leader(), Weakness::KeepOnlyKnownCommits);
+}
+
+#[test]
+fn keep_committed_entries_of_two_current_copies_beside_wiped_disk() {
+    let budget =
+        Budget { proposal_count: 1, current_copy_count: 2, state_loss_count: 1, ..create_recovery_budget() };
+    let model = RestartModel { reaches_all_nodes: true, ..RestartModel::create(3, budget).with_leader() };
+    assert_rule_is_necessary(model, Weakness::KeepOnlyEntriesOfMajority);
+}
+
+#[test]
+fn keep_committed_entries_of_current_copies_during_voter_change() {
+    let budget = Budget { membership_step_count: 1, current_copy_count: 2, ..create_recovery_budget() };
+    let model = RestartModel { reaches_all_nodes: true, ..RestartModel::create_replacement(0, budget) };
+    assert_rule_is_necessary(model, Weakness::KeepOnlyKnownCommits);
+}
+
+/// Node 0 still leads its term, and has an entry that the others have replaced. Their backups precede that.
+fn create_replaced_entry_model(budget: Budget) -> RestartModel {
+    let mut model = RestartModel::create(3, budget).with_leader();
+    let (cluster, other_nodes) = (&mut model.cluster, [NodeId(1), NodeId(2)]);
+    cluster.propose_command(NodeId(0), "replaced");
+    cluster.network.clear();
+    other_nodes.into_iter().for_each(|id| cluster.back_up_disk(id));
+    cluster.start_campaign(NodeId(2));
+    cluster.deliver_within(&other_nodes);
+    model
+}
+
+#[test]
+fn cut_replaced_entry_beside_outdated_copy_or_refilled_disk() {
+    let budget = Budget { crash_count: 1, proposal_count: 1, ..create_recovery_budget() };
+    let model = create_replaced_entry_model(Budget { outdated_copy_count: 1, ..budget });
+    assert_rule_is_necessary(model, Weakness::IgnoreSuccessorOfCopy);
+    let model = create_replaced_entry_model(Budget { state_loss_count: 1, ..budget });
+    assert_rule_is_necessary(model, Weakness::CountEntriesOfLostReplica);
+}
+
+/// Without either kind of evidence, an old copy equals the current one of a node that has missed a committed entry.
+#[test]
+fn cut_replaced_entry_beside_undetected_old_copies_given_all_logs_or_resignation() {
+    let budget = Budget {
+        crash_count: 1,
+        campaign_count: 1,
+        undetected_old_copy_count: 2,
+        ..create_recovery_budget()
+    };
+    let mut model = create_replaced_entry_model(budget);
+    assert!(find_counterexample(model.clone()).is_some());
+    assert_holds(RestartModel { reaches_all_nodes: true, ..model.clone() });
+    model.cluster.call_replica(NodeId(0), |replica, environment| replica.resign_leadership(environment));
+    model.cluster.network.clear();
+    // A crash would leave the next leader's proposals in the same state.
+    model.budget.crash_count = 0;
+    assert_holds(model);
+}

@@ -10,7 +10,7 @@ use crate::support::{
 };
 
 /// Recovers through node 0, once the metadata group and all stream groups have lost their quorum.
-fn recover_all_groups(cluster: &TestCluster, group_count: usize, options: &[&str]) {
+fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
     let url = format!("{}/v1/cluster/recover", cluster.get_node_url(0));
     let get_plan = || serde_json::from_slice::<Value>(&send_once("GET", &url, &[], &[]).body).unwrap();
     wait_until("no group has a quorum", || {
@@ -19,7 +19,7 @@ fn recover_all_groups(cluster: &TestCluster, group_count: usize, options: &[&str
     let plan_id = get_plan()["plan_id"].as_str().unwrap().to_owned();
     let arguments = ["cluster", "recover", "--endpoint", cluster.get_node_url(0)];
     let run_confirmed =
-        |plan_id: &str| run_tailwater(&[&arguments[..], options, &["--confirm", plan_id]].concat(), &[]);
+        |plan_id: &str| run_tailwater(&[&arguments[..], &["--confirm", plan_id]].concat(), &[]);
     run_tailwater(&arguments, b"recover\n").assert_failure(&["nothing was changed", &plan_id]);
     run_confirmed("0").assert_failure(&["nothing was changed"]);
     let output = String::from_utf8(run_confirmed(&plan_id).expect_success()).unwrap();
@@ -46,10 +46,11 @@ fn recover_from_dead_majority_and_replicate_to_returning_nodes() {
     cluster.kill_node(1);
     // Every quorum now includes node 0.
     append_to_streams(&mut streams, 0, 300);
+    // The entries of the upload tell node 0 that these appends are committed.
+    wait_until_tiered(&cluster, &[0, 2]);
     cluster.kill_node(2);
 
-    // Node 0 holds the last appends, but may not have learned of their commit.
-    recover_all_groups(&cluster, 6, &["--keep-uncommitted"]);
+    recover_all_groups(&cluster, 6);
     assert_streams_closed(&mut streams, 0);
     let mut new_streams = [RecordedStream::create(&cluster, 0, "after-recovery")];
     append_to_streams(&mut new_streams, 0, 3_000);
@@ -91,7 +92,7 @@ fn recover_rolled_back_single_node() {
     std::fs::rename(backup, data_directory).unwrap();
     cluster.restart_node(0);
 
-    recover_all_groups(&cluster, 6, &[]);
+    recover_all_groups(&cluster, 6);
     assert_streams_closed(&mut streams, 0);
     assert_eq!(send_once("GET", &cluster.get_stream_url(0, "lost"), &[], &[]).status, 404);
 }
@@ -111,7 +112,7 @@ fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     cluster.restart_node(0);
 
-    recover_all_groups(&cluster, 6, &[]);
+    recover_all_groups(&cluster, 6);
     let endpoint = ["--endpoint", cluster.get_node_url(0)];
     let run_command =
         |arguments: &[&str]| run_tailwater(&[arguments, &endpoint].concat(), &[]).expect_success();
@@ -142,7 +143,7 @@ fn report_erasure_that_cannot_reach_discarded_objects() {
     // Node 0 holds all earlier entries once this is acknowledged.
     RecordedStream::create(&cluster, 0, "other");
     cluster.kill_node(2);
-    recover_all_groups(&cluster, 1, &["--keep-uncommitted"]);
+    recover_all_groups(&cluster, 1);
 
     let count_overdue = || cluster.get_metric(0, "tailwater_tiering_overdue_erasures_total");
     assert_eq!(count_overdue(), 0.0);

@@ -213,18 +213,11 @@ impl ForcedRecovery {
     }
 
     /// See [`crate::Node::force_recovery`].
-    pub(crate) async fn force_recovery(
-        &self,
-        plan_id: &str,
-        keeps_uncommitted: bool,
-    ) -> Result<u32, RecoveryError> {
+    pub(crate) async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
         let mut reports = self.exchange_reports(0, &[]).await?;
         let mut plan = RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id);
         if plan.plan_id != plan_id {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
-        }
-        if keeps_uncommitted {
-            plan.groups.iter_mut().for_each(|group| group.committed_index = None);
         }
         let mut record = retry_with_limit(|| self.recovery_records.load_recovery_record()).await?;
         if !plan.groups.is_empty() {
@@ -397,10 +390,15 @@ impl ForcedRecovery {
         for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {
             self.node.workers.send_to_owner(planned.group, WorkerRequest::ForceRecovery { planned, epoch });
         }
-        RecoveryResponse::Replicas(
-            self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat(),
-            self.cluster.get_map().iter_members().map(|(node, _)| node).collect(),
-        )
+        let mut replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
+        if replicas.iter().any(|replica| replica.evidence.is_only_suspected()) {
+            let Some(is_outdated) = self.directory_check.has_later_directory() else {
+                return RecoveryResponse::Starting;
+            };
+            replicas.iter_mut().for_each(|replica| replica.evidence.is_outdated = is_outdated);
+        }
+        let members = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
+        RecoveryResponse::Replicas(replicas, members)
     }
 }
 

@@ -5,9 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
-use tailwater_raft::{
-    can_elect_unanimously, get_epoch, get_members, has_quorum, is_voter, may_be_overwritten,
-};
+use tailwater_raft::{can_elect_unanimously, find_kept_index, get_epoch, get_members, has_quorum, is_voter};
 use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
 
@@ -96,8 +94,9 @@ fn plan_group(
     own_node: NodeId,
 ) -> Option<GroupRecovery> {
     let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
-    let best = (replicas.filter(|(_, replica)| replica.last.index > LogIndex::ZERO))
-        .max_by_key(|(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.trust)));
+    let best = (replicas.clone().filter(|(_, replica)| replica.last.index > LogIndex::ZERO)).max_by_key(
+        |(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.evidence.trust)),
+    );
     let Some((survivor, best)) = best else {
         let survivor =
             placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);
@@ -114,7 +113,7 @@ fn plan_group(
     // An unreachable node has no trust. A reachable one without a current replica has lost it.
     let get_trust = |node| {
         let replica = reports.get(&node)?.get(&group).filter(|replica| replica.epoch >= best.epoch);
-        Some(replica.map_or(Trust::Lost, |replica| replica.trust))
+        Some(replica.map_or(Trust::Lost, |replica| replica.evidence.trust))
     };
     let membership = &best.membership;
     if has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
@@ -125,10 +124,9 @@ fn plan_group(
     let is_missing =
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
-    let replicas = reports.values().filter_map(|replicas| replicas.get(&group));
-    let commit_indexes =
-        replicas.filter(|replica| replica.epoch == best.epoch).map(|replica| replica.commit_index);
-    let committed_index = commit_indexes.max().filter(|_| may_be_overwritten(membership, get_trust));
+    let logs = replicas.filter(|(_, replica)| replica.epoch == best.epoch);
+    let logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
+    let committed_index = find_kept_index(membership, &logs);
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,
@@ -138,9 +136,9 @@ fn plan_group(
         unconfirmed,
         missing_voters,
     };
-    if committed_index.is_some() {
-        planned.unconfirmed =
-            planned.list_distinct_logs(reports).iter().map(|(_, replica)| replica.uncommitted).sum();
+    if let Some(index) = committed_index {
+        let logs = planned.list_distinct_logs(reports).into_iter().map(|(_, replica)| replica);
+        planned.unconfirmed = logs.filter(|log| log.last.index > index).map(|log| log.uncommitted).sum();
     }
     Some(planned)
 }

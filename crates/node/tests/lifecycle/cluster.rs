@@ -223,8 +223,6 @@ pub struct Launcher {
     pub hot_budget_bytes: u64,
     pub lifecycle: LifecycleConfig,
     pub tuning: tailwater_node::Tuning,
-    /// Whether the test forces a recovery with `--keep-uncommitted`.
-    pub keeps_uncommitted: bool,
     pub network: Network,
     pub object_store: Arc<InMemory>,
     /// Replaces `object_store` for the nodes with these IDs.
@@ -377,7 +375,6 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             hot_budget_bytes: 1 << 30,
             lifecycle: LifecycleConfig::default(),
             tuning: Default::default(),
-            keeps_uncommitted: false,
             network: Network::default(),
             object_store: Arc::default(),
             node_stores: BTreeMap::new(),

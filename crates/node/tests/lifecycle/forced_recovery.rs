@@ -20,16 +20,6 @@ use crate::{build_name, check_streams, create_streams};
 const GROUP_COUNT: usize = 9;
 pub const STREAM_COUNT: usize = 24;
 
-/// Runs `test` without and with `--keep-uncommitted`.
-pub fn run_in_both_modes(test: impl AsyncFn(Launcher)) {
-    for keeps_uncommitted in [false, true] {
-        run_test(async |mut launcher| {
-            launcher.keeps_uncommitted = keeps_uncommitted;
-            test(launcher).await;
-        });
-    }
-}
-
 /// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
 pub async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
     lose_majority_after_uploads(launcher, 0).await
@@ -43,7 +33,7 @@ async fn lose_majority_after_uploads(
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
     // Only a checkpoint tells a restarted node which of its entries are committed.
-    sleep(Duration::from_secs(if launcher.keeps_uncommitted { 1 } else { 6 })).await;
+    sleep(Duration::from_secs(6)).await;
     processes.pop();
     let router = processes[0].wait_for_router().await;
     for index in 0..=upload_count {
@@ -65,10 +55,10 @@ async fn lose_majority_after_uploads(
     (machines, survivor)
 }
 
-pub async fn recover_groups(launcher: &Launcher, process: &Process) -> u32 {
+pub async fn recover_groups(process: &Process) -> u32 {
     let plan = process.node.plan_recovery().await.unwrap();
     assert_eq!(plan.groups.len(), GROUP_COUNT);
-    process.node.force_recovery(&plan.plan_id, launcher.keeps_uncommitted).await.unwrap()
+    process.node.force_recovery(&plan.plan_id).await.unwrap()
 }
 
 /// Checks that the streams at `indexes` hold only their names, and take no more bytes.
@@ -105,26 +95,23 @@ async fn wait_until_replicated(processes: &[&Process]) {
 
 #[test]
 fn recover_from_dead_majority_and_erase_returning_voters() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         let plan = survivor.node.plan_recovery().await.unwrap();
         assert_eq!(plan.unreachable_nodes, [NodeId(1), NodeId(2)]);
         assert!(
             plan.groups.iter().all(|group| group.survivor == NodeId(3) && group.missing_voters.len() == 2)
         );
-        assert!(matches!(survivor.node.force_recovery("0", false).await, Err(RecoveryError::PlanChanged(_))));
+        assert!(matches!(survivor.node.force_recovery("0").await, Err(RecoveryError::PlanChanged(_))));
 
-        assert_eq!(recover_groups(&launcher, &survivor).await, 1);
+        assert_eq!(recover_groups(&survivor).await, 1);
         assert_eq!(get_stream_info(&survivor, 0).await.close_reason, Some(CloseReason::Failed));
         check_streams_closed(&survivor, 0..STREAM_COUNT).await;
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         assert!(get_stream_info(&survivor, STREAM_COUNT).await.stream_id.0 > 10_000_000_000_000);
         let empty_plan = survivor.node.plan_recovery().await.unwrap();
         assert!(empty_plan.groups.is_empty());
-        assert_eq!(
-            survivor.node.force_recovery(&empty_plan.plan_id, launcher.keeps_uncommitted).await.unwrap(),
-            1
-        );
+        assert_eq!(survivor.node.force_recovery(&empty_plan.plan_id).await.unwrap(), 1);
 
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
@@ -136,9 +123,9 @@ fn recover_from_dead_majority_and_erase_returning_voters() {
 
 #[test]
 fn fence_old_majority_that_cannot_reach_survivor() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         drop(survivor);
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         sleep(Duration::from_secs(10)).await;
@@ -154,13 +141,13 @@ fn fence_old_majority_that_cannot_reach_survivor() {
 
 #[test]
 fn keep_most_complete_log_when_majority_of_disks_is_lost() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         let processes = launcher.start_nodes(&[Machine::default(), machines[1].clone(), Machine::default()]);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
-        recover_groups(&launcher, &processes[0]).await;
+        recover_groups(&processes[0]).await;
         wait_until_replicated(&processes.iter().collect::<Vec<_>>()).await;
         let expected_length = build_name(0).as_str().len() + "lost".len();
         assert_eq!(get_stream_info(&processes[2], 0).await.tail_offset, StreamOffset(expected_length as u64));
@@ -170,14 +157,14 @@ fn keep_most_complete_log_when_majority_of_disks_is_lost() {
 
 #[test]
 fn use_new_epoch_after_each_rollback_of_survivor() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         let mut stream_ids = Vec::new();
         for epoch in 1..=2 {
             let survivor = launcher.start_node(3, &machines[2].snapshot_disk()).unwrap();
             survivor.wait_for_router().await;
-            assert_eq!(recover_groups(&launcher, &survivor).await, epoch);
+            assert_eq!(recover_groups(&survivor).await, epoch);
             create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
             stream_ids.push(get_stream_info(&survivor, STREAM_COUNT).await.stream_id);
         }
@@ -188,10 +175,10 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
 #[test]
 fn finish_recovery_after_power_loss_at_any_step() {
     for delay_ms in [0, 1, 2, 3, 4, 5, 6, 100, 260, 280, 300, 400] {
-        run_in_both_modes(async |mut launcher| {
+        run_test(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            let recovery = survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted);
+            let recovery = survivor.node.force_recovery(&plan_id);
             tokio::time::timeout(
                 RECOVERY_OWNERSHIP_PROBE_DURATION + Duration::from_millis(delay_ms),
                 recovery,
@@ -204,7 +191,7 @@ fn finish_recovery_after_power_loss_at_any_step() {
             let survivor = launcher.start_node(3, &machines[2]).unwrap();
             survivor.wait_for_router().await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted).await.unwrap();
+            survivor.node.force_recovery(&plan_id).await.unwrap();
             check_streams(&survivor, STREAM_COUNT).await;
             check_streams_closed(&survivor, 0..STREAM_COUNT).await;
         });
@@ -218,13 +205,13 @@ fn fence_old_majority_after_interrupted_recovery_is_repeated_at_once() {
         // The groups are forced by then, but have not elected the survivor.
         tokio::time::timeout(
             RECOVERY_OWNERSHIP_PROBE_DURATION + Duration::from_millis(100),
-            recover_groups(&launcher, &survivor),
+            recover_groups(&survivor),
         )
         .await
         .unwrap_err();
         let plan = survivor.node.plan_recovery().await.unwrap();
         assert!(plan.groups.is_empty());
-        survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
+        survivor.node.force_recovery(&plan.plan_id).await.unwrap();
         drop(survivor);
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         sleep(Duration::from_secs(10)).await;
@@ -233,31 +220,29 @@ fn fence_old_majority_after_interrupted_recovery_is_repeated_at_once() {
 }
 
 #[test]
-fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
-    for keeps_uncommitted in [false, true] {
-        run_test(async |mut launcher| {
-            let (_machines, mut processes) = launcher.create_cluster().await;
-            create_streams(&processes[0], 0..STREAM_COUNT).await;
-            sleep(Duration::from_secs(1)).await;
-            // Node 3 appends to the groups that it leads. The others replace those entries.
-            launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3), (3, 1), (3, 2)]));
-            for (process, data) in [(&processes[2], "stale"), (&processes[0], "acknowledged")] {
-                let router = process.wait_for_router().await;
-                let appends =
-                    (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append(data)));
-                futures::future::join_all(appends).await;
-            }
-            processes.drain(..2);
-            let plan_id = processes[0].node.plan_recovery().await.unwrap().plan_id;
-            processes[0].node.force_recovery(&plan_id, keeps_uncommitted).await.unwrap();
-            let mut has_stale_bytes = false;
-            for index in 0..STREAM_COUNT {
-                let tail_offset = get_stream_info(&processes[0], index).await.tail_offset;
-                has_stale_bytes |= tail_offset.0 > build_name(index).as_str().len() as u64;
-            }
-            assert_eq!(has_stale_bytes, keeps_uncommitted);
-        });
-    }
+fn cut_replaced_entries_of_lone_survivor() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(1)).await;
+        // Node 3 appends to the groups that it leads. The others replace those entries.
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3), (3, 1), (3, 2)]));
+        for (process, data) in [(&processes[2], "stale"), (&processes[0], "acknowledged")] {
+            let router = process.wait_for_router().await;
+            let appends =
+                (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append(data)));
+            futures::future::join_all(appends).await;
+        }
+        processes.drain(..2);
+        let plan_id = processes[0].node.plan_recovery().await.unwrap().plan_id;
+        processes[0].node.force_recovery(&plan_id).await.unwrap();
+        let mut has_stale_bytes = false;
+        for index in 0..STREAM_COUNT {
+            let tail_offset = get_stream_info(&processes[0], index).await.tail_offset;
+            has_stale_bytes |= tail_offset.0 > build_name(index).as_str().len() as u64;
+        }
+        assert!(!has_stale_bytes);
+    });
 }
 
 /// Returns the exported appends to each stream, in order.
@@ -297,7 +282,7 @@ fn keep_or_export_every_append_that_rebooted_survivor_holds() {
         sleep(Duration::from_secs(2)).await;
 
         let announced = survivor.node.plan_recovery().await.unwrap().count_unconfirmed();
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         let exported = export_appends(&survivor).await;
         assert!(!exported.is_empty());
         assert_eq!(announced.stream_count, exported.len());
@@ -353,7 +338,7 @@ fn export_large_log_of_remote_survivor_that_grows_during_recovery() {
             sleep(Duration::from_millis(5)).await;
             start_append("late");
         };
-        futures::join!(empty_node.node.force_recovery(&plan.plan_id, false), append_after_reports).0.unwrap();
+        futures::join!(empty_node.node.force_recovery(&plan.plan_id), append_after_reports).0.unwrap();
         let exported = export_appends(&empty_node).await;
         assert_eq!(exported[name.as_str()].iter().map(Vec::len).collect::<Vec<_>>(), [large_data.len(), 4]);
     });
@@ -371,7 +356,7 @@ fn refuse_recovery_of_copied_disk_while_original_runs() {
             .unwrap();
         copy.wait_for_router().await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
-        assert!(matches!(copy.node.force_recovery(&plan_id, false).await, Err(RecoveryError::BucketInUse)));
+        assert!(matches!(copy.node.force_recovery(&plan_id).await, Err(RecoveryError::BucketInUse)));
 
         drop((copy, originals));
         check_streams(&launcher.start_nodes(&machines)[0], STREAM_COUNT).await;
@@ -387,7 +372,7 @@ fn lose_nothing_while_majority_of_disks_is_intact() {
         machines.iter().for_each(|machine| machine.marker.clear_position());
         let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&launcher, &processes[0]).await;
+        recover_groups(&processes[0]).await;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
 }
@@ -412,9 +397,9 @@ pub async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
 
 #[test]
 fn restore_without_objects_of_discarded_history() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (_machines, survivor) = lose_majority_after_uploads(&mut launcher, 5).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_secs(6)).await;
         drop(survivor);
@@ -425,13 +410,13 @@ fn restore_without_objects_of_discarded_history() {
 
 #[test]
 fn restore_above_recovered_epoch_without_objects() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         launcher.flush_interval = Duration::from_secs(1_000_000);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         survivor.wait_for_router().await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         let index = 2 * STREAM_COUNT;
         create_streams(&survivor, index..index + 1).await;
         let lost_stream_id = get_stream_info(&survivor, index).await.stream_id;

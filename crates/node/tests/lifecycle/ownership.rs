@@ -518,11 +518,11 @@ fn refuse_recovery_of_copy_while_release_0_1_uploads() {
             sleep(Duration::from_secs(2)).await;
             let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
             let path = put_legacy_object(&launcher, &copy).await;
-            let result = copy.node.force_recovery(&plan_id, false).await;
+            let result = copy.node.force_recovery(&plan_id).await;
             assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
 
             launcher.object_store.delete(&path).await.unwrap();
-            copy.node.force_recovery(&plan_id, false).await.unwrap();
+            copy.node.force_recovery(&plan_id).await.unwrap();
         });
     }
 }
@@ -540,7 +540,7 @@ fn refuse_recovery_of_partial_copy_right_after_its_start() {
         let copy = launcher.start_node(id, &snapshot_machines(&machines)[id as usize - 1]).unwrap();
         sleep(Duration::from_millis(500)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
-        let result = copy.node.force_recovery(&plan_id, false).await;
+        let result = copy.node.force_recovery(&plan_id).await;
         assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
     });
 }

@@ -101,7 +101,7 @@ fn free_source_whose_fork_a_recovery_has_lost() {
         drop(processes);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         let router = survivor.wait_for_router().await;
         router.submit_write(build_name(0), Operation::Delete).await.unwrap();
         sleep(Duration::from_secs(30)).await;

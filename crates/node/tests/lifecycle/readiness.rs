@@ -164,7 +164,7 @@ fn become_ready_as_recovered_coordinator_without_stream_replicas() {
         processes.remove(lost_id as usize - 1);
         sleep(Duration::from_secs(5)).await;
         let node = &processes[0].node;
-        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
         let _replacement = launcher.start_node(lost_id, &Machine::default()).unwrap();
         sleep(Duration::from_secs(40)).await;
         assert_eq!(node.find_unready_cause().await.map(|cause| cause.to_string()), None);

@@ -15,9 +15,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::forced_recovery::{
-    STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster, run_in_both_modes,
-};
+use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster};
 use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
 use crate::store_binding::{connect_faulty_store, connect_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
@@ -141,13 +139,13 @@ fn repeat_restore_beside_catalog_of_failed_attempt() {
 
 #[test]
 fn ignore_orphans_from_before_a_forced_recovery() {
-    run_in_both_modes(async |mut launcher| {
+    run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         enable_frequent_erasure(&mut launcher);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         survivor.wait_for_router().await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         erase_streams(&launcher, &survivor, STREAM_COUNT, 1).await;
         drop(survivor);
         assert!(!copy_objects(&launcher, 0).await.is_empty());
@@ -160,7 +158,7 @@ fn ignore_orphans_from_before_a_forced_recovery() {
 fn sweep_earlier_epoch_only_once_the_recovery_is_accepted() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         drop(survivor);
         enable_frequent_erasure(&mut launcher);
         let mut object_counts = Vec::new();

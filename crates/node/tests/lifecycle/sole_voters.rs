@@ -84,7 +84,7 @@ fn close_streams_of_old_directory_in_recovery() {
 
         let plan = processes[0].node.plan_recovery().await.unwrap();
         assert_eq!(plan.groups.len(), processes[index].node.list_group_statuses().await.len());
-        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        processes[0].node.force_recovery(&plan.plan_id).await.unwrap();
         sleep(Duration::from_secs(3)).await;
         // The recovered directory has replaced the lost one's position.
         restart_node(&mut launcher, &mut processes, index, &backup);
@@ -163,7 +163,7 @@ fn ignore_positions_of_drill_after_claim() {
 fn rejoin_with_old_directory_of_survivor() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         let backup = snapshot_to_new_machine(&machines[2]);
         let others = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
@@ -613,7 +613,7 @@ fn lead_on_recovered_backup_after_immediate_restart() {
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(3)).await;
         let plan = processes[index].node.plan_recovery().await.unwrap();
-        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id).await.unwrap();
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(10)).await;
         let status = processes[0].node.get_cluster_status().await;
@@ -629,7 +629,7 @@ fn lead_on_recovered_empty_disk_after_immediate_restart() {
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(3)).await;
         let plan = processes[index].node.plan_recovery().await.unwrap();
-        processes[index].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        processes[index].node.force_recovery(&plan.plan_id).await.unwrap();
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 8);
@@ -645,7 +645,7 @@ fn fail_recovery_until_survivor_has_replaced_positions() {
         restart_node(&mut launcher, &mut processes, index, &machine);
         sleep(Duration::from_secs(3)).await;
         let node = processes[(index + 1) % 3].node.clone();
-        let run_recovery = async || node.force_recovery(&node.plan_recovery().await?.plan_id, false).await;
+        let run_recovery = async || node.force_recovery(&node.plan_recovery().await?.plan_id).await;
         // The second plan is empty.
         for _ in 0..2 {
             let error = run_recovery().await.unwrap_err();
@@ -699,7 +699,7 @@ fn recover_unreplicated_cluster_on_backups_of_all_nodes() {
         let processes = launcher.start_nodes(&backups);
         wait_for_ownership(&processes, Ownership::Superseded).await;
         let plan = processes[0].node.plan_recovery().await.unwrap();
-        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        processes[0].node.force_recovery(&plan.plan_id).await.unwrap();
         drop(processes);
         check_streams(&launcher.start_nodes(&backups)[0], STREAM_COUNT).await;
     });

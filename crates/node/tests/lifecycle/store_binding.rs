@@ -145,7 +145,7 @@ fn refuse_forced_recovery_with_other_store() {
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         survivor.wait_for_router().await;
         let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-        let message = survivor.node.force_recovery(&plan_id, false).await.unwrap_err().to_string();
+        let message = survivor.node.force_recovery(&plan_id).await.unwrap_err().to_string();
         assert!(message.ends_with("/cluster.json"), "{message}");
     });
 }

@@ -175,7 +175,7 @@ fn raise_version_again_after_recovery_from_disk_that_precedes_finalization() {
         drop(processes);
         let mut processes = vec![launcher.start_node(3, &earlier_machine).unwrap()];
         sleep(Duration::from_secs(5)).await;
-        recover_groups(&launcher, &processes[0]).await;
+        recover_groups(&processes[0]).await;
         wait_for_activation(&processes, OLD_VERSION).await;
 
         processes.extend((1..=2).map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));

@@ -1,7 +1,7 @@
 //! `cluster recover`, and a shard's handling of epochs.
 
-use tailwater_raft::{EpochCheck, get_epoch, may_be_overwritten};
-use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Trust};
+use tailwater_raft::{EpochCheck, LogEvidence, find_kept_index, get_epoch, has_quorum};
+use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Term};
 
 use super::{Cluster, Weakness};
 
@@ -16,28 +16,41 @@ impl Cluster {
         if best.is_established_leader() || self.get_node(survivor).is_frozen() {
             return None;
         }
-        let get_replica = |id| reachable_nodes.contains(&id).then(|| self.get_replica(id));
-        let get_trust = |id| {
-            let is_current = get_epoch(get_replica(id)?.get_term()) >= get_epoch(term);
-            Some(if is_current { get_replica(id)?.get_hard_state().trust } else { Trust::Lost })
+        let logs = reachable_nodes.iter().map(|&id| (id, self.collect_log_evidence(id)));
+        let logs: Vec<_> = logs.filter(|(_, log)| get_epoch(log.term) == get_epoch(term)).collect();
+        let kept_index =
+            find_kept_index(membership, &logs).filter(|_| best.get_log().get_last().index > LogIndex::ZERO);
+        let kept_index = match self.weakness {
+            Some(Weakness::KeepUncommittedEntries) => None,
+            Some(Weakness::KeepOnlyKnownCommits) => {
+                kept_index.and(logs.iter().map(|(_, log)| log.commit_index).max())
+            }
+            _ => kept_index,
         };
-        let drops_entries =
-            best.get_log().get_last().index > LogIndex::ZERO && may_be_overwritten(membership, get_trust);
-        let replicas = reachable_nodes.iter().map(|&id| self.get_replica(id));
-        let commit_indexes = replicas
-            .filter(|replica| get_epoch(replica.get_term()) == get_epoch(term))
-            .map(|replica| replica.get_commit_index());
-        let committed_index = commit_indexes
-            .max()
-            .filter(|_| drops_entries && self.weakness != Some(Weakness::KeepUncommittedEntries));
-        let intact_nodes = reachable_nodes.iter().filter(|&&id| !self.get_node(id).has_lost_state());
-        let must_keep_all = epoch == 1 && 2 * intact_nodes.count() > self.nodes.len();
+        let is_intact = |id| reachable_nodes.contains(&id) && !self.get_node(id).has_lost_state();
+        let has_undetected_old_copy =
+            reachable_nodes.iter().any(|&id| self.get_node(id).old_copy_has_successor == Some(false));
+        let must_keep_all = epoch == 1 && !has_undetected_old_copy && has_quorum(membership, is_intact);
 
         let replica = &mut self.get_node_mut(survivor).replica;
-        replica.force_recovery(epoch, committed_index, "start of an epoch".into());
+        replica.force_recovery(epoch, kept_index, "start of an epoch".into());
         let replica = replica.clone();
         self.history.start_epoch(&replica, term, must_keep_all);
         self.call_replica(survivor, |_, _| ())
+    }
+
+    fn collect_log_evidence(&self, id: NodeId) -> LogEvidence {
+        let mut evidence = self.get_replica(id).collect_log_evidence();
+        evidence.is_outdated = self.get_node(id).old_copy_has_successor == Some(true);
+        match self.weakness {
+            Some(Weakness::KeepOnlyEntriesOfMajority) => evidence.is_outdated = true,
+            Some(Weakness::IgnoreSuccessorOfCopy) => evidence.is_outdated = false,
+            Some(Weakness::CountEntriesOfLostReplica) if evidence.term > Term::ZERO => {
+                evidence.last_counted = evidence.term_ends.last().copied()
+            }
+            _ => {}
+        }
+        evidence
     }
 
     /// Returns whether `destination` may handle `message`. A message of a later epoch fences or erases it.

@@ -27,12 +27,19 @@ pub enum Fault {
     },
     /// The disk is empty.
     Wipe,
+    /// The node starts on a copy of its current disk, or its fingerprint has changed by itself.
+    CurrentCopy,
+    /// The node starts on a copy of its backup, which the fingerprint reveals.
+    OldCopy {
+        /// Whether the bucket or a peer also shows that the node has run on a later disk.
+        has_successor: bool,
+    },
 }
 
 impl Fault {
     /// Returns whether the fault destroys synced state.
     pub fn loses_state(self) -> bool {
-        matches!(self, Self::Rollback { .. } | Self::Wipe)
+        matches!(self, Self::Rollback { .. } | Self::Wipe | Self::OldCopy { .. })
     }
 }
 
@@ -71,6 +78,8 @@ pub struct Node {
     unsynced_writes: VecDeque<UnsyncedWrite>,
     read: Option<PendingRead>,
     has_lost_state: bool,
+    /// Present after a [`Fault::OldCopy`], until the replica is verified again.
+    pub(super) old_copy_has_successor: Option<bool>,
     /// The clean stop that `backup` records.
     stop_claim: Option<StopClaim>,
     /// The inactive process with this node's ID.
@@ -88,6 +97,7 @@ impl Node {
             unsynced_writes: VecDeque::new(),
             read: None,
             has_lost_state: false,
+            old_copy_has_successor: None,
             stop_claim: None,
             duplicate: None,
         }
@@ -157,6 +167,7 @@ impl Node {
             Change::Replacement(saved) => self.disk = saved,
         }
         self.has_lost_state &= self.disk.hard_state.trust != Trust::Verified;
+        self.old_copy_has_successor.take_if(|_| !self.has_lost_state);
         Some((write.leader_position, write.held_messages))
     }
 
@@ -214,11 +225,18 @@ impl Node {
             Fault::Crash | Fault::Reboot => {}
             Fault::CleanStop { .. } => self.back_up_disk(),
             Fault::Rollback { .. } => self.disk = self.backup.clone(),
-            Fault::Wipe => self.disk = SavedReplica::create_empty(),
+            Fault::Wipe => (self.disk, self.old_copy_has_successor) = (SavedReplica::create_empty(), None),
+            Fault::CurrentCopy => self.disk.hard_state = self.disk.build_copied_hard_state(),
+            Fault::OldCopy { has_successor } => {
+                self.disk =
+                    SavedReplica { hard_state: self.backup.build_copied_hard_state(), ..self.backup.clone() };
+                self.old_copy_has_successor = Some(has_successor);
+            }
         }
         let trusts_disk = weakness == Some(Weakness::TrustDiskAfterReboot);
         let trust = match fault {
-            Fault::Crash => Trust::Verified,
+            // The hard state of a copy is already lost.
+            Fault::Crash | Fault::CurrentCopy | Fault::OldCopy { .. } => Trust::Verified,
             Fault::CleanStop { is_claimed } => {
                 let claim = self.stop_claim.insert(StopClaim::default());
                 if is_claimed { claim.claim_stop(weakness) } else { Trust::Unverified }

@@ -37,6 +37,14 @@ pub enum Weakness {
     IgnoreEpoch,
     /// The survivor of a forced recovery always keeps its uncommitted entries.
     KeepUncommittedEntries,
+    /// It keeps only what a reachable replica knows to be committed.
+    KeepOnlyKnownCommits,
+    /// It takes every copy for an outdated one, and so keeps only what a majority of the logs holds.
+    KeepOnlyEntriesOfMajority,
+    /// It takes every copy for a current one.
+    IgnoreSuccessorOfCopy,
+    /// It counts entries that a replica has taken while its acknowledgements did not count.
+    CountEntriesOfLostReplica,
 }
 
 impl Weakness {

@@ -157,7 +157,7 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
         // An interrupted command does not tell its epoch.
         history.lossy_epochs.borrow_mut().extend(lossy_groups.iter().map(|&group| (group, u32::MAX)));
         let (node, plan_id) = (process.get_node().clone(), plan.plan_id);
-        let result = process.run(async move { node.force_recovery(&plan_id, false).await }).await;
+        let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
         tracing::info!(?result, ?plan.groups, "cluster recover");
         let Some(Ok(epoch)) = result else {
             count_path("recovery interrupted");

@@ -19,11 +19,8 @@ pub(super) struct RecoverArgs {
     /// Carry out the plan with this ID, which an earlier run has shown, without asking
     #[arg(long, value_name = "PLAN_ID")]
     confirm: Option<String>,
-    /// Apply the unconfirmed operations instead of saving them in the bucket. An offset can then get other bytes
-    #[arg(long)]
-    keep_uncommitted: bool,
     /// Print the unconfirmed operations that earlier recoveries have saved, as JSON lines, and change nothing
-    #[arg(long, conflicts_with_all = ["confirm", "keep_uncommitted"])]
+    #[arg(long, conflicts_with = "confirm")]
     pub(super) export: bool,
 }
 
@@ -36,7 +33,7 @@ impl ClusterClient {
         let plan: RecoveryPlan =
             serde_json::from_str(&body).with_context(|| format!("{url} did not return a plan"))?;
         if !plan.groups.is_empty() {
-            writeln!(std::io::stdout(), "{}", format_plan(&plan, args.keep_uncommitted))?;
+            writeln!(std::io::stdout(), "{}", format_plan(&plan))?;
             confirm_plan(&plan.plan_id, args.confirm.as_deref())?;
         }
         // An empty plan still finishes an interrupted recovery.
@@ -47,22 +44,15 @@ impl ClusterClient {
             .timeout_global(Some(BULK_REQUEST_TIMEOUT))
             .build()
             .content_type("application/json");
-        let body =
-            read_body(request.send(
-                json!({ "plan_id": plan.plan_id, "keep_uncommitted": args.keep_uncommitted }).to_string(),
-            ));
+        let body = read_body(request.send(json!({ "plan_id": plan.plan_id }).to_string()));
         let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
         Ok(match plan.groups.len() {
             0 if result["epoch"] == 0 => NOTHING_TO_RECOVER.into(),
             0 => format!("{NOTHING_TO_RECOVER} The last recovery has epoch {}.", result["epoch"]),
             group_count => format!(
-                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.{}",
-                result["epoch"],
-                if args.keep_uncommitted {
-                    ""
-                } else {
-                    "\n`tailwater cluster recover --export` prints the unconfirmed operations and their streams."
-                }
+                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.\n\
+                 `tailwater cluster recover --export` prints the unconfirmed operations and their streams.",
+                result["epoch"]
             ),
         })
     }
@@ -108,7 +98,7 @@ fn format_nodes(nodes: &[NodeId]) -> String {
     if names.is_empty() { "none".into() } else { names.join(",") }
 }
 
-fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
+fn format_plan(plan: &RecoveryPlan) -> String {
     let mut group_counts = BTreeMap::<_, usize>::new();
     for group in &plan.groups {
         let mut missing_voters = group.missing_voters.clone();
@@ -118,7 +108,7 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
             _ if plan.missing_objects.contains_key(&group.group) => {
                 "UPLOADED BYTES of any age, and changes that the survivor lacks"
             }
-            (_, 1..) if !keeps_uncommitted => "changes that the survivor lacks, and unconfirmed operations",
+            (_, 1..) => "changes that the survivor lacks, and unconfirmed operations",
             _ => "changes that the survivor lacks",
         };
         *group_counts.entry((group.survivor, missing_voters, loss)).or_default() += 1;
@@ -151,16 +141,10 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
     if unconfirmed.operation_count > 0 {
         lines.push(format!(
             "\nThe survivors hold up to {} unconfirmed operations on {} streams, with {} bytes. Each may have been\n\
-             acknowledged, or replaced by another operation on the missing voters.",
+             acknowledged, or replaced by another operation on the missing voters.\n\
+             They will NOT be applied. They are saved in the bucket first, and --export prints them.",
             unconfirmed.operation_count, unconfirmed.stream_count, unconfirmed.byte_count
         ));
-        lines.push(match keeps_uncommitted {
-            true => "They will be APPLIED, so an offset that clients have read can get other bytes.".into(),
-            false => {
-                "They will NOT be applied. They are saved in the bucket first, and --export prints them."
-                    .into()
-            }
-        });
     }
     lines.push(
         "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\

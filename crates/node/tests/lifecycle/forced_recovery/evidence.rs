@@ -57,14 +57,14 @@ fn refuse_recovery_if_conditional_puts_are_dropped_or_overwrite() {
         let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
 
         store.state.lock().dropped_put_path = Some("/unconfirmed/");
-        survivor.node.force_recovery(&plan_id, false).await.unwrap_err();
+        survivor.node.force_recovery(&plan_id).await.unwrap_err();
         store.state.lock().dropped_put_path = None;
 
         store.state.lock().ignores_put_mode = true;
-        let error = survivor.node.force_recovery(&plan_id, false).await.unwrap_err();
+        let error = survivor.node.force_recovery(&plan_id).await.unwrap_err();
         assert!(error.to_string().contains("If-None-Match"), "{error}");
         store.state.lock().ignores_put_mode = false;
-        survivor.node.force_recovery(&plan_id, false).await.unwrap();
+        survivor.node.force_recovery(&plan_id).await.unwrap();
         assert!(!survivor.node.list_unconfirmed_objects().await.unwrap().is_empty());
     });
 }
@@ -74,7 +74,7 @@ fn answer_nothing_on_old_voters_before_they_have_read_the_record() {
     for is_store_down in [true, false] {
         run_test(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
-            recover_groups(&launcher, &survivor).await;
+            recover_groups(&survivor).await;
             drop(survivor);
             // The survivor may stop before its first heartbeat.
             delete_objects(&launcher, "/owners/00000001-").await;
@@ -104,7 +104,7 @@ fn fence_old_voters_through_permit_of_running_node_without_bucket() {
         processes.drain(..2);
         sleep(Duration::from_secs(5)).await;
         let plan = second.node.plan_recovery().await.unwrap();
-        second.node.force_recovery(&plan.plan_id, false).await.unwrap();
+        second.node.force_recovery(&plan.plan_id).await.unwrap();
         drop((processes, second));
         disconnect_store(&mut launcher);
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
@@ -118,7 +118,7 @@ fn fence_old_voters_through_permit_of_running_node_without_bucket() {
 fn fence_old_voters_before_resume_beside_survivor() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         drop(survivor);
         disconnect_store(&mut launcher);
         // Its Raft messages would fence the old voters, unless they come too late.
@@ -148,7 +148,7 @@ fn fence_old_voters_through_permit_of_node_that_missed_recovery() {
             launcher.network.aliases.lock().insert("a4".into(), vec!["nowhere".into()]);
             sleep(Duration::from_secs(5)).await;
             let plan = second.node.plan_recovery().await.unwrap();
-            second.node.force_recovery(&plan.plan_id, false).await.unwrap();
+            second.node.force_recovery(&plan.plan_id).await.unwrap();
             launcher.network.aliases.lock().clear();
             launcher.clear_faults();
             sleep(Duration::from_secs(5)).await;
@@ -186,7 +186,7 @@ fn stop_paused_old_voters_that_resume_after_recovery() {
             let survivor = launcher.start_node(3, &machines[2]).unwrap();
             sleep(Duration::from_secs(2)).await;
             let plan = survivor.node.plan_recovery().await.unwrap();
-            survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
+            survivor.node.force_recovery(&plan.plan_id).await.unwrap();
             sleep(Duration::from_secs(5)).await;
             launcher.network = old_network;
             launcher.clear_faults();
@@ -203,7 +203,7 @@ fn stop_paused_old_voters_that_resume_after_recovery() {
 fn list_streams_as_failed_right_after_recovery() {
     run_test(async |mut launcher| {
         let (_machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
         let router = survivor.wait_for_router().await;
         let listing = router.list_streams("".into(), None, 100, false).await.unwrap();
@@ -231,7 +231,7 @@ fn recover_and_export_many_groups_despite_store_errors() {
         let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
         // A failed PUT of the record ends one attempt.
         let mut error_count = 0;
-        while let Err(error) = survivor.node.force_recovery(&plan_id, false).await {
+        while let Err(error) = survivor.node.force_recovery(&plan_id).await {
             error_count += 1;
             assert!(error_count < 3, "{error}");
         }
@@ -252,7 +252,7 @@ async fn start_old_voters_after_recovery(launcher: &mut Launcher) -> ([Machine; 
     processes.truncate(1);
     sleep(Duration::from_secs(3)).await;
     let node = &processes[0].node;
-    node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+    node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
     processes.extend([2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
     (machines, processes)
 }

@@ -105,7 +105,7 @@ fn recover_backup_of_sole_coordinator_after_claim() {
         let node = &processes[&1].node;
         node.claim_bucket().await.unwrap();
         wait_until(async || node.get_bucket_ownership() == Some(Ownership::Owner)).await;
-        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
         check_streams(&processes[&1], 40).await;
     });
 }

@@ -64,7 +64,7 @@ async fn assert_refusal(processes: &[Process]) -> String {
 /// Runs `cluster recover`, and asserts that the first `stream_count` streams are intact and closed.
 async fn recover_and_check_streams(process: &Process, stream_count: usize) {
     let plan = process.node.plan_recovery().await.unwrap();
-    process.node.force_recovery(&plan.plan_id, false).await.unwrap();
+    process.node.force_recovery(&plan.plan_id).await.unwrap();
     check_streams(process, stream_count).await;
     let result = process.wait_for_router().await.submit_write(build_name(0), build_append("other")).await;
     assert!(matches!(result, Ok(Outcome::Rejected(StreamError::Closed { .. }))), "{result:?}");
@@ -130,9 +130,7 @@ fn continue_after_move_that_follows_clean_stop_despite_store_outage() {
 }
 
 /// The copies are current, so this is also what a file system causes that changes its fingerprints.
-/// Expected to fail: `cluster recover` cuts the entries whose commit no reachable replica has saved.
 #[test]
-#[should_panic(expected = "NotFound")]
 fn keep_acknowledged_bytes_through_recovery_of_copies_of_crashed_nodes() {
     run_with_both_sizes(async |launcher, machines, processes| {
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
@@ -145,6 +143,26 @@ fn keep_acknowledged_bytes_through_recovery_of_copies_of_crashed_nodes() {
         assert!(matches!(result, Err(TrustDiskError::Superseded(..))), "{result:?}");
         recover_and_check_streams(&processes[0], 2 * STREAM_COUNT).await;
     });
+}
+
+/// Only the nodes 1 and 3 have acknowledged the last streams.
+#[test]
+fn keep_acknowledged_bytes_through_recovery_of_two_copies_without_third_disk() {
+    for is_disk_replaced in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            processes.remove(1);
+            create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            drop(processes);
+            let mut disks = copy_all(&machines[..2]);
+            disks.extend(is_disk_replaced.then(Machine::default));
+            assert_refusal(&start_all(&mut launcher, &disks)).await;
+            let processes = start_all(&mut launcher, &disks);
+            assert_refusal(&processes).await;
+            recover_and_check_streams(&processes[0], 2 * STREAM_COUNT).await;
+        });
+    }
 }
 
 #[test]

@@ -63,7 +63,7 @@ fn refuse_recovery_beside_running_cluster_with_slow_or_stalled_listings() {
             store.state.lock().stalled_list_count = (original_seconds == 0).into();
             store.state.lock().list_latency = Duration::from_secs(original_seconds);
             copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
-            let result = copy.node.force_recovery(&plan_id, false).await;
+            let result = copy.node.force_recovery(&plan_id).await;
             assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{original_seconds}: {result:?}");
         });
     }
@@ -268,7 +268,7 @@ fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_relea
         let copy = launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap();
         sleep(Duration::from_secs(2)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
-        let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id, false), async {
+        let (result, _originals) = tokio::join!(copy.node.force_recovery(&plan_id), async {
             sleep(Duration::from_secs(30)).await;
             launcher.switch_to_new_network();
             launcher.start_nodes(&machines)
@@ -303,7 +303,7 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
         let copies = [launcher.start_node(3, &snapshot_machines(&machines)[2]).unwrap()];
         sleep(Duration::from_secs(2)).await;
         let node = &copies[0].node;
-        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
         sleep(Duration::from_secs(15)).await;
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(5)).await;

@@ -91,7 +91,7 @@ fn recover_cluster_that_only_positions_supersede() {
         assert!(remedies.contains("on their latest data"), "{remedies}");
         let plan = copies[0].node.plan_recovery().await.unwrap();
         assert_eq!(plan.groups.len(), 8);
-        copies[0].node.force_recovery(&plan.plan_id, true).await.unwrap();
+        copies[0].node.force_recovery(&plan.plan_id).await.unwrap();
         wait_for_ownership(&copies, Ownership::Waiting).await;
         check_streams(&copies[0], STREAM_COUNT).await;
     });

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tailwater_tiering::Ownership;
-use tailwater_types::{OffsetToken, Operation, Outcome, ReadRequest, ReadStart};
+use tailwater_types::{OffsetToken, Operation, Outcome};
 use tokio::time::{sleep, timeout};
 
 use super::memory_snapshots::{SHORT_GC_INTERVAL, resume_memory_snapshot};
@@ -129,7 +129,7 @@ fn serve_original_after_recovery_of_its_copy() {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let copy = launcher.start_node(1, &snapshot_machines(&machines)[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&launcher, &copy).await;
+        recover_groups(&copy).await;
         drop(copy);
         let originals = launcher.start_nodes(&machines);
         assert!(append_text(&originals[0], "more").await.is_some(), "the original is fenced");
@@ -149,7 +149,7 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
         drop(processes);
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         assert_eq!(
             get_stream_info(&survivor, 0).await.tail_offset,
             end.offset,
@@ -158,9 +158,16 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
     });
 }
 
-/// See journal/bugs/recovery-beside-undetected-copy.md.
-#[test]
-fn cut_overwritten_append_beside_undetected_copy_of_voter() {
+/// What shows that a leader's last append was not acknowledged by a voter that is now missing.
+#[derive(Clone, Copy, PartialEq)]
+enum CutEvidence {
+    /// The leader has stepped down without its commit.
+    Resignation,
+    /// The bucket has a later position of the voter that runs on a copy.
+    Position,
+}
+
+fn assert_overwritten_append_is_cut(evidence: CutEvidence) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
@@ -172,14 +179,18 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
             }
         }
         let (leader, leader_id) = (processes.remove(leader_index), leader_index as u32 + 1);
-        // No position is published after the copy.
-        store.state.lock().is_down = true;
+        store.state.lock().is_down = evidence == CutEvidence::Resignation;
         let copied_id = processes[0].node.get_config().node_id.0;
         let copy = machines[copied_id as usize - 1].copy_files();
         let links = (1..=3).filter(|&id| id != leader_id).flat_map(|id| [(id, leader_id), (leader_id, id)]);
         launcher.add_faults(|faults| faults.cut_links.extend(links));
-        timeout(Duration::from_secs(5), append_text(&leader, "old")).await.ok();
+        let isolation_ms = if evidence == CutEvidence::Resignation { 5000 } else { 50 };
+        timeout(Duration::from_millis(isolation_ms), append_text(&leader, "old")).await.ok();
+        let leader = (evidence == CutEvidence::Resignation).then_some(leader);
         append_text(&processes[0], "new").await.unwrap();
+        if evidence == CutEvidence::Position {
+            sleep(Duration::from_secs(30)).await;
+        }
 
         drop((leader, processes));
         launcher.clear_faults();
@@ -187,12 +198,21 @@ fn cut_overwritten_append_beside_undetected_copy_of_voter() {
         let survivor = launcher.start_node(leader_id, &machines[leader_index]).unwrap();
         let _copy = launcher.start_node(copied_id, &copy).unwrap();
         sleep(Duration::from_secs(3)).await;
-        recover_groups(&launcher, &survivor).await;
-        let start = ReadStart::Beginning;
-        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
-        let page = survivor.wait_for_router().await.submit_read(request).await.unwrap().unwrap();
-        assert!(!page.data.ends_with(b"old"), "an offset has two values");
+        recover_groups(&survivor).await;
+        let tail_offset = get_stream_info(&survivor, 0).await.tail_offset;
+        assert_eq!(tail_offset.0, name.as_str().len() as u64, "an offset has two values");
     });
+}
+
+/// See journal/bugs/recovery-beside-undetected-copy.md.
+#[test]
+fn cut_overwritten_append_beside_undetected_copy_of_voter() {
+    assert_overwritten_append_is_cut(CutEvidence::Resignation);
+}
+
+#[test]
+fn cut_overwritten_append_of_crashed_leader_beside_outdated_copy_of_voter() {
+    assert_overwritten_append_is_cut(CutEvidence::Position);
 }
 
 /// See journal/bugs/copy-after-last-publication.md.
@@ -202,7 +222,7 @@ fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         create_streams(&survivor, 0..1).await;
         sleep(Duration::from_secs(20)).await;

@@ -31,7 +31,7 @@ async fn start_and_recover(launcher: &mut Launcher, id: u32, machine: &Machine) 
     let survivor = launcher.start_node(id, machine).unwrap();
     sleep(Duration::from_secs(2)).await;
     let plan = survivor.node.plan_recovery().await.unwrap();
-    survivor.node.force_recovery(&plan.plan_id, launcher.keeps_uncommitted).await.unwrap();
+    survivor.node.force_recovery(&plan.plan_id).await.unwrap();
     survivor
 }
 
@@ -68,7 +68,7 @@ async fn create_restored_cluster(launcher: &mut Launcher, replica_count: u8) -> 
 fn restore_history_of_old_voter_after_second_recovery() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         upload_new_streams(&survivor).await;
         for _ in 0..2 {
             append_and_upload(&survivor, NEW_INDEXES, "-discarded").await;
@@ -86,7 +86,7 @@ fn report_missing_recovery_record_unless_reservation_suffices() {
     for has_reservation in [false, true] {
         run_test(async |mut launcher| {
             let (_machines, survivor) = lose_majority(&mut launcher).await;
-            recover_groups(&launcher, &survivor).await;
+            recover_groups(&survivor).await;
             upload_new_streams(&survivor).await;
             drop(survivor);
             delete_objects(
@@ -113,7 +113,7 @@ fn restore_from_merged_object_that_survivor_did_not_know() {
         sleep(Duration::from_secs(2)).await;
         let plan = survivor.node.plan_recovery().await.unwrap();
         assert!(plan.missing_objects.contains_key(&build_name(0).get_group(8)), "{plan:?}");
-        recover_groups(&launcher, &survivor).await;
+        recover_groups(&survivor).await;
         // This closes each stream, and tells the client its final offset.
         for name in (0..STREAM_COUNT).map(build_name) {
             survivor.wait_for_router().await.submit_write(name, build_append("refused")).await.unwrap();
@@ -145,7 +145,7 @@ fn start_group_of_restored_cluster_empty_without_survivor() {
             }
             processes.truncate(1);
             let node = &processes[0].node;
-            node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+            node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
             wait_until(async || node.get_cluster_status().await.groups_available == 8).await;
             check_streams_absent(&processes[0], STREAM_COUNT).await;
         });
@@ -163,7 +163,7 @@ fn keep_unconfirmed_operations_unless_printed_epoch_is_accepted() {
         machines[0].reboot(1);
         let survivor = start_and_recover(&mut launcher, 1, &machines[0]).await;
         let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-        let printed_epoch = survivor.node.force_recovery(&plan_id, false).await.unwrap();
+        let printed_epoch = survivor.node.force_recovery(&plan_id).await.unwrap();
         drop(survivor);
         // A recovery of the source would have printed epoch 1.
         for (accepted_epoch, is_accepted) in [(1, false), (printed_epoch + 1, false), (printed_epoch, true)] {
@@ -275,7 +275,7 @@ fn continue_restore_of_emptied_groups_after_recovery_of_metadata_group() {
         let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
         processes.retain(|process| process.node.get_config().node_id.0 == coordinator % 3 + 1);
         let node = &processes[0].node;
-        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
         sleep(2 * UPLOAD_DELAY).await;
         put_objects(&launcher, objects).await;
         wait_until(async || node.get_cluster_status().await.groups_available == 8).await;
@@ -306,17 +306,17 @@ fn refuse_recovery_from_survivor_whose_restore_has_lost_its_source() {
 fn restore_object_that_survivor_has_uploaded_again() {
     run_test(async |mut launcher| {
         enable_frequent_erasure(&mut launcher);
+        launcher.hot_retention = Duration::from_secs(600);
         let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
         create_streams(&processes[0], 0..1).await;
         wait_until(async || !copy_objects(&launcher, 0).await.is_empty()).await;
-        // Node 3 learns of the upload, and still has its bytes.
-        sleep(Duration::from_millis(100)).await;
+        // Node 3 saves the commit of the upload, and still has its bytes.
+        sleep(UPLOAD_DELAY).await;
         processes.pop();
         processes[0].wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         wait_until(async || copy_objects(&launcher, 0).await.is_empty()).await;
         drop(processes);
         launcher.lifecycle = Default::default();
-        launcher.keeps_uncommitted = true;
         let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
         upload_new_streams(&survivor).await;
         sleep(2 * UPLOAD_DELAY).await;
