@@ -5,7 +5,7 @@ import pytest
 from support import NODE_HEADERS
 
 from tailwater import AsyncClient
-from tailwater._routing import RouteTable, hash_stream_name
+from tailwater._routing import RoutedName, RouteTable
 
 pytestmark = pytest.mark.anyio
 
@@ -59,10 +59,11 @@ class MockCluster:
 async def test_compute_same_groups_as_cluster(endpoints):
     async with AsyncClient(endpoints) as client, httpx.AsyncClient(base_url=endpoints[0]) as http_client:
         route_map = (await http_client.get("/v1/routes")).json()
-        for name in [*NAMES, "ü😀/"]:
+        for name in [*NAMES, "ü😀/", "ü/~/a/~/b", "ü/~/c", "user/~/"]:
             await client.get_stream(name).create()
             expected = (await http_client.get(f"/v1/inspect/{name}")).json()["group"]
-            assert hash_stream_name(name) % len(route_map["leaders"]) == expected
+            name_hash = RoutedName(name).get_hash(route_map["partition_delimiter"])
+            assert name_hash % len(route_map["leaders"]) == expected
 
 
 async def test_avoid_unready_or_failed_leader_until_it_recovers():
@@ -99,4 +100,4 @@ def test_take_coroutine_from_endpoint_check_for_refusal():
     routes = RouteTable(["http://balancer.invalid"], refuse_endpoint)
     node = {"id": 1, "url": "http://node.invalid", "ready": True, "route": "n1"}
     routes.update_leaders({"nodes": [node], "leaders": [1]})
-    assert routes.select_route(0).url == "http://balancer.invalid"
+    assert routes.select_route(RoutedName("a")).url == "http://balancer.invalid"

@@ -19,6 +19,8 @@ interface NodeDescription {
 
 interface RouteMap {
   group_count: number;
+  /** A name that contains it is hashed only through its first occurrence. */
+  partition_delimiter?: string | null;
   nodes: NodeDescription[];
   /** The node ID for each group. */
   leaders: number[];
@@ -51,11 +53,18 @@ export class RouteTable {
   /** Returns the endpoint of the stream's leader, or the current one if that is unknown or has failed. */
   selectEndpoint(stream: RoutedStream): Endpoint {
     if (this.#hashName && this.#leaders.length > 0) {
-      stream.groupIndex ??= Number(this.#hashName(getStoredName(stream.name)) % BigInt(this.#leaders.length));
+      stream.groupIndex ??= Number(this.#hashName(this.#getKey(stream.name)) % BigInt(this.#leaders.length));
       const endpoint = this.#leaders[stream.groupIndex];
       if (endpoint && !endpoint.failure) return endpoint;
     }
     return this.transport.endpoints.current;
+  }
+
+  /** Returns the partition key of `name`, or else all of it. */
+  #getKey(name: string): string {
+    const [storedName, delimiter] = [getStoredName(name), this.#routeMap?.content.partition_delimiter];
+    const index = delimiter ? storedName.indexOf(delimiter) : -1;
+    return delimiter && index >= 0 ? storedName.slice(0, index + delimiter.length) : storedName;
   }
 
   /**

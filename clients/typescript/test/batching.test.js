@@ -22,7 +22,9 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
   const { cluster, endpoints } = await startCluster(context);
   const createProducers = async (prefix, length, options) => {
     const client = new Client({ endpoints, ...options });
-    const streams = Array.from({ length }, (_, index) => client.getStream(`${prefix}/é${index}`));
+    const streams = Array.from({ length }, (_, index) =>
+      client.getStream(`${prefix}/é${index}${index % 2 ? "/~/a/~/b" : ""}`),
+    );
     await Promise.all(streams.map((stream) => stream.create()));
     return { client, streams, producers: streams.map((stream) => stream.createProducer()) };
   };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::{Method, Uri};
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
-use tailwater_types::StreamName;
+use tailwater_types::{PartitionDelimiter, Partitioning, StreamName};
 use tokio::time::{Instant, timeout};
 
 use crate::client::{Client, ClientState, parse_endpoint};
@@ -40,6 +40,7 @@ struct RouteMap {
     nodes: Vec<RouteNode>,
     /// The node ID of each group's leader.
     leaders: Vec<u32>,
+    partition_delimiter: Option<PartitionDelimiter>,
     /// The nodes whose URL is allowed, by ID.
     #[serde(skip)]
     endpoints: HashMap<u32, Arc<Endpoint>>,
@@ -48,9 +49,12 @@ struct RouteMap {
 }
 
 impl RouteMap {
+    fn get_partitioning(&self) -> Partitioning {
+        Partitioning { group_count: self.leaders.len() as u32, delimiter: self.partition_delimiter }
+    }
+
     fn find_leader(&self, name: &StreamName) -> Option<u32> {
-        let group_count = self.leaders.len() as u32;
-        (group_count > 0).then(|| self.leaders[name.get_group(group_count).0 as usize])
+        (!self.leaders.is_empty()).then(|| self.leaders[name.get_group(self.get_partitioning()).0 as usize])
     }
 }
 
@@ -230,7 +234,8 @@ impl Client {
     /// Returns `prefix` with a random suffix of 32 characters, such that a node for which `is_preferred` is
     /// true now leads the stream. A producer whose streams have few leaders sends fewer and larger batches.
     ///
-    /// Without such a leader, or without access to the route map, any node may lead the stream.
+    /// Without such a leader, or without access to the route map, any node may lead the stream. The same holds if
+    /// `prefix` has a partition key, which alone determines the leader.
     pub async fn choose_stream_name(
         &self,
         prefix: &str,
@@ -244,13 +249,12 @@ impl Client {
         let map = self.0.routes.map.read();
         let node_ids: Vec<_> =
             map.nodes.iter().filter(|node| is_preferred(node)).map(|node| node.id).collect();
-        let has_preferred_leader = map.leaders.iter().any(|leader| node_ids.contains(leader));
+        let has_choice = map.get_partitioning().find_key(prefix).is_none()
+            && map.leaders.iter().any(|leader| node_ids.contains(leader));
         loop {
             let name = StreamName::parse(&format!("{prefix}{:032x}", rand::random::<u128>()))
                 .map_err(|error| ClientError::InvalidArgument(format!("prefix is {prefix:?}: {error}")))?;
-            if !has_preferred_leader
-                || map.find_leader(&name).is_some_and(|leader| node_ids.contains(&leader))
-            {
+            if !has_choice || map.find_leader(&name).is_some_and(|leader| node_ids.contains(&leader)) {
                 return Ok(name);
             }
         }

@@ -79,7 +79,9 @@ impl MockCluster {
         });
         let (status, body) = match (faults[index], &path[..]) {
             (Fault::None, _) if method == http::Method::DELETE => (204, String::new()),
-            (Fault::None, "/v1/routes") => (200, json!({"nodes": nodes, "leaders": [1, 2]}).to_string()),
+            (Fault::None, "/v1/routes") => {
+                (200, json!({"nodes": nodes, "leaders": [1, 2], "partition_delimiter": "/~/"}).to_string())
+            }
             (Fault::None, _) => (200, "data".to_owned()),
             (Fault::Unready, "/readyz") => (503, String::new()),
             _ => std::future::pending().await,
@@ -164,6 +166,17 @@ async fn choose_names_that_preferred_nodes_lead() {
     assert!(client.choose_stream_name("chat/", |_| false).await.is_ok());
     let result = client.choose_stream_name(&"a".repeat(5000), |_| true).await;
     assert!(matches!(result, Err(ClientError::InvalidArgument(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn route_names_by_their_partition_key() {
+    let client = create_client(&MockCluster::start().await.urls);
+    let mut keys = (0..).map(|number| format!("user/{number}/~/"));
+    let key = keys.find(|key| StreamName::parse(key).unwrap().get_group(2).0 == 1).unwrap();
+    for _ in 0..16 {
+        let name = client.choose_stream_name(&key, |node| node.id == 1).await.unwrap();
+        wait_until_routed_to_second_node(&client.get_stream(&name)).await;
+    }
 }
 
 #[tokio::test]

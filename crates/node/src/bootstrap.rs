@@ -25,7 +25,7 @@ use tailwater_tiering::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, create_initial_heartbeat, delete_catalog,
     find_catalog, find_restore_source, list_restored_clusters,
 };
-use tailwater_types::{ClusterId, ClusterVersion, NodeId, RestoreSource, VersionRange, codec};
+use tailwater_types::{ClusterId, ClusterVersion, NodeId, Partitioning, RestoreSource, VersionRange, codec};
 use tokio::time::sleep;
 
 use crate::NodeError;
@@ -149,12 +149,12 @@ impl EmptyNode {
 
     pub(crate) async fn initialize_cluster(
         &self,
-        group_count: u32,
+        partitioning: Partitioning,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
         self.bootstrap_cluster(
             self.collect_empty_nodes(replica_count).await?,
-            group_count,
+            partitioning,
             replica_count,
             None,
         )
@@ -170,7 +170,7 @@ impl EmptyNode {
         let mut selection = self.select_restore_source(options).await?;
         let last_epoch = self.load_last_epoch(selection.source.cluster_id).await?;
         selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
-        self.bootstrap_cluster(nodes, selection.group_count, replica_count, Some(selection)).await
+        self.bootstrap_cluster(nodes, selection.partitioning, replica_count, Some(selection)).await
     }
 
     /// The catalogs of this run's failed attempts do not make the default source ambiguous.
@@ -217,18 +217,19 @@ impl EmptyNode {
     async fn bootstrap_cluster(
         &self,
         nodes: Vec<NodeDescriptor>,
-        group_count: u32,
+        partitioning: Partitioning,
         replica_count: Option<u8>,
         mut selection: Option<RestoreSelection>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
         let mut descriptor = ClusterDescriptor {
             cluster_id: ClusterId(0),
-            group_count,
+            group_count: partitioning.group_count,
             replica_count,
             nodes,
             restore_source: selection.map(|selection| selection.source),
             bootstrap_layout: BootstrapLayout::Cells,
+            partition_delimiter: partitioning.delimiter,
         };
         // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
         let seed =
@@ -279,13 +280,13 @@ impl EmptyNode {
         descriptor: &ClusterDescriptor,
         selection: Option<RestoreSelection>,
     ) -> Result<(), CatalogError> {
-        let ClusterDescriptor { cluster_id, group_count, ref nodes, .. } = *descriptor;
+        let ClusterDescriptor { cluster_id, ref nodes, .. } = *descriptor;
         let store = &*self.node.environment.object_store;
         // A restore must work in any store that holds a cluster.
         if selection.is_none() {
             tailwater_tiering::verify_store_features(store, cluster_id).await?;
         }
-        create_catalog(store, cluster_id, group_count, selection).await?;
+        create_catalog(store, cluster_id, descriptor.get_partitioning(), selection).await?;
         let addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
         let results = self.node.call_nodes(&addresses, &ControlRequest::FindCatalog(cluster_id)).await;
         let list_nodes = |expected: Option<bool>| -> Vec<_> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, MemberChange, MemberChangeError};
 use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_source_branch};
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, Partitioning};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::control::ControlRequest;
@@ -24,10 +24,10 @@ impl Node {
     /// one replica per group and a larger cluster gets three.
     pub async fn initialize_cluster(
         &self,
-        group_count: u32,
+        partitioning: impl Into<Partitioning>,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
-        self.require_empty()?.initialize_cluster(group_count, replica_count).await
+        self.require_empty()?.initialize_cluster(partitioning.into(), replica_count).await
     }
 
     /// Like [`Self::initialize_cluster`], but the groups then restore themselves from a lost cluster's objects.

@@ -13,7 +13,7 @@ const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TWID",
-    version: 3,
+    version: 4,
     corruption_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
 };
 
@@ -60,17 +60,17 @@ impl Identity {
     }
 
     fn decode(content: &[u8]) -> Result<Self, String> {
-        if let Ok((node_id, descriptor, needs_bootstrap)) =
-            (FileFormat { version: 2, ..FORMAT }).decode(content)
-        {
-            return Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0, directory_id: 0 });
-        }
-        let Ok((node_id, fields, needs_bootstrap)) = (FileFormat { version: 1, ..FORMAT }).decode(content)
+        let get_format = |version| FileFormat { version, ..FORMAT };
+        let version_1 = get_format(1).decode(content).map(|(node_id, fields, needs_bootstrap)| {
+            (node_id, fields, BootstrapLayout::Ring, needs_bootstrap)
+        });
+        let version_2 = version_1.or_else(|_| get_format(2).decode(content)).map(|fields| (fields, 0, 0));
+        let Ok(((node_id, fields, bootstrap_layout, needs_bootstrap), admission_version, directory_id)) =
+            version_2.or_else(|_| get_format(3).decode(content))
         else {
             return FORMAT.decode(content);
         };
         let (cluster_id, group_count, replica_count, nodes, restore_source) = fields;
-        let bootstrap_layout = BootstrapLayout::Ring;
         let descriptor = ClusterDescriptor {
             cluster_id,
             group_count,
@@ -78,8 +78,9 @@ impl Identity {
             nodes,
             restore_source,
             bootstrap_layout,
+            partition_delimiter: None,
         };
-        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version: 0, directory_id: 0 })
+        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version, directory_id })
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
@@ -99,15 +100,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keep_the_ring_layout_of_version_1() {
+    fn decode_earlier_versions_without_delimiter() {
         let descriptor =
             (ClusterId(7), 24_u32, 1_u8, vec![(NodeId(2), RunId(3), "zone", "host:1")], None::<()>);
-        let content = FileFormat { version: 1, ..FORMAT }.encode(&(NodeId(2), descriptor, true));
+        let content = FileFormat { version: 1, ..FORMAT }.encode(&(NodeId(2), &descriptor, true));
         let identity = Identity::decode(&content).unwrap();
         assert_eq!(identity.descriptor.bootstrap_layout, BootstrapLayout::Ring);
         assert_eq!((identity.descriptor.group_count, identity.needs_bootstrap), (24, true));
-        let content = FileFormat { version: 2, ..FORMAT }.encode(&(NodeId(2), &identity.descriptor, true));
+        let fields = (NodeId(2), &descriptor, BootstrapLayout::Ring, true);
+        let content = FileFormat { version: 2, ..FORMAT }.encode(&fields);
         assert_eq!(Identity::decode(&content).as_ref(), Ok(&identity));
+        let mut identity = Identity { admission_version: 5, directory_id: 6, ..identity };
+        let content = FileFormat { version: 3, ..FORMAT }.encode(&(fields, 5_u64, 6_u64));
+        assert_eq!(Identity::decode(&content).as_ref(), Ok(&identity));
+        assert_eq!(identity.descriptor.partition_delimiter.replace("/~/".parse().unwrap()), None);
         assert_eq!(Identity::decode(&FORMAT.encode(&identity)), Ok(identity));
     }
 }

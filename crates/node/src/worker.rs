@@ -193,7 +193,7 @@ impl Worker {
         let router = RouterHandle::new(RouterConfig {
             node_id,
             worker: index,
-            group_count,
+            partitioning: cluster.descriptor.get_partitioning(),
             seed: router_seed,
             memory_budget_bytes: budgets.router_bytes,
         });

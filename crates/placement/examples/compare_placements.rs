@@ -25,6 +25,7 @@ fn create_map(node_count: u32, bootstrap_layout: BootstrapLayout) -> ClusterMap 
         group_count: 3072,
         replica_count: 3,
         restore_source: None,
+        partition_delimiter: None,
         bootstrap_layout,
         nodes,
     })

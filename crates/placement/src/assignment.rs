@@ -148,6 +148,7 @@ mod tests {
         });
         ClusterDescriptor {
             restore_source: None,
+            partition_delimiter: None,
             bootstrap_layout: BootstrapLayout::Cells,
             cluster_id: ClusterId(1),
             group_count: 3072,

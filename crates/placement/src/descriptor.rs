@@ -1,7 +1,7 @@
 //! The facts about a cluster that are fixed at its creation.
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, NodeId, RestoreSource, RunId};
+use tailwater_types::{ClusterId, NodeId, PartitionDelimiter, Partitioning, RestoreSource, RunId};
 
 /// Most groups in one cluster.
 const MAX_GROUP_COUNT: u32 = 65_536;
@@ -34,6 +34,8 @@ pub struct ClusterDescriptor {
     pub restore_source: Option<RestoreSource>,
     /// How version 1 of the cluster map places the groups on `nodes`.
     pub bootstrap_layout: BootstrapLayout,
+    /// See [`Partitioning::delimiter`].
+    pub partition_delimiter: Option<PartitionDelimiter>,
 }
 
 /// An algorithm for the bootstrap placement.
@@ -92,6 +94,11 @@ impl ClusterDescriptor {
             return Err(DescriptorError::TooFewNodes { replica_count, node_count: self.nodes.len() });
         }
         Ok(())
+    }
+
+    /// Returns how the cluster assigns names to groups.
+    pub fn get_partitioning(&self) -> Partitioning {
+        Partitioning { group_count: self.group_count, delimiter: self.partition_delimiter }
     }
 
     /// Returns the node with ID `node_id`.

@@ -21,6 +21,7 @@ fn create_map(zones: &str, bootstrap_layout: BootstrapLayout) -> ClusterMap {
         replica_count: 3,
         nodes: (0..).zip(zones.chars()).map(describe_node).collect(),
         restore_source: None,
+        partition_delimiter: None,
         bootstrap_layout,
     })
 }

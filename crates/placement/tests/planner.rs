@@ -55,6 +55,7 @@ impl Model {
             group_count,
             replica_count,
             restore_source: None,
+            partition_delimiter: None,
             bootstrap_layout: BootstrapLayout::Cells,
             nodes,
         });

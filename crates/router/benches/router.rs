@@ -115,7 +115,7 @@ fn main() {
     let router = RouterHandle::new(RouterConfig {
         node_id: NodeId(2),
         worker: 0,
-        group_count: GROUP_COUNT,
+        partitioning: GROUP_COUNT.into(),
         seed: 1,
         memory_budget_bytes: 256 << 20,
     });

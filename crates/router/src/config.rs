@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_types::{NodeId, WorkerIndex};
+use tailwater_types::{NodeId, Partitioning, WorkerIndex};
 
 /// A time on the router's clock, or a duration, in milliseconds.
 pub(crate) type Millis = u64;
@@ -17,8 +17,8 @@ pub struct RouterConfig {
     pub node_id: NodeId,
     /// This worker.
     pub worker: WorkerIndex,
-    /// The cluster's group count, or zero until [`crate::RouterHandle::set_group_count`] is called.
-    pub group_count: u32,
+    /// How the cluster assigns names to groups.
+    pub partitioning: Partitioning,
     /// Source of session and request IDs. Must be random: different for each node and process run.
     pub seed: u64,
     /// Limit on this router's request payloads, read pages and tail windows.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
-    Answer, GroupId, IncarnationCondition, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest,
-    ReadResult, ReadStart, RequestContext, StreamError, StreamName, TailEvent,
+    Answer, GroupId, IncarnationCondition, Message, NodeId, Operation, Outbox, Outcome, Partitioning, Query,
+    ReadRequest, ReadResult, ReadStart, RequestContext, StreamError, StreamName, TailEvent,
 };
 
 use crate::futures::{JoinFuture, ReadFuture, ReplyFuture};
@@ -40,11 +40,6 @@ impl RouterHandle {
 
     pub(crate) fn inspect_router<T>(&self, inspect: impl FnOnce(&Router) -> T) -> T {
         inspect(&self.0.borrow())
-    }
-
-    /// Sets the group count once the node has joined a cluster. It cannot change afterwards.
-    pub fn set_group_count(&self, group_count: u32) {
-        self.update_router(|router| router.requests.set_group_count(group_count));
     }
 
     /// Sets the placement of `group`. The first replica is the preferred leader.
@@ -206,9 +201,14 @@ impl RouterHandle {
         ReadFuture { reply: ReplyFuture::new(self.clone(), slot), handle_cold_page: Some(handle_cold_page) }
     }
 
-    /// Returns the cluster's group count, or zero before the node has joined a cluster.
+    /// Returns the cluster's group count.
     pub fn get_group_count(&self) -> u32 {
-        self.inspect_router(|router| router.requests.config.group_count)
+        self.get_partitioning().group_count
+    }
+
+    /// Returns how the cluster assigns names to groups.
+    pub fn get_partitioning(&self) -> Partitioning {
+        self.inspect_router(|router| router.requests.config.partitioning)
     }
 
     /// Asks the leader of `group`.

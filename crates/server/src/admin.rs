@@ -11,7 +11,7 @@ use tailwater_gateway::{AdminRequest, AdminResponse};
 use tailwater_node::{BucketClaimError, InitError, MemberChange, MemberChangeError};
 use tailwater_placement::ClusterDescriptor;
 use tailwater_tiering::{CatalogError, RestoreOptions};
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, PartitionDelimiter, Partitioning};
 
 use crate::metrics::render_metrics;
 use crate::process::{Phase, Server};
@@ -24,6 +24,8 @@ const INIT_START_TIMEOUT: Duration = Duration::from_secs(10);
 #[serde(deny_unknown_fields)]
 struct InitRequest {
     groups: Option<u32>,
+    /// Empty for a cluster without partition keys.
+    partition_delimiter: Option<String>,
     replicas: Option<u8>,
 }
 
@@ -134,8 +136,14 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Ok(request) => request,
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
-    let group_count = request.groups.unwrap_or(DEFAULT_GROUP_COUNT);
-    describe_bootstrap(server, server.node.initialize_cluster(group_count, request.replicas).await).await
+    let delimiter = request.partition_delimiter.as_deref().unwrap_or(PartitionDelimiter::DEFAULT_TEXT);
+    let partitioning = match PartitionDelimiter::parse_optional(delimiter) {
+        Ok(delimiter) => {
+            Partitioning { group_count: request.groups.unwrap_or(DEFAULT_GROUP_COUNT), delimiter }
+        }
+        Err(error) => return build_problem(400, "invalid_cluster", error),
+    };
+    describe_bootstrap(server, server.node.initialize_cluster(partitioning, request.replicas).await).await
 }
 
 async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
@@ -165,6 +173,7 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
             build_json(&json!({
                 "cluster_id": descriptor.cluster_id.to_string(),
                 "groups": descriptor.group_count,
+                "partition_delimiter": descriptor.partition_delimiter,
                 "replicas": descriptor.replica_count,
                 "node_count": descriptor.nodes.len(),
             }))

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, RestoreSource, codec};
+use tailwater_types::{ClusterId, PartitionDelimiter, Partitioning, RestoreSource, codec};
 
 use crate::BranchId;
 use crate::bucket::{Bucket, RequestError, retry_with_limit, send_request};
 use crate::history::{load_branch, select_branch};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// The first version with a checksum.
+const RELEASE_0_2_VERSION: u32 = 3;
 /// Has no `source_branch`, and its cluster may never have written a heartbeat.
 const RELEASE_0_1_VERSION: u32 = 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,14 +34,22 @@ struct CatalogEntry {
     /// The hexadecimal [`RestoreSelection::branch_id`].
     #[serde(skip_serializing_if = "Option::is_none")]
     source_branch: Option<String>,
+    /// Absent before version 4.
+    partition_delimiter: Option<PartitionDelimiter>,
     /// [`Self::compute_checksum`]. Absent before version 3.
     checksum: Option<u32>,
 }
 
 impl CatalogEntry {
     fn compute_checksum(&self) -> u32 {
-        let Self { version, group_count, inherited_epoch_count, source_branch, checksum: _ } = self;
-        codec::compute_checksum(&codec::encode(&(version, group_count, inherited_epoch_count, source_branch)))
+        let Self { version, group_count, inherited_epoch_count, source_branch, .. } = self;
+        let mut content = codec::encode(&(version, group_count, inherited_epoch_count, source_branch));
+        content.extend(self.partition_delimiter.iter().flat_map(codec::encode));
+        codec::compute_checksum(&content)
+    }
+
+    fn get_partitioning(&self) -> Partitioning {
+        Partitioning { group_count: self.group_count, delimiter: self.partition_delimiter }
     }
 }
 
@@ -59,8 +69,8 @@ pub struct RestoreOptions {
 pub struct RestoreSelection {
     /// The lost cluster.
     pub source: RestoreSource,
-    /// Its number of groups.
-    pub group_count: u32,
+    /// How it assigns names to groups.
+    pub partitioning: Partitioning,
     /// Absent if the operator has accepted that the heartbeats are lost.
     pub branch_id: Option<BranchId>,
 }
@@ -141,12 +151,13 @@ pub(crate) fn build_catalog_path(cluster_id: ClusterId) -> Path {
 pub async fn create_catalog(
     store: &dyn ObjectStore,
     cluster_id: ClusterId,
-    group_count: u32,
+    partitioning: Partitioning,
     selection: Option<RestoreSelection>,
 ) -> Result<(), CatalogError> {
     let mut entry = CatalogEntry {
         version: FORMAT_VERSION,
-        group_count,
+        group_count: partitioning.group_count,
+        partition_delimiter: partitioning.delimiter,
         inherited_epoch_count: selection.map_or(0, |selection| selection.source.count_used_epochs()),
         source_branch: selection.and_then(|selection| Some(selection.branch_id?.to_string())),
         checksum: None,
@@ -196,8 +207,8 @@ pub async fn find_restore_source(
         }
         _ => return Err(CatalogError::Selection { cause: "the cluster was not found", cluster_ids }),
     };
-    let CatalogEntry { version, group_count, inherited_epoch_count, .. } =
-        load_catalog(store, cluster_id).await?;
+    let catalog = load_catalog(store, cluster_id).await?;
+    let CatalogEntry { version, group_count, inherited_epoch_count, .. } = catalog;
     let bucket = Bucket::new(store.clone(), cluster_id, 0);
     let branch_id = select_branch(&bucket, version == RELEASE_0_1_VERSION, options).await?;
     let mut source = RestoreSource { cluster_id, last_epoch: 0, inherited_epoch_count };
@@ -216,7 +227,7 @@ pub async fn find_restore_source(
     let parse_number = |name: &str| name.parse::<u32>().ok();
     for epoch in list_directories(store, Some(&prefix), parse_number).await? {
         source.last_epoch = source.last_epoch.max(epoch);
-        if version == FORMAT_VERSION {
+        if version >= RELEASE_0_2_VERSION {
             continue;
         }
         // No checksum protects `group_count`. Each group notices a count that is too high.
@@ -227,7 +238,7 @@ pub async fn find_restore_source(
             return Err(CatalogError::Invalid { path: build_catalog_path(cluster_id), cause });
         }
     }
-    Ok(RestoreSelection { source, group_count, branch_id })
+    Ok(RestoreSelection { source, partitioning: catalog.get_partitioning(), branch_id })
 }
 
 /// Returns each cluster in `store` that a restore has created, with the number of epochs that it has inherited.
@@ -245,11 +256,11 @@ pub async fn list_restored_clusters(store: &dyn ObjectStore) -> Result<Vec<(Clus
     Ok(clusters)
 }
 
-pub(crate) async fn load_group_count(
+pub(crate) async fn load_partitioning(
     store: &dyn ObjectStore,
     cluster_id: ClusterId,
-) -> Result<u32, CatalogError> {
-    Ok(load_catalog(store, cluster_id).await?.group_count)
+) -> Result<Partitioning, CatalogError> {
+    Ok(load_catalog(store, cluster_id).await?.get_partitioning())
 }
 
 /// Returns the [`RestoreSelection::branch_id`] that `cluster_id` was created with.
@@ -290,7 +301,7 @@ fn decode_catalog(bytes: &[u8]) -> Result<CatalogEntry, String> {
         return Err(format!("version is {}; expected {FORMAT_VERSION}", value["version"]));
     }
     let entry: CatalogEntry = serde_json::from_value(value).map_err(|error| error.to_string())?;
-    if entry.checksum != (entry.version == FORMAT_VERSION).then(|| entry.compute_checksum()) {
+    if entry.checksum != (entry.version >= RELEASE_0_2_VERSION).then(|| entry.compute_checksum()) {
         return Err("its checksum does not match its content".into());
     }
     Ok(entry)

@@ -6,7 +6,7 @@ use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_NAME_BYTES;
-use crate::{GroupId, Lineage, ShortString, StreamId, StreamOffset, UnixMillis};
+use crate::{GroupId, Lineage, Partitioning, ShortString, StreamId, StreamOffset, UnixMillis};
 
 /// Precedes each stored message of a JSON stream: the ASCII record separator, as in RFC 7464.
 pub const JSON_SEPARATOR: u8 = 0x1e;
@@ -44,9 +44,10 @@ impl StreamName {
         &self.0
     }
 
-    /// Returns the group that owns this name in a cluster of `group_count` groups.
-    pub fn get_group(&self, group_count: u32) -> GroupId {
-        GroupId((xxhash_rust::xxh3::xxh3_64(self.0.as_bytes()) % u64::from(group_count)) as u32)
+    /// Returns the group that owns this name.
+    #[inline]
+    pub fn get_group(&self, partitioning: impl Into<Partitioning>) -> GroupId {
+        partitioning.into().get_group(&self.0)
     }
 }
 

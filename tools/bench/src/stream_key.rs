@@ -1,6 +1,7 @@
 //! The identity of a stream, from which its name and its content are derived.
 
 use serde::{Deserialize, Serialize};
+use tailwater_types::{PartitionDelimiter, hash_stream_name};
 
 use crate::content::mix_seed;
 
@@ -30,10 +31,10 @@ impl StreamKey {
     }
 
     /// Returns the hash that determines the stream's group.
-    pub fn hash_name(self) -> u64 {
+    pub fn hash_name(self, delimiter: Option<PartitionDelimiter>) -> u64 {
         let mut name = Vec::with_capacity(40);
         self.write_name(&mut name);
-        xxhash_rust::xxh3::xxh3_64(&name)
+        hash_stream_name(&String::from_utf8_lossy(&name), delimiter)
     }
 
     /// Writes `<kind>-<random UUID>`, which compresses and sorts like the names of real conversations.

@@ -156,7 +156,7 @@ class Batcher:
             self._cluster.start_task(self._fetch_token(append))
         else:
             routes = self._cluster.routes
-            route = connection.select_route(state) if state else routes.select_route(connection.name_hash)
+            route = connection.select_route(state) if state else routes.select_route(connection.routed_name)
             self._queues[route, connection.token].append(append)
             if not self._dispatch_handle:
                 self._schedule_dispatch()

@@ -15,7 +15,7 @@ from ._retry import (
     is_retryable,
     may_differ_for_copy,
 )
-from ._routing import Route, hash_stream_name
+from ._routing import Route, RoutedName
 from ._transport import NetworkError, Request
 
 T = TypeVar("T")
@@ -35,7 +35,7 @@ class Connection:
         listener: ConnectionListener | None = None,
     ) -> None:
         self.name = name
-        self.name_hash = hash_stream_name(name)
+        self.routed_name = RoutedName(name)
         self.cluster = cluster
         self.state: ConnectionState = "connecting"
         self.created_incarnation: Incarnation | None = None
@@ -80,7 +80,7 @@ class Connection:
                 return response.headers, await response.read_body()
 
     def select_route(self, state: RetryState) -> Route:
-        route = self.cluster.routes.select_route(self.name_hash, state.endpoint_url, state.failure_count)
+        route = self.cluster.routes.select_route(self.routed_name, state.endpoint_url, state.failure_count)
         state.endpoint_url = route.url
         return route
 

@@ -36,9 +36,22 @@ class Leader:
     """The route through the current endpoint."""
 
 
-def hash_stream_name(name: str) -> int:
-    """The stream's group is this value modulo the number of groups."""
-    return xxhash.xxh3_64_intdigest(get_stored_name(name).encode())
+class RoutedName:
+    """Caches the hash of a stream's name, which would otherwise be computed for each append."""
+
+    __slots__ = ("_delimiter", "_hash", "_stored_name")
+
+    def __init__(self, name: str) -> None:
+        self._stored_name = get_stored_name(name)
+        self._delimiter: str | None = None
+        self._hash = xxhash.xxh3_64_intdigest(self._stored_name.encode())
+
+    def get_hash(self, delimiter: str | None) -> int:
+        """The stream's group is this value modulo the number of groups."""
+        if delimiter != self._delimiter:
+            key = "".join(self._stored_name.partition(delimiter)[:2]) if delimiter else self._stored_name
+            self._delimiter, self._hash = delimiter, xxhash.xxh3_64_intdigest(key.encode())
+        return self._hash
 
 
 def normalize_url(url: str) -> str:
@@ -58,12 +71,15 @@ class RouteTable:
         self._current_url = random.choice(self.urls)
         self._unready_urls: set[str] = set()
         self._leaders = [Leader()]
+        self._partition_delimiter: str | None = None
 
-    def select_route(self, name_hash: int, previous_url: str | None = None, failure_count: int = 0) -> Route:
+    def select_route(
+        self, name: RoutedName, previous_url: str | None = None, failure_count: int = 0
+    ) -> Route:
         """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`."""
         if previous_url:
             return Route(self._find_next_url(previous_url, failure_count < MAX_HEALTHY_ATTEMPT_COUNT))
-        leader = self._leaders[name_hash % len(self._leaders)]
+        leader = self._leaders[name.get_hash(self._partition_delimiter) % len(self._leaders)]
         route = leader.direct_route
         if route and route.url not in self.failed_urls:
             return route
@@ -88,6 +104,7 @@ class RouteTable:
                 leaders[node["id"]] = Leader(indirect_route=Route("", urlencode({"route": node["route"]})))
         unknown_leader = Leader()
         self._leaders = [leaders.get(node_id, unknown_leader) for node_id in route_map["leaders"] or [0]]
+        self._partition_delimiter = route_map.get("partition_delimiter")
         self.failed_urls &= {*self.urls, *(normalize_url(node["url"] or "") for node in route_map["nodes"])}
 
     def clear_leaders(self) -> None:

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use serde_json::{Value, json};
 use tailwater_server::{ClusterStatus, NodeState};
+use tailwater_types::{DelimiterError, PartitionDelimiter};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
 
@@ -44,6 +45,8 @@ enum Operation {
         /// Number of Raft groups; fixed for the life of the cluster
         #[arg(long, default_value_t = 3072)]
         groups: u32,
+        #[command(flatten)]
+        partition: PartitionArgs,
         /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
         #[arg(long)]
         replicas: Option<u8>,
@@ -114,6 +117,19 @@ enum Operation {
     Recover(recover::RecoverArgs),
 }
 
+/// The argument that `cluster init` and `dev` share.
+#[derive(clap::Args)]
+pub struct PartitionArgs {
+    /// Names that are equal through their first delimiter share a group. '' hashes all names whole. Fixed for the life
+    /// of a new cluster
+    #[arg(long, value_name = "TEXT", default_value = PartitionDelimiter::DEFAULT_TEXT, value_parser = check_delimiter)]
+    pub partition_delimiter: String,
+}
+
+fn check_delimiter(text: &str) -> Result<String, DelimiterError> {
+    PartitionDelimiter::parse_optional(text).map(|_| text.into())
+}
+
 /// Runs the operation.
 pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
     // Of a list of endpoints, as the stream commands accept, the first is used.
@@ -121,12 +137,12 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
     let agent = build_agent(&args.credentials.load_credentials()?, REQUEST_TIMEOUT)?;
     let client = ClusterClient { agent, base_url: format!("{endpoint}/v1/cluster") };
     let output = match args.operation {
-        Operation::Init { groups, replicas, timeout } => {
+        Operation::Init { groups, partition, replicas, timeout } => {
             let start_time = Instant::now();
             let is_expired = || start_time.elapsed() >= timeout;
             client.bootstrap_cluster(
                 "init",
-                json!({ "groups": groups, "replicas": replicas }),
+                json!({ "groups": groups, "partition_delimiter": partition.partition_delimiter, "replicas": replicas }),
                 is_expired,
             )?;
             format_status(&client.wait_for_leaders(is_expired)?)

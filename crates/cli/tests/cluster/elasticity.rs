@@ -257,6 +257,7 @@ fn distinguish_unavailable_groups_from_unknown_ones() {
         replica_count: 3,
         nodes: (1..=6).map(describe_node).collect(),
         restore_source: None,
+        partition_delimiter: None,
         bootstrap_layout: BootstrapLayout::Cells,
     });
     let groups: Vec<_> = placement.iter().map(|(_, voters)| voters).collect();

@@ -21,6 +21,7 @@ mod late_attempts;
 mod lifecycle;
 mod main_job;
 mod monitoring;
+mod partition_keys;
 mod recovery;
 mod released_data;
 mod routes;

@@ -9,8 +9,7 @@ use tailwater_types::StreamName;
 use crate::support::*;
 
 fn fetch_routes(cluster: &TestCluster, node_index: usize) -> Value {
-    let url = format!("{}/v1/routes", cluster.get_node_url(node_index));
-    serde_json::from_str(&send_with_retries("GET", &url, &[], &[]).get_text()).unwrap()
+    fetch_json(cluster, node_index, "/v1/routes")
 }
 
 fn list_readiness(routes: &Value) -> Vec<bool> {

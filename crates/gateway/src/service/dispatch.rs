@@ -259,7 +259,7 @@ impl RequestDispatcher {
                 .await
             }
             Route::Routes(conditions) => {
-                self.service.route_map_cache.build_response(self.service.router.get_route_map(), &conditions)
+                self.service.route_map_cache.build_response(&self.service.router, &conditions)
             }
             Route::Admin(request) => Box::pin(self.execute_admin_request(request, body)).await,
         }

@@ -16,9 +16,10 @@ use crate::protocol::problem::Problem;
 use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
-/// Listings that one worker executes at a time. Each queries every group.
+/// Listings without a partition key that one worker executes at a time. Each queries every group.
 pub const MAX_CONCURRENT_LISTING_COUNT: usize = 2;
-/// Inspections that one worker executes at a time, so that their answers leave the router's budget to writes.
+/// Inspections and listings of a partition key that one worker executes at a time, so that their answers leave
+/// the router's budget to writes.
 pub const MAX_CONCURRENT_INSPECTION_COUNT: usize = 4;
 /// A listing or inspection that waits this long for its turn is refused.
 const LISTING_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
@@ -90,7 +91,9 @@ impl StreamService {
                 Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
             }
             ExtendedRequest::List { prefix, after, limit, includes_deleted } => {
-                let _permit = acquire_permit(&self.listing_permits).await?;
+                let has_key = self.router.get_partitioning().find_key(&prefix).is_some();
+                let permits = if has_key { &self.inspection_permits } else { &self.listing_permits };
+                let _permit = acquire_permit(permits).await?;
                 let listing = self.router.list_streams(prefix, after, limit, includes_deleted).err_into();
                 Ok(respond_with_json(&describe_listing(
                     &deadline.limit_read(listing).await?,

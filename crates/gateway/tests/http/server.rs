@@ -95,7 +95,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     let router = RouterHandle::new(RouterConfig {
         node_id: NODE,
         worker: 0,
-        group_count: 1,
+        partitioning: 1.into(),
         seed: 1,
         memory_budget_bytes: 256 << 20,
     });

@@ -42,11 +42,11 @@ fn refuse_unknown_version_of_identity() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
-        let format = FileFormat { magic: *b"TWID", version: 4, corruption_message: "" };
-        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 4"));
+        let format = FileFormat { magic: *b"TWID", version: 5, corruption_message: "" };
+        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 5"));
         ["identity", "identity.backup"].iter().for_each(|path| disk.replace_file(path, &content).unwrap());
         let message = launcher.start_node(1, &machines[0]).err().unwrap().to_string();
-        let expected_cause = "it has format version 4; this release supports version 3";
+        let expected_cause = "it has format version 5; this release supports version 4";
         assert!(message.contains("`identity`") && message.ends_with(expected_cause), "{message}");
         assert_eq!(disk.read_file("identity").unwrap(), Some(content));
     });
@@ -65,9 +65,9 @@ fn ignore_unknown_version_of_cached_cluster_map() {
 
 #[test]
 fn refuse_unknown_version_of_catalog() {
-    let content = br#"{"version": 4}"#.to_vec();
+    let content = br#"{"version": 5}"#.to_vec();
     run_test(async |launcher| {
-        assert_restore_fails(launcher, "cluster.json", content, "version is 4; expected 3").await
+        assert_restore_fails(launcher, "cluster.json", content, "version is 5; expected 4").await
     });
 }
 

@@ -1,4 +1,5 @@
-//! Lists streams by prefix. Names are hashed, so a page merges a few names from every group.
+//! Lists streams by prefix. A partition key is in one group. For any other prefix, a page merges a few names from
+//! every group.
 
 use std::collections::BTreeMap;
 
@@ -60,7 +61,8 @@ impl Merge {
 impl RouterHandle {
     /// Returns up to `limit` streams whose names start with `prefix` and are above `after`.
     ///
-    /// Each group is read linearizably at its own moment. The page fails if any group is unavailable.
+    /// Each group is read linearizably at its own moment. The page fails if any group that can hold
+    /// such names is unavailable.
     pub async fn list_streams(
         &self,
         prefix: ByteString,
@@ -72,7 +74,14 @@ impl RouterHandle {
         if group_count == 0 {
             return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
         }
-        let share = (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT;
+        let (mut waiting_groups, share) = match self.get_partitioning().find_prefix_group(&prefix) {
+            // One more row shows whether the page is the last.
+            Some(group) => (vec![group], limit + 1),
+            None => (
+                (0..group_count).map(GroupId).collect(),
+                (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT,
+            ),
+        };
         let query = Query::ListStreams {
             prefix,
             after,
@@ -80,8 +89,8 @@ impl RouterHandle {
             limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16,
         };
         let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };
-        let mut waiting_groups: Vec<_> = (0..group_count).map(GroupId).collect();
-        let (mut queries, mut max_query_count) = (FuturesUnordered::new(), MAX_CONCURRENT_QUERY_COUNT);
+        let mut queries = FuturesUnordered::new();
+        let mut max_query_count = MAX_CONCURRENT_QUERY_COUNT.min(waiting_groups.len());
         loop {
             while queries.len() < max_query_count
                 && let Some(group) = waiting_groups.pop()

@@ -139,7 +139,8 @@ impl Requests {
             }
         }
         if std::mem::take(&mut streams.has_unknown_streams) {
-            (0..self.config.group_count).for_each(|id| streams.add_key((GroupId(id), true, None)));
+            (0..self.config.partitioning.group_count)
+                .for_each(|id| streams.add_key((GroupId(id), true, None)));
         }
         if self.now >= streams.next_repetition_time {
             streams.next_repetition_time = self.now + REPETITION_INTERVAL;

@@ -206,17 +206,8 @@ impl Requests {
             last_attempt_number: random.random::<u64>() >> SLOT_BITS,
             next_timeout_check: 0,
         };
-        requests.set_group_count(config.group_count);
+        requests.ensure_route_count(config.partitioning.group_count as usize);
         requests
-    }
-
-    pub fn set_group_count(&mut self, group_count: u32) {
-        let previous_count = std::mem::replace(&mut self.config.group_count, group_count);
-        assert!(
-            previous_count == 0 || previous_count == group_count,
-            "group_count changed from {previous_count} to {group_count}"
-        );
-        self.ensure_route_count(group_count as usize);
     }
 
     fn ensure_route_count(&mut self, route_count: usize) {
@@ -225,7 +216,7 @@ impl Requests {
 
     /// Ignores groups that own no stream, such as the metadata group.
     pub fn set_replicas(&mut self, group: GroupId, replicas: &[NodeId]) {
-        if self.config.group_count == 0 {
+        if self.config.partitioning.group_count == 0 {
             self.ensure_route_count(group.0 as usize + 1);
         }
         let Some(route) = self.routes.get_mut(group.0 as usize) else { return };
@@ -236,9 +227,9 @@ impl Requests {
     }
 
     pub fn get_group(&self, name: &StreamName) -> Result<GroupId, RouteError> {
-        match self.config.group_count {
+        match self.config.partitioning.group_count {
             0 => Err(RouteError::Unavailable(UnavailableCause::NotInitialized)),
-            group_count => Ok(name.get_group(group_count)),
+            _ => Ok(name.get_group(self.config.partitioning)),
         }
     }
 
@@ -312,7 +303,7 @@ impl Requests {
 
     /// Returns the request's slot.
     pub fn submit_query(&mut self, group: GroupId, query: Query) -> Result<usize, RouteError> {
-        if group.0 >= self.config.group_count {
+        if group.0 >= self.config.partitioning.group_count {
             return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
         }
         let byte_count = REQUEST_OVERHEAD_BYTES + query.estimate_answer_bytes();

@@ -129,7 +129,7 @@ impl Tails {
     }
 
     fn admit_joins(&mut self, requests: &mut Requests, batch: &JoinBatch, page: &ReadPage, attempt: Attempt) {
-        let group = batch.name.get_group(requests.config.group_count);
+        let group = batch.name.get_group(requests.config.partitioning);
         let subscription_slot =
             self.upsert_subscription(requests, &batch.name, group, &page.info, attempt.node);
         self.attach_subscription(requests, subscription_slot, attempt);

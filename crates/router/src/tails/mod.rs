@@ -182,7 +182,7 @@ mod tests {
         let config = RouterConfig {
             node_id: NodeId(1),
             worker: 0,
-            group_count: 1,
+            partitioning: 1.into(),
             seed: 1,
             memory_budget_bytes: 64 << 20,
         };

@@ -67,7 +67,8 @@ impl Tails {
 
     pub(super) fn submit_refreshes(&mut self, requests: &mut Requests) {
         for _ in 0..MAX_REFRESHES_PER_SLICE {
-            let Some(stream) = self.refresh_queue.start_refresh(requests.config.group_count) else {
+            let Some(stream) = self.refresh_queue.start_refresh(requests.config.partitioning.group_count)
+            else {
                 return;
             };
             let Some(slot) = self.find_subscription(stream) else {

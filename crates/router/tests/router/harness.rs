@@ -101,7 +101,13 @@ impl Harness {
     }
 
     pub fn with_config(group_count: u32, memory_budget_bytes: usize, seed: u64) -> Self {
-        let config = RouterConfig { node_id: NodeId(9), worker: 0, group_count, seed, memory_budget_bytes };
+        let config = RouterConfig {
+            node_id: NodeId(9),
+            worker: 0,
+            partitioning: group_count.into(),
+            seed,
+            memory_budget_bytes,
+        };
         let router = RouterHandle::new(config);
         (0..group_count).for_each(|group| router.set_replicas(GroupId(group), &NODES));
         Self {

@@ -30,7 +30,7 @@ use tailwater_budget::Budget;
 use tailwater_replica_store::GroupView;
 use tailwater_segment::SegmentError;
 use tailwater_streams::{Command, GroupHeader};
-use tailwater_types::{ObjectKey, Priority};
+use tailwater_types::{ObjectKey, Partitioning, Priority};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
@@ -110,7 +110,7 @@ pub(crate) struct Maintenance {
     /// For the cluster that is being restored.
     source_attribution: OnceCell<Attribution>,
     /// From this cluster's catalog. Only a restore reads it.
-    group_count: OnceCell<u32>,
+    partitioning: OnceCell<Partitioning>,
 }
 
 impl Maintenance {
@@ -130,7 +130,7 @@ impl Maintenance {
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,
             source_attribution: OnceCell::new(),
-            group_count: OnceCell::new(),
+            partitioning: OnceCell::new(),
             context,
         }
     }

@@ -22,7 +22,7 @@ use super::merge::WRITER_OPTIONS;
 use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
-use crate::catalog::{build_catalog_path, load_group_count};
+use crate::catalog::{build_catalog_path, load_partitioning};
 use crate::{OwnerRecords, TieringContext, TieringHost, WriteAccess, format_object_path};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -228,15 +228,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         first_run_index: u64,
         restored_end: SegmentId,
     ) -> Result<u64> {
-        let load_count = async || Ok(load_group_count(&bucket.store, self.context.bucket.cluster_id).await?);
-        let group_count = *self.limits.group_count.get_or_try_init(|| self.retry_request(load_count)).await?;
+        let load = async || Ok(load_partitioning(&bucket.store, self.context.bucket.cluster_id).await?);
+        let partitioning = *self.limits.partitioning.get_or_try_init(|| self.retry_request(load)).await?;
         let (group, mut next_run_index) = (self.led_group.group, first_run_index);
         self.visit_runs(object, input, async |mut runs| {
-            if runs.iter().any(|(run, _)| run.name.get_group(group_count) != group) {
+            if runs.iter().any(|(run, _)| run.name.get_group(partitioning) != group) {
                 return Err(MaintenanceError::Metadata(format!(
-                    "{} holds streams of another group, so group_count {group_count} in {} is wrong; correct it, \
+                    "{} holds streams of another group, so group_count {} in {} is wrong; correct it, \
                      and restore again on empty nodes",
                     format_object_path(bucket.cluster_id, group, object.key),
+                    partitioning.group_count,
                     build_catalog_path(bucket.cluster_id)
                 )));
             }
@@ -245,7 +246,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             }
             let run_indexes = next_run_index..next_run_index + runs.len() as u64;
             let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, (run, _))| {
-                let run = RestoredRun { segment_id: object.last_segment, run_index, run: self.restart_retention(run) };
+                let run = RestoredRun {
+                    segment_id: object.last_segment,
+                    run_index,
+                    run: self.restart_retention(run),
+                };
                 self.commit_command(Command::RestoreRun(Box::new(run)))
             });
             // If the log is ahead of `first_run_index`, it would accept a later run without the earlier ones.

@@ -67,7 +67,7 @@ async fn refuse_upload_after_local_directory_is_unmounted() {
     let directory = tempfile::tempdir().unwrap();
     let store = build_object_store(&build_config(&format!("file://{}", directory.path().display()))).unwrap();
     let path = format_object_path(ClusterId(1), GroupId(0), ObjectKey::default());
-    create_catalog(&*store, ClusterId(1), 1, None).await.unwrap();
+    create_catalog(&*store, ClusterId(1), 1.into(), None).await.unwrap();
     store.put(&path, "content".into()).await.unwrap();
     std::fs::remove_dir_all(directory.path().join(ClusterId(1).to_string())).unwrap();
     store.put(&path, "content".into()).await.unwrap_err();

@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
+use tailwater_types::PartitionDelimiter;
 
 use super::{Attempt, MILLISECOND, RequestKind, SECOND, Worker};
 use crate::http::{Event, HeaderValue, ReceiveMode, Request, ResponseHead};
@@ -16,6 +17,7 @@ const MIN_POLL_INTERVAL: u64 = 50 * MILLISECOND;
 struct RouteMap {
     nodes: Vec<RouteNode>,
     leaders: Vec<u32>,
+    partition_delimiter: Option<PartitionDelimiter>,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +37,7 @@ struct Poll {
 pub struct Routes {
     /// The endpoint of each group's leader. Empty without a route map.
     leader_endpoints: Vec<Option<u16>>,
+    pub partition_delimiter: Option<PartitionDelimiter>,
     /// Avoids resolving each node's host name for each poll.
     endpoints_by_url: FxHashMap<String, Option<u16>>,
     entity_tag: HeaderValue,
@@ -129,10 +132,20 @@ impl Worker<'_> {
             return self.set_listed_readiness(source_index, false);
         }
         self.routes.entity_tag = entity_tag;
+        if self.routes.partition_delimiter != map.partition_delimiter {
+            self.routes.partition_delimiter = map.partition_delimiter;
+            self.streams.iter_mut().for_each(|(_, stream)| stream.name_hash = None);
+        }
         self.routes.leader_endpoints = map.leaders.iter().map(|id| node_endpoints.get(id).copied()).collect();
         for (index, is_ready) in is_ready.into_iter().enumerate() {
             self.set_listed_readiness(index as u16, is_ready || !has_ready_node);
         }
+    }
+
+    pub(super) fn find_stream_leader(&mut self, stream_index: usize) -> Option<u16> {
+        let (stream, delimiter) = (&mut self.streams[stream_index], self.routes.partition_delimiter);
+        let name_hash = *stream.name_hash.get_or_insert_with(|| stream.key.hash_name(delimiter));
+        self.find_leader(name_hash)
     }
 
     /// Whether `key` is led by one of this worker's `--leaders-per-thread` endpoints.
@@ -143,8 +156,8 @@ impl Worker<'_> {
         };
         let (leader_count, endpoint_count) = (u64::from(leader_count.get()), self.endpoints.len() as u64);
         let first_index = self.worker_index * leader_count % endpoint_count;
-        (self.routes.get_leader_endpoint(key.hash_name())).is_some_and(|index| {
-            (u64::from(index) + endpoint_count - first_index) % endpoint_count < leader_count
-        })
+        (self.routes.get_leader_endpoint(key.hash_name(self.routes.partition_delimiter))).is_some_and(
+            |index| (u64::from(index) + endpoint_count - first_index) % endpoint_count < leader_count,
+        )
     }
 }

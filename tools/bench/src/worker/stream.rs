@@ -24,7 +24,8 @@ pub struct Append {
 /// Invariant: `first_sequence <= acknowledged_count <= sent_count <= get_scheduled_count()`.
 pub struct Stream {
     pub key: StreamKey,
-    pub name_hash: u64,
+    /// Computed on first use, because it depends on the route map.
+    pub name_hash: Option<u64>,
     /// Set if the stream has other producers too.
     pub writer_index: Option<u16>,
     /// The appends from `first_sequence` on. Earlier ones are acknowledged and delivered.
@@ -57,7 +58,7 @@ impl Stream {
     pub fn new(key: StreamKey, length: u64, next_sequence: u32) -> Self {
         Self {
             key,
-            name_hash: key.hash_name(),
+            name_hash: None,
             writer_index: None,
             appends: VecDeque::new(),
             first_sequence: next_sequence,

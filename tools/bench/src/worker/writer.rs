@@ -93,8 +93,8 @@ impl Worker<'_> {
     }
 
     fn choose_write_endpoint(&mut self, stream_index: usize, failed_index: Option<u16>) -> u16 {
-        let Stream { name_hash, redirect_endpoint, .. } = self.streams[stream_index];
-        let leader_index = self.find_leader(name_hash);
+        let Stream { redirect_endpoint, .. } = self.streams[stream_index];
+        let leader_index = self.find_stream_leader(stream_index);
         self.report.routed_write_count += u64::from(leader_index.is_some());
         self.report.unrouted_write_count += u64::from(leader_index.is_none());
         let preferred_index =

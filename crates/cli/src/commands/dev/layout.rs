@@ -46,6 +46,7 @@ pub(super) struct Layout {
     pub nodes: Vec<Member>,
     pub object_store: Member,
     pub group_count: u32,
+    pub partition_delimiter: String,
     pub replica_count: u16,
     peer_addresses: Vec<SocketAddr>,
     thread_count: usize,
@@ -96,6 +97,7 @@ impl Layout {
                 .map_or(shared_core_count, usize::from)
                 .clamp(1, MAX_WORKER_COUNT),
             group_count: args.groups,
+            partition_delimiter: args.partition.partition_delimiter.clone(),
             zone_count: args.zones,
             directory,
             nodes,

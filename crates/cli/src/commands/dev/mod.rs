@@ -30,6 +30,8 @@ pub struct Args {
     /// Number of Raft groups of a new cluster
     #[arg(long, default_value_t = 3072, value_parser = clap::value_parser!(u32).range(1..))]
     groups: u32,
+    #[command(flatten)]
+    partition: super::cluster::PartitionArgs,
     /// Replicas of each group of a new cluster [default: 3, or 1 with fewer than 3 nodes]
     #[arg(long)]
     replicas: Option<u16>,

@@ -96,8 +96,12 @@ fn fetch_status(agent: &Agent, node: &Member) -> anyhow::Result<Value> {
 /// Returns an error only if the request should be retried.
 fn send_init_request(agent: &Agent, layout: &Layout) -> anyhow::Result<(StatusCode, String)> {
     let request = agent.post(layout.nodes[0].get_url() + "/v1/cluster/init").content_type("application/json");
-    let mut response = request
-        .send(json!({ "groups": layout.group_count, "replicas": layout.replica_count }).to_string())?;
+    let body = json!({
+        "groups": layout.group_count,
+        "partition_delimiter": layout.partition_delimiter,
+        "replicas": layout.replica_count,
+    });
+    let mut response = request.send(body.to_string())?;
     let body = response.body_mut().read_to_string()?;
     ensure!(!response.status().is_server_error(), "cannot create the cluster: {body}");
     Ok((response.status(), body))

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use self::transcript::Transcript;
 use crate::support::{
-    PROGRAM, RecordedStream, build_tiering_options, lose_and_restore_cluster, wait_until_tiered,
+    PROGRAM, RecordedStream, build_tiering_options, fetch_json, lose_and_restore_cluster, wait_until_tiered,
 };
 
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
@@ -77,6 +77,7 @@ fn open_the_data_of_every_release_again_after_a_crash() {
         Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
             .assert_same_responses(&cluster, 0);
         assert_eq!(cluster.get_cluster_status(0)["cluster_version"], 3);
+        assert!(fetch_json(&cluster, 0, "/v1/routes")["partition_delimiter"].is_null());
     }
 }
 
@@ -90,5 +91,6 @@ fn restore_from_the_bucket_of_every_release() {
         let mut cluster = TestCluster::start_in_directory(PROGRAM, build_archive_options(), directory);
         lose_and_restore_cluster(&mut cluster, Some(&source_id));
         Transcript::load(&cluster.get_directory().join(BUCKET_TRANSCRIPT)).assert_same_responses(&cluster, 0);
+        assert!(fetch_json(&cluster, 0, "/v1/routes")["partition_delimiter"].is_null());
     }
 }

@@ -93,6 +93,12 @@ pub fn send_with_retries(method: &str, url: &str, headers: &[(&str, &str)], body
 }
 
 #[track_caller]
+pub fn fetch_json(cluster: &TestCluster, node_index: usize, path: &str) -> serde_json::Value {
+    let response = send_with_retries("GET", &format!("{}{path}", cluster.get_node_url(node_index)), &[], &[]);
+    assert_eq!(response.status, 200, "GET {path}: {}", response.get_text());
+    serde_json::from_str(&response.get_text()).unwrap()
+}
+
 pub fn get_next_offset(response: &HttpResponse) -> OffsetToken {
     let token = response.get_header("stream-next-offset").and_then(OffsetToken::parse);
     token.unwrap_or_else(|| panic!("no Stream-Next-Offset: {} {}", response.status, response.get_text()))
