@@ -1,0 +1,4 @@
+//! Tables, their merge and their cache.
+
+mod cache;
+mod format;
