@@ -22,6 +22,8 @@ pub struct RequestHead<'a> {
     pub content_length: Option<u64>,
     /// Whether the client waits for [`crate::ServerSession::send_continue`].
     pub expects_continue: bool,
+    /// Whether a response without a length ends with the connection, so that its client cannot detect an abort.
+    pub is_http10: bool,
 }
 
 /// Receives a connection's requests. No call refers to a request whose response has ended.

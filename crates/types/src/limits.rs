@@ -17,6 +17,10 @@ pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;
 pub const MAX_TOKEN_NUMBER: u64 = 9_999_999_999_999_999;
 /// Most bytes in one read reply between nodes. A client's read spans many replies.
 pub const MAX_READ_PAGE_BYTES: usize = 1 << 20;
+/// Largest value of `tail_messages`.
+pub const MAX_TAIL_MESSAGE_COUNT: u64 = 1_000_000;
+/// Largest size of the messages that `tail_messages` selects, which a node scans before it answers.
+pub const MAX_TAIL_MESSAGE_BYTES: u64 = 64 << 20;
 /// Largest encoded peer message.
 pub const MAX_MESSAGE_BYTES: usize = MAX_APPEND_BYTES + (2 << 20);
 /// Most worker threads in one node: a [`crate::WorkerSet`] has one bit for each.

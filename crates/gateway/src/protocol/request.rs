@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use tailwater_access::{Action, Denial};
-use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_READ_PAGE_BYTES};
 use tailwater_types::{
     Append, ByteString, ClusterId, Create, CreationToken, IncarnationCondition, MediaType, OffsetToken,
     Precondition, ProducerIdentity, ReadStart, StreamName,
@@ -16,6 +16,7 @@ use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
 use super::json;
 use super::problem::{ErrorCode, Problem};
+use super::read_bounds::ReadBounds;
 use super::request_headers::{RequestHeaders, reject_header};
 
 /// The path prefix of all streams.
@@ -97,10 +98,14 @@ pub enum ReadMode {
 }
 
 /// The parameters of a `GET`.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct ReadQuery {
     pub name: StreamName,
+    /// With [`ReadBounds::tail_length`], it is the tail until the start has been found.
     pub start: ReadStart,
+    /// Boxed, because each waiting long-poll holds this query.
+    pub bounds: Option<Box<ReadBounds>>,
+    pub accepts_gzip: bool,
     pub mode: ReadMode,
     pub cursor: Option<u64>,
     pub requests_base64: bool,
@@ -338,6 +343,15 @@ pub fn validate_name(name: &str) -> Result<StreamName, Problem> {
 }
 
 impl ReadQuery {
+    pub fn get_max_bytes(&self) -> Option<u64> {
+        self.bounds.as_ref()?.max_bytes
+    }
+
+    /// Includes the byte after `max_bytes`, which shows whether the response can end there.
+    pub fn get_first_page_bytes(&self) -> u64 {
+        self.get_max_bytes().map_or(MAX_READ_PAGE_BYTES as u64, |max_bytes| max_bytes + 1)
+    }
+
     fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         let name = parse_name(head.encoded_name)?;
         let [offset, live, cursor, encoding, heartbeat, paged] =
@@ -358,15 +372,20 @@ impl ReadQuery {
         };
         // An EventSource reconnects to its original URL, so the header takes precedence.
         let last_event_id = head.headers.last_event_id.filter(|id| mode == ReadMode::Sse && !id.is_empty());
+        let mut bounds = ReadBounds::parse(head.query, mode, offset.is_some())?;
+        bounds.take_if(|_| last_event_id.is_some());
         let start = match (last_event_id, offset) {
             (Some(id), _) => parse_start("Last-Event-ID", &String::from_utf8_lossy(id))?,
             (None, Some(offset)) => parse_start("offset", &offset)?,
+            (None, None) if bounds.is_some_and(|bounds| bounds.tail_length.is_some()) => ReadStart::Tail,
             (None, None) if mode == ReadMode::CatchUp => ReadStart::Beginning,
             (None, None) => return Err(reject_query("a live read requires offset; use -1 or now")),
         };
         Ok(Self {
             name,
             start,
+            bounds: bounds.map(Box::new),
+            accepts_gzip: head.headers.accepts_gzip,
             mode,
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64: encoding.is_some(),

@@ -10,6 +10,7 @@ use tailwater_types::{
 };
 
 use super::entity_tag::ConditionalHeaders;
+use super::gzip::is_gzip_accepted;
 use super::problem::{ErrorCode, Problem};
 use super::request::parse_name;
 use super::response::get_close_reason_name;
@@ -25,6 +26,7 @@ pub struct RequestHeaders<'a> {
     pub forwarded_protocol: Option<&'a [u8]>,
     pub conditions: ConditionalHeaders,
     pub last_event_id: Option<&'a [u8]>,
+    pub accepts_gzip: bool,
     pub forked_from: Option<&'a [u8]>,
     pub fork_offset: Option<&'a [u8]>,
     pub fork_sub_offset: Option<&'a [u8]>,
@@ -72,6 +74,10 @@ impl<'a> RequestHeaders<'a> {
             "host" => (&mut self.host, false),
             "if-match" | "if-none-match" => {
                 self.conditions.add_header(name, value);
+                return Ok(());
+            }
+            "accept-encoding" => {
+                self.accepts_gzip |= is_gzip_accepted(value);
                 return Ok(());
             }
             "content-encoding" => return check_content_encoding(value),

@@ -39,6 +39,7 @@ define_headers! {
     CloseReason = "stream-close-reason",
     Closed = "stream-closed",
     Cluster = "stream-cluster",
+    ContentEncoding = "content-encoding",
     ContentSecurityPolicy = "content-security-policy",
     ContentType = "content-type",
     ContentTypeOptions = "x-content-type-options",
@@ -50,6 +51,7 @@ define_headers! {
     ExpectedSequence = "producer-expected-seq",
     ExpiresAt = "stream-expires-at",
     ExposeHeaders = "access-control-expose-headers",
+    FirstOffset = "stream-first-offset",
     HeartbeatInterval = "stream-heartbeat-interval",
     Incarnation = "stream-incarnation",
     Location = "location",
@@ -124,10 +126,15 @@ pub struct ResponseHead {
     pub error_code: Option<ErrorCode>,
     pub content_type: Option<ByteString>,
     pub cache_policy: Option<CachePolicy>,
+    /// Whether `Accept-Encoding` selects among several representations.
+    pub varies_by_encoding: bool,
+    pub is_gzip: bool,
     pub entity_tag: Option<String>,
     pub location: Option<String>,
     pub server_timing: Option<Box<str>>,
     pub next_offset: Option<OffsetToken>,
+    /// Where the body of a bounded read starts.
+    pub first_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
     pub stream_id: Option<StreamId>,
     pub barrier_index: Option<BarrierIndex>,
@@ -199,7 +206,12 @@ impl ResponseHead {
         if let Some(origin) = &self.allowed_origin {
             sink.add_bytes(Header::AllowOrigin, origin.as_bytes());
             sink.add_static(Header::ExposeHeaders, &EXPOSED_HEADERS);
-            sink.add_static(Header::Vary, "Origin");
+        }
+        match (self.allowed_origin.is_some(), self.varies_by_encoding) {
+            (true, true) => sink.add_static(Header::Vary, "Origin, Accept-Encoding"),
+            (true, false) => sink.add_static(Header::Vary, "Origin"),
+            (false, true) => sink.add_static(Header::Vary, "Accept-Encoding"),
+            (false, false) => {}
         }
         match self.status {
             401 => sink.add_static(Header::Authenticate, "Bearer"),
@@ -225,6 +237,9 @@ impl ResponseHead {
             sink.add_static(Header::ContentSecurityPolicy, "default-src 'none'; sandbox");
             sink.add_static(Header::ResourcePolicy, "same-origin");
         }
+        if self.is_gzip {
+            sink.add_static(Header::ContentEncoding, "gzip");
+        }
         if let Some(policy) = self.cache_policy {
             let value = match policy {
                 CachePolicy::NoStore => "no-store",
@@ -242,6 +257,7 @@ impl ResponseHead {
 
     fn write_stream_headers(&self, sink: &mut impl HeaderSink) {
         write_token(sink, Header::NextOffset, self.next_offset);
+        write_token(sink, Header::FirstOffset, self.first_offset);
         write_token(sink, Header::StartOffset, self.start_offset);
         write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
         write_number(sink, Header::BarrierIndex, self.barrier_index.map(|index| index.0));

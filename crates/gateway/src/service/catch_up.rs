@@ -4,26 +4,24 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
 
+use super::boundary_search::BoundarySearch;
 use super::deadline::Deadline;
-use super::page_reader::{PageReader, start_read};
-use super::page_stream::PageStream;
+use super::page_reader::{InitialReader, PageReader};
+use super::page_stream::{BodyEncoder, PageStream};
 use super::read_ahead::{Page, PageSource};
 use super::ttl_renewal::TtlRenewal;
-use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
-use crate::budgets::REQUEST_BYTES;
+use super::{Response, ResponseBody, StreamService};
 use crate::client::Client;
 use crate::protocol::entity_tag::{ConditionalHeaders, format_entity_tag};
+use crate::protocol::gzip::is_compressible;
 use crate::protocol::json;
-use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::ReadQuery;
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{ReadMode, ReadQuery};
 use crate::protocol::response::{CachePolicy, ResponseHead, build_token};
-use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
 
 /// A paged response ends at the first character or message boundary at or after this many bytes.
 const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
@@ -56,94 +54,75 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let request = ReadRequest {
-            name: query.name.clone(),
-            start,
-            max_bytes: MAX_READ_PAGE_BYTES as u32,
-            renews_ttl: true,
-            subscribes: false,
-        };
-        let budgets = client.get_budgets();
-        let _reservation = (budgets.queued_reads.try_reserve_bytes(REQUEST_BYTES))
-            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
-        let read = async {
-            let context = deadline.build_read_context(client.get_client_id(query));
-            self.router.submit_client_read(request, context, || ()).await
-        };
-        let page = start_read(client, read).await??;
-        self.respond_with_page(query, page, client).await
+        let reader = InitialReader { router: &self.router, query, deadline, client };
+        let page = reader.read_page(start, query.get_first_page_bytes()).await?;
+        let end = page.info.tail_offset;
+        self.respond_with_page(query, page, end, client).await
     }
 
-    /// Answers with `page` and the bytes that follow it, up to `page.info.tail_offset`.
+    /// Answers with the bytes from the start of `page` to `end`, or as many as `query` allows.
     pub(super) async fn respond_with_page(
         &self,
         query: &ReadQuery,
         page: ReadPage,
+        end: StreamOffset,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let ReadPage { info, offset, data } = page;
-        let media_type = MediaType::parse(&info.content_type);
-        let is_json = media_type == MediaType::Json;
+        let is_json = MediaType::Json.matches_content_type(&page.info.content_type);
         if is_json {
-            json::check_message_start(&data)?;
+            json::check_message_start(&page.data)?;
         }
-        let (stream_id, client_id) = (info.stream_id, client.get_client_id(query));
-        let create_source =
-            || PageSource { router: self.router.clone(), name: query.name.clone(), stream_id, client_id };
-        let mut range = offset..info.tail_offset;
-        if query.is_paged && range.end - range.start > RESPONSE_TARGET_BYTES {
+        let mut range = page.offset..end;
+        if query.get_max_bytes().is_some() || (query.is_paged && end - page.offset > RESPONSE_TARGET_BYTES) {
             // A long-poll gets here after its wait, which the request's own deadline does not allow for.
-            let search = find_response_end(create_source(), media_type, range.clone());
-            range.end = Box::pin(Deadline::new(Duration::ZERO).limit_read(search)).await?;
+            let deadline = Deadline::new(Duration::ZERO);
+            let reader = InitialReader { router: &self.router, query, deadline, client };
+            range.end = Box::pin(deadline.limit_read(find_response_end(reader, &page, end))).await?;
         }
+        let (ReadPage { info, offset, mut data }, byte_count) = (page, range.end - range.start);
+        data.truncate(byte_count as usize);
         let mut head = build_read_head(self.config.cluster_id, query, &info, &range);
         self.metrics.reads.add(1);
         query.conditions.evaluate_stream_read(&mut head, self.config.cluster_id, &info)?;
+        let is_gzip = head.varies_by_encoding && query.accepts_gzip && is_compressible(&data, byte_count);
+        if is_gzip {
+            // The compressed bytes depend on how the body is divided into parts.
+            head.entity_tag.iter_mut().for_each(|tag| tag.insert_str(0, "W/"));
+        }
         if head.status == 304 {
             return Ok(head.into());
         }
-        let body = if data.len() <= MAX_COMPLETE_BODY_BYTES && offset + data.len() as u64 == range.end {
+        head.is_gzip = is_gzip;
+        let mut encoder = BodyEncoder::new(is_json, is_gzip);
+        let body = if data.len() <= MAX_COMPLETE_BODY_BYTES && data.len() as u64 == byte_count {
             self.metrics.delivered_bytes.add(data.len());
-            ResponseBody::Complete(if is_json {
-                json::build_array_part(&data, true, true).into()
-            } else {
-                data
-            })
+            ResponseBody::Complete(encoder.encode_part(data, true))
         } else {
-            let pages = PageReader::new(create_source(), client.clone());
-            let first_page = Page { offset, data };
-            let ttl_renewal = TtlRenewal::start_renewals(&info, create_source);
-            ResponseBody::Pages(Box::new(PageStream::new(pages, range, first_page, is_json, ttl_renewal)))
+            let (stream_id, client_id) = (info.stream_id, client.get_client_id(query));
+            let source =
+                PageSource { router: self.router.clone(), name: query.name.clone(), stream_id, client_id };
+            let ttl_renewal = TtlRenewal::start_renewals(&info, || source.clone());
+            let (pages, first_page) = (PageReader::new(source, client.clone()), Page { offset, data });
+            ResponseBody::Pages(Box::new(PageStream::new(pages, range, first_page, encoder, ttl_renewal)))
         };
         Ok(Response { head, body })
     }
 }
 
-/// Returns where a response for the `available` bytes ends. Clients decode each response separately.
+/// Returns where a response that starts with `page` ends, which is `end` at the latest.
 async fn find_response_end(
-    source: PageSource,
-    media_type: MediaType,
-    available: Range<StreamOffset>,
+    reader: InitialReader<'_>,
+    page: &ReadPage,
+    end: StreamOffset,
 ) -> Result<StreamOffset, Problem> {
-    let mut end = available.start + RESPONSE_TARGET_BYTES;
-    let (search_end, find_boundary): (_, fn(&Bytes) -> Option<usize>) = match media_type {
-        MediaType::Json => (available.end, |data| memchr::memchr(json::SEPARATOR, data)),
-        _ if is_text_type(&media_type) => {
-            (end + MAX_CHARACTER_BYTES as u64 - 1, |data| data.iter().position(|byte| byte & 0xc0 != 0x80))
-        }
-        _ => (end, |_| None),
-    };
-    let search_end = search_end.min(available.end);
-    let mut page_bytes = 4 * SMALL_BODY_BYTES;
-    while end < search_end {
-        let data = source.read_page(end..search_end.min(end + page_bytes as u64), || ()).await?;
-        page_bytes = MAX_READ_PAGE_BYTES;
-        match find_boundary(&data) {
-            Some(index) => return Ok(end + index as u64),
-            None => end += data.len() as u64,
-        }
+    let (start, query) = (page.offset, reader.query);
+    let mut search =
+        BoundarySearch::new(reader, &page.info, end, Page { offset: start, data: page.data.clone() });
+    let end = search.find_limited_end(start, query.get_max_bytes().unwrap_or(u64::MAX)).await?;
+    if query.is_paged && end - start > RESPONSE_TARGET_BYTES {
+        return Ok(end.min(search.round_up(start + RESPONSE_TARGET_BYTES).await?));
     }
-    Ok(search_end)
+    Ok(end)
 }
 
 fn build_read_head(
@@ -159,7 +138,10 @@ fn build_read_head(
         cache_policy: Some(if is_cacheable { CachePolicy::Revalidate } else { CachePolicy::NoStore }),
         entity_tag: is_cacheable.then(|| format_entity_tag(cluster_id, info, range)),
         next_offset: Some(build_token(info, range.end)),
-        start_offset: (query.start == ReadStart::Beginning).then(|| build_token(info, range.start)),
+        first_offset: query.bounds.as_ref().map(|_| build_token(info, range.start)),
+        start_offset: (query.start == ReadStart::Beginning || query.bounds.is_some())
+            .then(|| build_token(info, info.start_offset.min(range.start))),
+        varies_by_encoding: query.mode == ReadMode::CatchUp,
         is_up_to_date,
         close_reason,
         content_type: Some(info.content_type.clone()),

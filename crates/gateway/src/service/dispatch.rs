@@ -41,6 +41,7 @@ pub struct RawHead<'a> {
     /// `:authority`, or the host of an absolute target. It overrides `Host`.
     pub authority: Option<&'a [u8]>,
     pub is_tls: bool,
+    pub is_http10: bool,
 }
 
 /// What remains of a request's head while its body arrives.
@@ -369,6 +370,8 @@ fn parse_route<'a>(
     };
     head.encoded_name = encoded_name;
     head.headers.host = raw.authority.or(head.headers.host);
+    // A compressed body has no length, without which HTTP/1.0 cannot show that it is incomplete.
+    head.headers.accepts_gzip &= !raw.is_http10;
     if raw.is_tls {
         head.headers.forwarded_protocol.get_or_insert(b"https");
     }

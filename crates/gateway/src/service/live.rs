@@ -22,7 +22,7 @@ use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
 use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 
-const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
+pub const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
 
 const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
@@ -40,7 +40,11 @@ async fn retry_after_trim(
             result => return result,
         }
     }
-    Err(Problem::new(ErrorCode::Overloaded, "the stream is trimmed faster than the live read can start"))
+    Err(reject_trimmed_start())
+}
+
+pub fn reject_trimmed_start() -> Problem {
+    Problem::new(ErrorCode::Overloaded, "the stream is trimmed faster than the read can start")
 }
 
 impl StreamService {
@@ -109,12 +113,9 @@ impl StreamService {
         if chunk.data.is_empty() {
             return Ok(build_empty_poll_response(info, offset));
         }
-        self.respond_with_page(
-            query,
-            ReadPage { info, offset: chunk.offset, data: chunk.data.clone() },
-            client,
-        )
-        .await
+        let (end, page) =
+            (info.tail_offset, ReadPage { info, offset: chunk.offset, data: chunk.data.clone() });
+        self.respond_with_page(query, page, end, client).await
     }
 
     pub(super) async fn open_event_stream(

@@ -2,6 +2,8 @@
 
 mod authorization;
 mod batch;
+mod boundary_search;
+mod bounded_read;
 mod bulk_write;
 mod catch_up;
 mod deadline;
@@ -29,6 +31,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 use tailwater_router::{ClientClass, RouterHandle};
 use tailwater_types::IncarnationCondition;
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
@@ -41,7 +44,7 @@ use self::page_stream::PageStream;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
 use crate::protocol::problem::Problem;
-use crate::protocol::request::{ReadMode, StreamRequest, WriteConditions};
+use crate::protocol::request::{ReadMode, ReadQuery, StreamRequest, WriteConditions};
 use crate::protocol::response::ResponseHead;
 use crate::scheduler::Scheduler;
 use crate::{AccessGuard, ClientBudgets, GatewayConfig, GatewayMetrics};
@@ -118,13 +121,9 @@ impl StreamService {
             }
             StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions, deadline).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
-            StreamRequest::Read(query) => match query.mode {
-                ReadMode::CatchUp => {
-                    Box::pin(deadline.limit_read(self.read_range(&query, query.start, deadline, client)))
-                        .await
-                }
-                ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, deadline, client)).await,
-                ReadMode::Sse => Box::pin(self.open_event_stream(&query, deadline, client)).await,
+            StreamRequest::Read(query) => match query.bounds.as_deref() {
+                Some(&bounds) => Box::pin(self.serve_bounded_read(&query, bounds, deadline, client)).await,
+                None => self.serve_read(&query, deadline, client).await,
             }
             .map_err(|problem| {
                 problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
@@ -133,6 +132,22 @@ impl StreamService {
                 Box::pin(self.execute_extended_request(*request, body, deadline)).await
             }
             StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
+        }
+    }
+
+    /// Reads from `query.start` to the tail or beyond.
+    fn serve_read<'a>(
+        &'a self,
+        query: &'a ReadQuery,
+        deadline: Deadline,
+        client: &'a Rc<Client>,
+    ) -> LocalBoxFuture<'a, Result<Response, Problem>> {
+        match query.mode {
+            ReadMode::CatchUp => {
+                Box::pin(deadline.limit_read(self.read_range(query, query.start, deadline, client)))
+            }
+            ReadMode::LongPoll => Box::pin(self.serve_long_poll(query, deadline, client)),
+            ReadMode::Sse => Box::pin(self.open_event_stream(query, deadline, client)),
         }
     }
 }
@@ -174,7 +189,7 @@ impl ResponseBody {
     pub fn get_remaining_length(&self) -> Option<u64> {
         match self {
             Self::Complete(bytes) => Some(bytes.len() as u64),
-            Self::Pages(pages) => Some(pages.get_remaining_length()),
+            Self::Pages(pages) => pages.get_remaining_length(),
             Self::Events(_) | Self::Results(_) => None,
         }
     }

@@ -13,17 +13,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::Reservation;
-use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_router::{RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
-use tailwater_types::{StreamName, StreamOffset};
+use tailwater_types::{ReadPage, ReadRequest, ReadStart, StreamName, StreamOffset};
 use tokio::time::{Instant, timeout};
 
+use super::deadline::Deadline;
 use super::read_ahead::{Page, PageSource, ReadAhead};
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
-use crate::budgets::FIRST_READ_BYTES;
+use crate::budgets::{FIRST_READ_BYTES, REQUEST_BYTES};
 use crate::client::Client;
-use crate::protocol::problem::Problem;
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::protocol::request::ReadQuery;
 
 /// The page size after an eviction. Each page that the client takes promptly doubles it.
 const MIN_PAGE_BYTES: usize = 32 << 10;
@@ -34,6 +36,32 @@ const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
 const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
 /// A page that is read ahead gets one of the router's timeouts of 20 s, and a short retry.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(22);
+
+/// Reads the pages that a response needs before its head is sent.
+#[derive(Clone, Copy)]
+pub struct InitialReader<'a> {
+    pub router: &'a RouterHandle,
+    pub query: &'a ReadQuery,
+    pub deadline: Deadline,
+    pub client: &'a Rc<Client>,
+}
+
+impl InitialReader<'_> {
+    /// Returns up to `max_bytes`, and at most one page.
+    pub async fn read_page(self, start: ReadStart, max_bytes: u64) -> Result<ReadPage, Problem> {
+        let Self { router, query, deadline, client } = self;
+        let max_bytes = max_bytes.min(MAX_READ_PAGE_BYTES as u64) as u32;
+        let request =
+            ReadRequest { name: query.name.clone(), start, max_bytes, renews_ttl: true, subscribes: false };
+        let _reservation = (client.get_budgets().queued_reads.try_reserve_bytes(REQUEST_BYTES))
+            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
+        let read = async {
+            let context = deadline.build_read_context(client.get_client_id(query));
+            router.submit_client_read(request, context, || ()).await
+        };
+        Ok(start_read(client, read).await??)
+    }
+}
 
 /// Runs the first `read` of a response, whose size is unknown. It must submit its request at its first poll.
 pub async fn start_read<T>(client: &Client, read: impl Future<Output = T>) -> T {

@@ -11,16 +11,39 @@ use super::page_reader::PageReader;
 use super::read_ahead::Page;
 use super::ttl_renewal::TtlRenewal;
 use crate::budgets::DOWNLOAD_BYTES;
+use crate::protocol::gzip::GzipEncoder;
 use crate::protocol::json;
 
-/// Yields the bytes of a range, as a JSON array for a JSON stream.
+/// Converts stored bytes to a body: to an array for a JSON stream, and then to gzip on request.
+pub struct BodyEncoder {
+    is_json: bool,
+    is_started: bool,
+    gzip: Option<GzipEncoder>,
+}
+
+impl BodyEncoder {
+    pub fn new(is_json: bool, is_gzip: bool) -> Self {
+        Self { is_json, is_started: false, gzip: is_gzip.then(GzipEncoder::default) }
+    }
+
+    pub fn encode_part(&mut self, stored: Bytes, is_last: bool) -> Bytes {
+        let is_first = !std::mem::replace(&mut self.is_started, true);
+        let part =
+            if self.is_json { json::build_array_part(&stored, is_first, is_last).into() } else { stored };
+        match &mut self.gzip {
+            Some(gzip) => gzip.encode_part(&part, is_last).into(),
+            None => part,
+        }
+    }
+}
+
+/// Yields the encoded bytes of a range.
 pub struct PageStream {
     /// Moves to `pages` in the turn that sends the head, which has the waker for it.
     first_page: Page,
     pages: PageReader,
     unsent: Range<StreamOffset>,
-    is_json: bool,
-    is_started: bool,
+    encoder: BodyEncoder,
     ttl_renewal: Option<TtlRenewal>,
 }
 
@@ -30,14 +53,17 @@ impl PageStream {
         pages: PageReader,
         range: Range<StreamOffset>,
         first_page: Page,
-        is_json: bool,
+        encoder: BodyEncoder,
         ttl_renewal: Option<TtlRenewal>,
     ) -> Self {
-        Self { first_page, pages, unsent: range, is_json, is_started: false, ttl_renewal }
+        Self { first_page, pages, unsent: range, encoder, ttl_renewal }
     }
 
-    pub fn get_remaining_length(&self) -> u64 {
-        self.unsent.end - self.unsent.start + u64::from(self.is_json && !self.unsent.is_empty())
+    pub fn get_remaining_length(&self) -> Option<u64> {
+        match self.unsent.end - self.unsent.start {
+            0 => Some(0),
+            byte_count => self.encoder.gzip.is_none().then_some(byte_count + u64::from(self.encoder.is_json)),
+        }
     }
 
     /// Returns the memory that the response holds besides its pages.
@@ -66,11 +92,7 @@ impl PageStream {
         }
         self.unsent.start += stored.len() as u64;
         self.pages.get_client().worker.metrics.delivered_bytes.add(stored.len());
-        let is_first = !std::mem::replace(&mut self.is_started, true);
-        Poll::Ready(Some(Ok(match self.is_json {
-            true => json::build_array_part(&stored, is_first, self.unsent.is_empty()).into(),
-            false => stored,
-        })))
+        Poll::Ready(Some(Ok(self.encoder.encode_part(stored, self.unsent.is_empty()))))
     }
 
     pub fn pause_output(&mut self, is_stream_blocked: bool, context: &mut Context<'_>) {

@@ -105,9 +105,11 @@ impl Exchange {
                 return Self::execute_request(shared, reject_head(error).into(), Ok(Bytes::new()), None);
             }
         };
-        let RequestHead { method, path, query, authority, .. } = *head;
-        let mut request = dispatcher
-            .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
+        let RequestHead { method, path, query, authority, is_http10, .. } = *head;
+        let mut request = dispatcher.parse_request(
+            RawHead { method, path, query, authority, is_tls, is_http10 },
+            head.fields.iter_fields(),
+        );
         if let Err(problem) = admission.admit_request(&dispatcher.service, path, request.is_live_read()) {
             return Self::execute_request(shared, request, Err(problem), None);
         }

@@ -3,7 +3,9 @@
 mod access;
 mod backpressure;
 mod batch;
+mod bounded_reads;
 mod client;
+mod compression;
 mod conditions;
 mod deadlines;
 mod flow_control;

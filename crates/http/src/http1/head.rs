@@ -52,6 +52,7 @@ pub fn parse_head<'a, 'b: 'a>(
         authority: authority.map(str::as_bytes),
         fields,
         content_length: framing.content_length,
+        is_http10,
         expects_continue: framing.expects_continue && body.is_some() && !is_http10,
     };
     let is_persistent = !framing.requests_close && (!is_http10 || framing.requests_keep_alive);

@@ -35,7 +35,16 @@ pub fn parse_head(fields: &FieldList) -> Result<RequestHead<'_>, Malformed> {
         return Err(Malformed(":scheme is missing, or :path does not start with a slash"));
     }
     let (path, query) = split_target(target);
-    Ok(RequestHead { method, path, query, authority, fields, content_length, expects_continue })
+    Ok(RequestHead {
+        method,
+        path,
+        query,
+        authority,
+        fields,
+        content_length,
+        expects_continue,
+        is_http10: false,
+    })
 }
 
 pub fn check_trailers(fields: &FieldList) -> Result<(), Malformed> {
