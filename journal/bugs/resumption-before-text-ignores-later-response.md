@@ -1,6 +1,6 @@
 # A resumption before the first text ignores the response to a loaded message
 
-**Status: specified** by [the controller that resumes as a send](../ai-sdk-resumption.md) (d4eba46b): a resumption during a response does nothing. The rest of this file describes the earlier transport.
+**Status: fixed.** A resumption during a read follows the later response when that read ends. The test is in `clients/typescript/test/ai-sdk/later-responses.js`. The rest of this file describes the earlier transport.
 
 **Found by** an independent tester (a model).
 

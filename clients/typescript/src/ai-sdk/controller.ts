@@ -17,7 +17,7 @@ import { isAbsentStream } from "../errors.js";
 import { raceWithSignal, sleep } from "../signals.js";
 import type { Stream } from "../stream.js";
 import { buildHeader, buildRequestKey, type ChatRequest, rewindMessages } from "./header.js";
-import type { RequestHistory } from "./request-history.js";
+import { getTimeMs, type RequestHistory } from "./request-history.js";
 import { type ChatResponse, type Page, type ReadObserver, readStoredPage } from "./response.js";
 
 export type Chat = AbstractChat<UIMessage>;
@@ -38,7 +38,12 @@ export interface ChatBinding {
 export interface ResumeRoute {
   /** Returns the stream of the chat's unfinished response. */
   findStream(options: ReconnectOptions): Promise<Stream | undefined>;
+  getStream(name: string): Stream;
 }
+
+/** A chat leaves a response for a later one if it has had no chunk for this long. */
+const STALLED_READ_TIMEOUT_MS = 5000;
+const READ_POLL_INTERVAL_MS = 50;
 
 /** Returns messages for which `sendMessage()` continues the one with `continuedId`, or else starts a message. */
 function selectSendMessages(messages: UIMessage[], continuedId: string | undefined): UIMessage[] {
@@ -57,6 +62,8 @@ function selectSendMessages(messages: UIMessage[], continuedId: string | undefin
  * share their responses. One of them runs a tool, all get its output, and one sends the next request.
  */
 const readersByResponse = new WeakMap<ChatResponse, ChatController[]>();
+/** The chat that has last sent a request or started a read. A new chat continues from its state. */
+const lastControllersByHistory = new WeakMap<RequestHistory, ChatController>();
 
 export class ChatController {
   /** The response that the chat has read last. */
@@ -73,6 +80,12 @@ export class ChatController {
   /** By call ID, the position of the chunk that the SDK is about to pass to `onToolCall`. */
   readonly #announcedCalls = new Map<string, [ChatResponse, chunkIndex: number]>();
   #toolCallback: unknown;
+  /** The number of chunks that the chat has read in all responses. */
+  #chunkCount = 0;
+  /** A response that the route has named during the last read. It may have ended since. */
+  #laterStream: Stream | undefined;
+  /** Absent after the chat's first request or resumption. */
+  #creationTimeMs: number | undefined = getTimeMs();
 
   constructor(
     private readonly binding: ChatBinding,
@@ -109,7 +122,8 @@ export class ChatController {
     postRequest: () => Promise<ChatResponse>,
   ): Promise<AsyncGenerator<UIMessageChunk>> {
     const [response, storedPage] = this.#replay ?? [];
-    this.#replay = undefined;
+    this.#replay = this.#laterStream = this.#creationTimeMs = undefined;
+    lastControllersByHistory.set(this.history, this);
     this.#startOperation(undefined);
     this.#requestSignal = signal;
     this.#isSendDeferred = false;
@@ -127,8 +141,9 @@ export class ChatController {
     lookup: AbortController,
   ): Promise<void> {
     const { chat } = this.binding;
-    // An active read outlasts faults by itself.
-    if (["submitted", "streaming"].includes(chat.status) && !this.#requestSignal?.aborted) return;
+    if (this.#isReading()) return this.#followLaterResponse(route, options, lookup);
+    this.#continueEarlierChat();
+    this.history.addQuestion(chat.messages);
     this.#isSendDeferred &&= !this.#isStopped();
     this.#startOperation(lookup);
     const [messagesKey, { lastAnswer }] = [this.#buildMessagesKey(), this.history];
@@ -144,7 +159,7 @@ export class ChatController {
       await this.binding.reportError(outcome.reason);
       if (lookup.signal.aborted || this.#getUnreadResponse()) return;
     } else {
-      const response = outcome.value && this.history.acceptResponse(...outcome.value, chat.messages);
+      const response = outcome.value && this.history.matchResponse(...outcome.value, chat.messages);
       if (outcome.value && response) return this.#replayResponse(response, outcome.value[1], sendOptions);
       chat.clearError();
     }
@@ -155,6 +170,58 @@ export class ChatController {
       !this.#isStopped()
     )
       await chat.sendMessage(undefined, sendOptions);
+  }
+
+  #isReading(): boolean {
+    return ["submitted", "streaming"].includes(this.binding.chat.status) && !this.#requestSignal?.aborted;
+  }
+
+  /** A new chat, as after a remount, may have been given messages that the earlier chat has since changed. */
+  #continueEarlierChat(): void {
+    const [{ history }, { chat }, creationTimeMs] = [this, this.binding, this.#creationTimeMs];
+    const earlier = lastControllersByHistory.get(history);
+    this.#creationTimeMs = undefined;
+    if (creationTimeMs === undefined || !earlier) return;
+    const messages = history.updateMessages(chat.messages, earlier.binding.chat.messages, creationTimeMs);
+    if (messages) chat.messages = messages;
+    if (earlier.#response)
+      this.#joinResponse(
+        earlier.#response,
+        earlier.#hasUnreadChunks || history.wasActiveSince(creationTimeMs),
+      );
+  }
+
+  /** An active read outlasts faults by itself. If the route names a later response, this resumes after the read. */
+  async #followLaterResponse(
+    route: ResumeRoute,
+    options: ChatRequestOptions,
+    lookup: AbortController,
+  ): Promise<void> {
+    const { chat } = this.binding;
+    const [requestSignal, { lastAnswer }] = [this.#requestSignal, this.history];
+    const isObsolete = () => this.#isStopped() || requestSignal !== this.#requestSignal;
+    const findLaterStream = async () => {
+      await lastAnswer;
+      const stream = await route.findStream({ ...options, chatId: chat.id, abortSignal: lookup.signal });
+      if (!stream || stream.name === this.history.lastResponse?.stream.name) return undefined;
+      const storedPage = await readStoredPage(stream, lookup.signal);
+      return !isObsolete() && this.history.matchResponse(stream, storedPage, chat.messages)
+        ? stream
+        : undefined;
+    };
+    // The failure of this lookup is not a failure of the response that the chat is reading.
+    const stream = await findLaterStream().catch(() => undefined);
+    if (!stream || isObsolete()) return;
+    this.#startOperation(lookup);
+    for (let idleMs = 0; this.#isReading() && idleMs < STALLED_READ_TIMEOUT_MS && !isObsolete(); ) {
+      const chunkCount = this.#chunkCount;
+      await sleep(READ_POLL_INTERVAL_MS, undefined);
+      idleMs = chunkCount === this.#chunkCount ? idleMs + READ_POLL_INTERVAL_MS : 0;
+    }
+    if (isObsolete() || lookup.signal.aborted) return;
+    this.#laterStream = stream;
+    if (this.#isReading()) await chat.stop();
+    await chat.resumeStream(options);
   }
 
   #startOperation(lookup: AbortController | undefined): void {
@@ -188,17 +255,17 @@ export class ChatController {
   ): Promise<[Stream, Page] | undefined> {
     await raceWithSignal(this.history.lastAnswer, abortSignal);
     const current = this.history.getCurrentResponse();
-    if (current && !this.#response)
-      this.#joinResponse(
-        current,
-        !current.isClosed || buildRequestKey(current.header) === this.#buildMessagesKey(),
-      );
+    if (current && !this.#response) this.#joinResponse(current, true);
     const namedStream = await raceWithSignal(
       route.findStream({ ...options, chatId: this.binding.chat.id, abortSignal }),
       abortSignal,
     );
-    // The response may have ended since the chat's `stop`.
-    const stream = namedStream ?? this.#getUnreadResponse()?.stream;
+    // The response may have ended since the chat's `stop`, or since the page has loaded its messages.
+    const interruptedName = this.history.getInterruptedStreamName(this.binding.chat.messages);
+    const stream =
+      namedStream ??
+      this.#laterStream ??
+      (interruptedName ? route.getStream(interruptedName) : this.#getUnreadResponse()?.stream);
     if (!stream) return undefined;
     await raceWithSignal(Promise.allSettled([this.#toolCallback]), abortSignal);
     try {
@@ -215,6 +282,7 @@ export class ChatController {
    */
   #replayResponse(response: ChatResponse, storedPage: Page, options: ChatRequestOptions): Promise<void> {
     const { chat } = this.binding;
+    this.history.acceptResponse(response);
     this.#joinResponse(response, true);
     this.#shareResults();
     const messages = rewindMessages(response.header, chat.messages, response.messageIds);
@@ -243,13 +311,21 @@ export class ChatController {
       this.#shareResults();
       setTimeout(() => this.#shareResults());
     });
-    for await (const chunk of response.readChunks(signal, observer, storedPage)) {
-      this.#hasUnreadChunks &&= chunk.type !== "error";
-      yield chunk;
-      if (!signal?.aborted && /^tool-(input-available|approval)/.test(chunk.type))
-        await response.toolResults.restoreResults(this.#findMessage(response), chat);
+    let hasFailed = false;
+    try {
+      for await (const chunk of response.readChunks(signal, observer, storedPage)) {
+        this.#chunkCount++;
+        hasFailed ||= chunk.type === "error";
+        yield chunk;
+        if (!signal?.aborted && /^tool-(input-available|approval)/.test(chunk.type))
+          await response.toolResults.restoreResults(this.#findMessage(response), chat);
+      }
+    } finally {
+      if (!signal?.aborted && (hasFailed || response.isClosed)) {
+        this.#hasUnreadChunks &&= this.#response !== response;
+        this.history.markResponseEnded(response);
+      }
     }
-    if (!signal?.aborted) this.#hasUnreadChunks = false;
   }
 
   #listReaders(): ChatController[] {

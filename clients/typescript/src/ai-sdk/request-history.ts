@@ -9,13 +9,18 @@ import {
   buildHeader,
   buildRequestKey,
   type ChatRequest,
+  cloneJson,
   type Header,
   inferHeader,
   matchesMessages,
   parseHeader,
 } from "./header.js";
-import { isSameVersion } from "./message-version.js";
+import { computeVersion, isSameVersion, type MessageVersion } from "./message-version.js";
+import { isEarlierState, splitAfterQuestion } from "./outdated-messages.js";
 import { ChatResponse, type Page, parseIncarnation } from "./response.js";
+
+/** The time that a framework may take from a snapshot of the messages to the creation of their next chat. */
+const MAX_RENDER_DELAY_MS = 2000;
 
 interface SentRequest {
   header: Header;
@@ -23,6 +28,8 @@ interface SentRequest {
   streamName?: string;
   /** Whether the request is unanswered, and may replace a user message. */
   isEdit?: boolean;
+  /** When a chat has read the whole response, or 0 if the request has failed. */
+  endTimeMs?: number;
 }
 
 /** Returns `undefined` if the tab's storage is absent, disabled or full. A resumption then works as on another device. */
@@ -34,8 +41,16 @@ function accessTabStorage<T>(access: (storage: Storage) => T): T | undefined {
   }
 }
 
+export function getTimeMs(): number {
+  return performance.timeOrigin + performance.now();
+}
+
 function countItems(items: readonly { type: string }[] | undefined, type: string): number {
   return items?.filter((item) => item.type === type).length ?? 0;
+}
+
+function buildQuestionKey(question: MessageVersion | undefined): string {
+  return JSON.stringify([question?.id, question?.textHash]);
 }
 
 export class RequestHistory {
@@ -51,6 +66,12 @@ export class RequestHistory {
   readonly #unansweredKeys = new Set<string>();
   /** By stream name, the incarnations of the responses that precede the last request. */
   readonly #supersededStreams = new Map<string, number | undefined>();
+  /** The IDs of those responses' messages. */
+  readonly #supersededMessageIds = new Set<string>();
+  /** The keys of the last user messages that the chats have had, from the oldest. */
+  readonly #questionKeys = new Set([buildQuestionKey(undefined)]);
+  /** The last open response that the route has named, but that no chat has accepted. */
+  unacceptedResponse: ChatResponse | undefined;
   readonly #storageKey: string;
 
   constructor(chatId: string) {
@@ -64,6 +85,59 @@ export class RequestHistory {
     return response && !this.#supersededStreams.has(response.stream.name) ? response : undefined;
   }
 
+  /** Whether the last request was unfinished at or after `timeMs`, a value of `getTimeMs`. */
+  wasActiveSince(timeMs: number): boolean {
+    return (this.#lastRequest?.endTimeMs ?? timeMs) >= timeMs;
+  }
+
+  /**
+   * Returns the stream of the response that this tab was reading before its reload. The previous page may have read
+   * the end while this one was loading `messages`.
+   */
+  getInterruptedStreamName(messages: readonly UIMessage[]): string | undefined {
+    const last = this.#lastRequest;
+    if (this.lastResponse || !last || !this.wasActiveSince(performance.timeOrigin)) return undefined;
+    const lacksResponse = buildRequestKey(last.header) === buildRequestKey(buildHeader({ messages }));
+    return last.endTimeMs === undefined || lacksResponse ? last.streamName : undefined;
+  }
+
+  markResponseEnded({ stream }: ChatResponse): void {
+    if (this.#lastRequest?.streamName === stream.name)
+      this.#setLastRequest({ ...this.#lastRequest, endTimeMs: getTimeMs() });
+  }
+
+  /** Records the last user message of a chat, and returns its index among those of all chats. */
+  addQuestion(messages: readonly UIMessage[]): number {
+    const key = buildQuestionKey(computeVersion(messages.findLast(({ role }) => role === "user")));
+    return [...this.#questionKeys.add(key)].indexOf(key);
+  }
+
+  /**
+   * Returns `messages` with what an earlier chat has since added to make `laterMessages`, or `undefined` if they
+   * are no earlier state of those. Their chat was created at `creationTimeMs`.
+   */
+  updateMessages(
+    messages: readonly UIMessage[],
+    laterMessages: readonly UIMessage[],
+    creationTimeMs: number,
+  ): UIMessage[] | undefined {
+    // Otherwise the application has deleted the question.
+    const mayLackQuestion =
+      this.wasActiveSince(creationTimeMs - MAX_RENDER_DELAY_MS) && !this.getCurrentResponse()?.isCancelled;
+    const questionDistance = this.addQuestion(laterMessages) - this.addQuestion(messages);
+    if (questionDistance !== 0)
+      return questionDistance > 0 && mayLackQuestion ? cloneJson([...laterMessages]) : undefined;
+    const [[prompt, answers], [, laterAnswers]] = [
+      splitAfterQuestion(messages),
+      splitAfterQuestion(laterMessages),
+    ];
+    const isOutdated = answers.every((answer) => {
+      const later = laterAnswers.find(({ id }) => id === answer.id);
+      return later ? isEarlierState(answer, later) : this.#supersededMessageIds.has(answer.id);
+    });
+    return isOutdated ? [...prompt, ...cloneJson(laterAnswers)] : undefined;
+  }
+
   /** `streamPromise` is the route's answer to `request`. */
   addRequest(
     request: ChatRequest & ChatRequestOptions,
@@ -71,7 +145,10 @@ export class RequestHistory {
   ): Promise<ChatResponse> {
     const [previous, header] = [this.#lastRequest, buildHeader(request)];
     const isEdit = request.trigger === "submit-message" && request.messageId !== undefined && !header.data;
-    const sent = { header, isEdit };
+    const sent: SentRequest = { header, isEdit };
+    const questionKey = buildQuestionKey(header.userMessage);
+    this.#questionKeys.delete(questionKey);
+    this.#questionKeys.add(questionKey);
     if (previous && !previous.streamName) this.#unansweredKeys.add(buildRequestKey(previous.header));
     const { lastResponse } = this;
     this.#supersedeResponse(lastResponse);
@@ -80,20 +157,39 @@ export class RequestHistory {
     const answer = streamPromise.then((stream) => {
       const response = new ChatResponse(stream, header);
       // After `stop`, a later request can have its answer first.
-      if (this.#lastRequest === sent) this.#setResponse(response);
+      if (this.#lastRequest === sent) this.acceptResponse(response);
       else this.#supersedeResponse(response);
       return response;
     });
     if (lastResponse) lastResponse.nextRequest = { header, answer };
     this.lastAnswer = answer.catch(() => {
+      sent.endTimeMs = 0;
       if (lastResponse?.nextRequest?.answer === answer) lastResponse.nextRequest = undefined;
       return undefined;
     });
     return answer;
   }
 
-  /** Makes the response in `stream` the current one, unless it does not belong at the end of `messages`. */
-  acceptResponse(stream: Stream, storedPage: Page, messages: readonly UIMessage[]): ChatResponse | undefined {
+  /** Returns the response in `stream` if it belongs at the end of `messages`. */
+  matchResponse(stream: Stream, storedPage: Page, messages: readonly UIMessage[]): ChatResponse | undefined {
+    const response = this.#findResponse(stream, storedPage, messages);
+    if (response !== this.lastResponse || !response) {
+      const named = response ?? new ChatResponse(stream, { data: null });
+      named.recordPage(storedPage);
+      this.unacceptedResponse = named.isClosed ? undefined : named;
+    }
+    return response;
+  }
+
+  /** Makes `response` the current one. */
+  acceptResponse(response: ChatResponse): void {
+    if (this.unacceptedResponse === response) this.unacceptedResponse = undefined;
+    this.lastResponse = response;
+    this.#supersededStreams.delete(response.stream.name);
+    this.#setLastRequest({ header: response.header, streamName: response.stream.name });
+  }
+
+  #findResponse(stream: Stream, storedPage: Page, messages: readonly UIMessage[]): ChatResponse | undefined {
     const incarnations = [undefined, parseIncarnation(storedPage.offset)];
     const [superseded, last] = [this.#supersededStreams, this.lastResponse];
     if (superseded.has(stream.name) && incarnations.includes(superseded.get(stream.name))) return undefined;
@@ -112,9 +208,7 @@ export class RequestHistory {
     const hasLaterStep = messages.some(
       ({ id, parts }) => messageIds.has(id) && countItems(parts, "step-start") > stepCount,
     );
-    if (hasLaterStep || !matchesMessages(header, messages, messageIds)) return undefined;
-    this.#setResponse(response);
-    return response;
+    return !hasLaterStep && matchesMessages(header, messages, messageIds) ? response : undefined;
   }
 
   /** Without `header`, the response may be that of any request. */
@@ -132,13 +226,9 @@ export class RequestHistory {
   }
 
   #supersedeResponse(response: ChatResponse | undefined): void {
-    if (response) this.#supersededStreams.set(response.stream.name, response.incarnation);
-  }
-
-  #setResponse(response: ChatResponse): void {
-    this.lastResponse = response;
-    this.#supersededStreams.delete(response.stream.name);
-    this.#setLastRequest({ header: response.header, streamName: response.stream.name });
+    if (!response) return;
+    this.#supersededStreams.set(response.stream.name, response.incarnation);
+    for (const id of response.messageIds) this.#supersededMessageIds.add(id);
   }
 
   #setLastRequest(request: SentRequest): void {

@@ -70,11 +70,19 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   }
 
   /**
-   * Closes the current response of `chatId`, or else the one that the resume route names, as `cancelled`. That
-   * stops its producer and ends it on every device. The SDK's `stop` only disconnects this reader.
+   * Closes the current response of `chatId`, or else the one that the resume route names, as `cancelled`, and
+   * also one that a resumption has found but not shown. That stops its producer and ends it on every device. The
+   * SDK's `stop` only disconnects this reader.
    */
   async cancelResponse(chatId: string): Promise<void> {
     const history = this.getHistory(chatId);
+    await Promise.all([
+      this.#cancelCurrentResponse(chatId, history),
+      history.unacceptedResponse?.cancelStream(),
+    ]);
+  }
+
+  async #cancelCurrentResponse(chatId: string, history: RequestHistory): Promise<void> {
     const { lastAnswer, lastResponse } = history;
     const currentResponse = history.getCurrentResponse() ?? (await lastAnswer);
     const response = currentResponse ?? lastResponse;
@@ -104,6 +112,11 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   async findStream(options: ReconnectOptions): Promise<Stream | undefined> {
     const body = await super.reconnectToStream(options);
     return body ? this.#parseAnswer(body) : undefined;
+  }
+
+  /** @internal */
+  getStream(name: string): Stream {
+    return this.#client.getStream(name);
   }
 
   /** Passes the body through the base class unparsed, for `#parseAnswer`. */

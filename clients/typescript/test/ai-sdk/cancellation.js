@@ -168,22 +168,17 @@ export async function testCancellation(context, { endpoints, backendClient, star
     await completion;
   });
 
-  await context.test(
-    "cancelResponse closes the response to the last message, and then an ignored one",
-    async () => {
-      const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
-      const chat = routes.createChat();
-      await chat.sendMessage({ text: "a" });
-      const completion = chat.sendMessage({ text: "b" });
-      await waitForText(chat, "Re: b");
-      await chat.resumeStream();
-      await chat.givenTransport.cancelResponse(chat.id);
-      assert.equal((await routes.streams[1].getMetadata()).closeReason, "cancelled");
-      await chat.givenTransport.cancelResponse(chat.id);
-      for (const stream of routes.streams) assert.equal((await stream.close()).closeReason, "cancelled");
-      await completion;
-    },
-  );
+  await context.test("cancelResponse closes an ignored response and that of the last message", async () => {
+    const routes = Object.assign(createEchoRoutes([502, 200]), { keepsStreamsOpen: true });
+    const chat = routes.createChat();
+    await chat.sendMessage({ text: "a" });
+    const completion = chat.sendMessage({ text: "b" });
+    await waitForText(chat, "Re: b");
+    await chat.resumeStream();
+    await chat.givenTransport.cancelResponse(chat.id);
+    for (const stream of routes.streams) assert.equal((await stream.close()).closeReason, "cancelled");
+    await completion;
+  });
 
   await context.test("cancelResponse does not close a later response with the same name", async () => {
     const lookupGate = createGate();

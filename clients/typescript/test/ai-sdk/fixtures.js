@@ -28,6 +28,17 @@ export const resumeTexts = async (chat) => {
   return chat.messages.map(({ parts }) => parts[0].text).join();
 };
 
+export function installSessionStorage(context) {
+  const items = new Map();
+  const value = {
+    getItem: (key) => items.get(key) ?? null,
+    setItem: (key, item) => items.set(key, item),
+    removeItem: (key) => items.delete(key),
+  };
+  Object.defineProperty(globalThis, "sessionStorage", { value, configurable: true });
+  context.after(() => delete globalThis.sessionStorage);
+}
+
 export function createFixtures(endpoints, ChatClass) {
   const backendClient = new Client({ endpoints });
 

@@ -4,7 +4,14 @@ import assert from "node:assert/strict";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import { createMemoryChat } from "../memory-chat.js";
 import { createGate, waitUntil } from "../support.js";
-import { buildCall, buildText, resumeTexts, START_CHUNKS, waitForText } from "./fixtures.js";
+import {
+  buildCall,
+  buildText,
+  installSessionStorage,
+  resumeTexts,
+  START_CHUNKS,
+  waitForText,
+} from "./fixtures.js";
 
 export async function testMatching(
   context,
@@ -193,17 +200,6 @@ export async function testMatching(
       routes.resumedIndex = resumedIndex;
       return resumeTexts(routes.createChat([{ id, role: "user", ...buildQuestion(savedParts) }], chat.id));
     };
-  }
-
-  function installSessionStorage(subtest) {
-    const items = new Map();
-    const value = {
-      getItem: (key) => items.get(key) ?? null,
-      setItem: (key, item) => items.set(key, item),
-      removeItem: (key) => items.delete(key),
-    };
-    Object.defineProperty(globalThis, "sessionStorage", { value, configurable: true });
-    subtest.after(() => delete globalThis.sessionStorage);
   }
 
   const [oldFile, newFile, savedFile] = ["/old", "/new", "/saved"].map(buildFile);

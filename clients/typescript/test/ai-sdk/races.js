@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { Client } from "@tailwater/client";
-import { includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
 import { createMemoryChat } from "../memory-chat.js";
 import { createGate, waitUntil } from "../support.js";
@@ -16,10 +16,7 @@ import {
   waitForText,
 } from "./fixtures.js";
 
-export async function testRaces(
-  context,
-  { endpoints, ChatClass, isExtended, backendClient, startChat, createEchoRoutes },
-) {
+export async function testRaces(context, { endpoints, ChatClass, isExtended, startChat, createEchoRoutes }) {
   async function stopAndResume(chat) {
     await chat.stop();
     const completion = chat.resumeStream();
@@ -92,7 +89,7 @@ export async function testRaces(
       chat.messages = structuredClone(chat.messages);
       lookupFailures.push(new Response(null, { status: 502 }));
       await Promise.all([chat.resumeStream(), chat.resumeStream()]);
-      assert.deepEqual([chat.status, lookupFailures.length], ["streaming", 1]);
+      assert.deepEqual([chat.status, lookupFailures.length], ["streaming", 0]);
       await Promise.all([producer.pipeFrom(buildText("Two.")), completion]);
       assert.deepEqual(
         [
@@ -105,6 +102,25 @@ export async function testRaces(
       );
     });
   }
+
+  await context.test("a stopped read is not continued after a failed lookup", async () => {
+    const { producer, createChat, lookupFailures } = await startChat(buildText("One."), {
+      omitsClosedResponse: true,
+    });
+    const [chat, lookupGate] = [createChat(), createGate()];
+    const completion = chat.resumeStream();
+    await waitForText(chat, "One.");
+    lookupFailures.push(lookupGate.then(() => new Response(null, { status: 502 })));
+    const resumption = chat.resumeStream();
+    await waitUntil("the lookup has started", () => lookupFailures.length === 0);
+    await chat.stop();
+    await producer.pipeFrom(buildText("Two."));
+    lookupGate.resolve();
+    await Promise.all([completion, resumption]);
+    assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One."]);
+    await chat.resumeStream();
+    assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two."]);
+  });
 
   for (const failsLookup of [false, true]) {
     await context.test(
@@ -205,47 +221,6 @@ export async function testRaces(
     readGate.resolve();
     await resumption;
     assert.equal(chat.getResponseText(), "Re: aRe: b");
-  });
-
-  /** Returns a chat that has read half of an open response, while the route names a later one with `buildChunks(chat)`. */
-  async function startLaterResponse(buildChunks = () => buildText("Three.")) {
-    const { producer, streams, createChat } = await startChat(buildText("One."));
-    const chat = createChat();
-    const completion = chat.resumeStream();
-    await waitForText(chat, "One.");
-    streams.push(backendClient.getStream(crypto.randomUUID()));
-    await streams[1].create({ contentType: "application/json" });
-    await streams[1].createMessageProducer().pipeFrom(buildChunks(chat));
-    await chat.resumeStream();
-    for (const chunk of buildText("Two.")) await producer.append(chunk);
-    await waitForText(chat, "One.Two.");
-    return { chat, stream: streams[0], completion };
-  }
-
-  for (const ending of ["completed", "cancelled", "failed", "deleted", "stopped"]) {
-    await context.test(`a later response follows a whole earlier one that is ${ending}`, async () => {
-      const { chat, stream, completion } = await startLaterResponse();
-      if (ending === "stopped") await chat.stop();
-      else await (ending === "deleted" ? stream.delete() : stream.close(ending));
-      await completion;
-      await chat.resumeStream();
-      await stream.delete();
-      const texts = chat.messages.map(({ parts }) => parts.map(({ text }) => text).join(""));
-      assert.deepEqual([chat.status, texts], ["ready", ["One.Two.", "Three."]]);
-    });
-  }
-
-  await context.test("a resumption of a later step repeats no part of the earlier one", async () => {
-    const parts = ["One.", "Two."].map((text) => ({ type: "text", text }));
-    const { chat, stream, completion } = await startLaterResponse(({ lastMessage }) =>
-      includeContinuedMessage({ messages: [{ ...lastMessage, parts }] }, buildText("Three.")),
-    );
-    await Promise.all([completion, stream.close()]);
-    await chat.resumeStream();
-    assert.deepEqual(
-      [chat.status, chat.messages.length, chat.getResponseText()],
-      ["ready", 1, "One.Two.Three."],
-    );
   });
 
   for (const closeReason of ["completed", "failed"]) {

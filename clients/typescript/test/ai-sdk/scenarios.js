@@ -8,17 +8,28 @@ import { AbstractChat } from "ai";
 import { startCluster, TEST_OPTIONS } from "../support.js";
 import { testCancellation } from "./cancellation.js";
 import { buildText, createFixtures, waitForText } from "./fixtures.js";
+import { testLaterResponses } from "./later-responses.js";
 import { testMatching } from "./matching.js";
 import { testRaces } from "./races.js";
 import { testReads } from "./reads.js";
 import { testRemounts } from "./remounts.js";
+import { testSnapshots } from "./snapshots.js";
 import { testTools } from "./tools.js";
 
 test("AI SDK scenarios", TEST_OPTIONS, async (context) => {
   const { endpoints } = await startCluster(context);
   for (const isExtended of [false, true]) {
     const fixtures = createFixtures(endpoints, isExtended ? extendChat(OtherAbstractChat) : AbstractChat);
-    for (const testSuite of [testReads, testTools, testRemounts, testMatching, testRaces, testCancellation])
+    for (const testSuite of [
+      testReads,
+      testTools,
+      testRemounts,
+      testSnapshots,
+      testMatching,
+      testRaces,
+      testLaterResponses,
+      testCancellation,
+    ])
       await context.test(`${testSuite.name}, isExtended = ${isExtended}`, (subtest) =>
         testSuite(subtest, { ...fixtures, isExtended }),
       );

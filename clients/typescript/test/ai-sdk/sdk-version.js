@@ -17,4 +17,5 @@ export async function testSdkVersion(alias) {
   // The differential test is first, because no connection may exist during its virtual time.
   await import("./differential.js");
   await import("./scenarios.js");
+  await import("./stress.js");
 }

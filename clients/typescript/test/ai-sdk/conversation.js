@@ -1,0 +1,252 @@
+// One seeded conversation of three turns in rendered React, with `streamText`, client tools and approvals.
+// Unlike in `DisturbedChat`, a remount passes on the rendered messages, and leaves an extended chat running.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { extendChat, includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import * as sdk from "ai";
+import { createElement, Fragment, StrictMode, useState } from "react";
+import { create as createRenderer } from "react-test-renderer";
+import { createGate, createRandom } from "../support.js";
+
+const USAGE = { inputTokens: { total: 1 }, outputTokens: { total: 1 } };
+const MAX_FAULTS_PER_TURN = 4;
+const MAX_SNAPSHOT_AGE_MS = 1500;
+/** Only detects a hang. */
+const TURN_TIMEOUT_MS = Number(process.env.AI_SDK_TURN_TIMEOUT_MS ?? 120_000);
+
+const createSeededRandom = (seed) => createRandom(1 + ((seed * 2654435761) % 2147483646));
+const normalizeMessages = (messages) =>
+  JSON.stringify(
+    messages.map(({ id: _, ...message }) => message),
+    (key, value) => {
+      if (key === "approval") return value && { approved: value.approved };
+      return value?.constructor === Object ? Object.fromEntries(Object.entries(value).sort()) : value;
+    },
+  );
+
+function generateModelParts(random, key, mayCallTools) {
+  const buildText = (type, id) => [
+    { type: `${type}-start`, id },
+    ...[1, 2, 3].map((index) => ({ type: `${type}-delta`, id, delta: `${key}é${index} ` })),
+    { type: `${type}-end`, id },
+  ];
+  const calls = Array.from({ length: mayCallTools ? random(3) : 0 }, (_, index) => {
+    const [toolName, id] = [random(3) === 0 ? "guarded" : "client", `${key}c${index}`];
+    return [
+      { type: "tool-input-start", id, toolName },
+      ...['{"n":', "1}"].map((delta) => ({ type: "tool-input-delta", id, delta })),
+      { type: "tool-call", toolCallId: id, toolName, input: '{"n":1}' },
+    ];
+  });
+  return [
+    ...buildText("reasoning", "r"),
+    ...buildText("text", "a"),
+    ...calls.flat(),
+    ...buildText("text", "b"),
+    { type: "finish", finishReason: { unified: calls.length > 0 ? "tool-calls" : "stop" }, usage: USAGE },
+  ];
+}
+
+/** Without `createClient`, the chat uses `DefaultChatTransport`, and is not rendered. */
+export class Conversation {
+  /** The messages after each turn, those of each request, and the tools that have run. */
+  result = { turns: [], requests: [], executions: [], errors: [] };
+  events = [];
+  #id = crypto.randomUUID();
+  #page;
+  #view;
+  #savedMessages = [];
+  #activeName;
+  #pendingCount = 0;
+
+  constructor(seed, { reactSdk, isExtended, faults = [], createClient, backendClient }) {
+    Object.assign(this, { seed, reactSdk, isExtended, faults, createClient, backendClient });
+    this.random = createSeededRandom(seed);
+  }
+
+  /** A turn ends when it has the messages in `expectedResult`, or without that, when its last step has ended. */
+  async runTurns(expectedResult) {
+    await this.#loadPage();
+    const editQuestion = ({ sendMessage, messages }) =>
+      sendMessage({ text: "edited", messageId: messages.at(this.seed % 4 === 1 ? 0 : -2).id });
+    const turns = [
+      ({ sendMessage }) => sendMessage({ text: "q1" }),
+      ({ sendMessage }) => sendMessage({ text: "q2" }),
+      this.seed % 4 === 0 ? ({ regenerate }) => regenerate() : editQuestion,
+    ];
+    for (const [index, startTurn] of turns.entries()) {
+      void startTurn(this.#view.helpers);
+      const isComplete = await this.#disturbTurn(expectedResult?.turns[index]);
+      this.result.turns.push(normalizeMessages(this.#view.helpers.messages));
+      if (!isComplete) break;
+    }
+    this.#closePage();
+    this.result.executions.sort();
+    return this.result;
+  }
+
+  async #disturbTurn(expectedMessages) {
+    const [deadline, requestCount] = [Date.now() + TURN_TIMEOUT_MS, this.result.requests.length];
+    for (let [idleCount, faultCount] = [0, 0]; idleCount < 4; ) {
+      await sleep(25);
+      if (Date.now() > deadline) return false;
+      const { messages, status, addToolApprovalResponse } = this.#view.helpers;
+      const parts = messages.at(-1)?.parts ?? [];
+      for (const { state, approval, toolCallId } of parts)
+        if (state === "approval-requested" && this.random(3) === 0)
+          addToolApprovalResponse({
+            id: approval.id,
+            approved: (this.seed + Number(toolCallId.at(-1))) % 3 > 0,
+          });
+      const isComplete = expectedMessages
+        ? normalizeMessages(messages) === expectedMessages
+        : parts.length - parts.findLastIndex(({ type }) => type === "step-start") === 4;
+      const isIdle = status === "ready" && !this.#pendingCount && this.result.requests.length > requestCount;
+      idleCount = isComplete && isIdle ? idleCount + 1 : 0;
+      if (!this.faults.length || !this.#activeName || this.random(12) > 0) continue;
+      if (faultCount++ < MAX_FAULTS_PER_TURN)
+        await this.#injectFault(this.faults[this.random(this.faults.length)]);
+    }
+    return true;
+  }
+
+  async #injectFault(fault) {
+    const { helpers, renderer, renderTimeMs } = this.#view;
+    // The routes save no response, so the tab must know this one.
+    const savedRequest = sessionStorage.getItem(`tailwater-request/${this.#id}`);
+    if (fault === "reload" && !savedRequest.includes(this.#activeName)) return;
+    this.events.push(fault);
+    if (fault === "stop") await helpers.stop();
+    if (fault === "stop" || fault === "resume") void helpers.resumeStream();
+    if (fault === "reload") await this.#loadPage();
+    if (fault === "remount") {
+      renderer.unmount();
+      await this.#mountView(() => this.#selectSnapshot(helpers.messages, renderTimeMs));
+    }
+  }
+
+  /** In messages that are seconds older than their chat, a missing question counts as deleted. */
+  #selectSnapshot(messages, snapshotTimeMs) {
+    const isExpired = Date.now() - snapshotTimeMs > MAX_SNAPSHOT_AGE_MS;
+    if (isExpired) this.events.push("expired snapshot");
+    return isExpired ? this.#savedMessages : messages;
+  }
+
+  #closePage() {
+    this.#view?.renderer?.unmount();
+    for (const stop of this.#page?.stopFunctions ?? []) void stop();
+    this.#page = undefined;
+  }
+
+  async #loadPage() {
+    this.#closePage();
+    const page = { callKeys: new Set(), stopFunctions: new Set() };
+    const fetch = (_, request) => (this.#page === page ? this.#answerRoute(request) : new Promise(() => {}));
+    page.transport = this.createClient
+      ? new TailwaterChatTransport({ fetch, client: this.createClient() })
+      : new sdk.DefaultChatTransport({ fetch });
+    this.#page = page;
+    await this.#mountView(() => this.#savedMessages);
+  }
+
+  async #mountView(getMessages) {
+    const [page, view, firstRender, { Chat, useChat }] = [this.#page, {}, createGate(), this.reactSdk];
+    const buildOptions = () => ({
+      id: this.#id,
+      messages: structuredClone(getMessages()),
+      transport: page.transport,
+      onError: ({ message }) => this.result.errors.push(message),
+      onToolCall: ({ toolCall }) =>
+        void (toolCall.toolName === "client" && this.#runTool(page, view, toolCall)),
+      sendAutomaticallyWhen: (state) =>
+        sdk.lastAssistantMessageIsCompleteWithToolCalls(state) ||
+        sdk.lastAssistantMessageIsCompleteWithApprovalResponses(state),
+    });
+    if (!this.createClient) {
+      view.helpers = new Chat(buildOptions());
+      this.#view = view;
+      return;
+    }
+    const ChatView = () => {
+      const [options] = useState(() =>
+        this.isExtended ? { chat: new (extendChat(Chat))(buildOptions()) } : buildOptions(),
+      );
+      view.helpers = useChat({ ...options, resume: true });
+      view.renderTimeMs = Date.now();
+      page.stopFunctions.add(view.helpers.stop);
+      firstRender.resolve();
+    };
+    view.renderer = createRenderer(
+      createElement(this.seed % 3 ? Fragment : StrictMode, null, createElement(ChatView)),
+      {
+        unstable_isConcurrent: true,
+      },
+    );
+    await firstRender;
+    this.#view = view;
+  }
+
+  /** A tool may run again after a reload. Its output goes to the chat that has called it. */
+  async #runTool(page, view, { toolCallId }) {
+    const [key, { executions }] = [`${this.result.turns.length} ${toolCallId}`, this.result];
+    if (page.callKeys.has(key) || !executions.includes(key)) executions.push(key);
+    page.callKeys.add(key);
+    this.#pendingCount++;
+    await sleep(this.random(2) * this.random(400));
+    this.#pendingCount--;
+    if (this.#page === page)
+      void view.helpers.addToolOutput({ tool: "client", toolCallId, output: toolCallId });
+  }
+
+  async #answerRoute({ method, body }) {
+    if (method === "POST") return this.#startResponse(JSON.parse(body));
+    const stream = this.#activeName;
+    await sleep(this.random(60));
+    return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
+  }
+
+  async #startResponse(request) {
+    this.result.requests.push(normalizeMessages(request.messages));
+    this.#pendingCount++;
+    const chunks = await this.#generateChunks(request.messages);
+    if (!this.createClient) {
+      this.#pendingCount--;
+      return sdk.createUIMessageStreamResponse({ stream: chunks });
+    }
+    const stream = this.backendClient.getStream(`chat/${this.#id}/${crypto.randomUUID()}`);
+    await stream.create({ contentType: "application/json", writerTimeoutSeconds: 60 });
+    [this.#activeName, this.#savedMessages] = [stream.name, request.messages];
+    stream
+      .createMessageProducer()
+      .pipeFrom(includeContinuedMessage(request, chunks))
+      .catch(({ message }) => this.result.errors.push(message))
+      .finally(() => {
+        this.#pendingCount--;
+        if (this.#activeName === stream.name) this.#activeName = undefined;
+      });
+    return Response.json({ stream: stream.name });
+  }
+
+  async #generateChunks(messages) {
+    const stepIndex = messages.at(-1).parts.filter(({ type }) => type === "step-start").length;
+    const key = `${messages.findLast(({ role }) => role === "user").parts[0].text}s${stepIndex}`;
+    const random = createSeededRandom(
+      [...key].reduce((sum, letter) => sum + letter.charCodeAt(0), this.seed * 977),
+    );
+    const chunks = generateModelParts(random, key, stepIndex < 2);
+    const doStream = async () => ({
+      stream: sdk.simulateReadableStream({ chunks, chunkDelayInMs: this.createClient ? 15 : null }),
+    });
+    const inputSchema = sdk.jsonSchema({ type: "object" });
+    const execute = (_, { toolCallId }) => this.result.executions.push(`server ${toolCallId}`) > 0;
+    const result = sdk.streamText({
+      model: { specificationVersion: "v3", provider: "test", modelId: "test", supportedUrls: {}, doStream },
+      messages: await sdk.convertToModelMessages(messages),
+      tools: { client: { inputSchema }, guarded: { inputSchema, needsApproval: true, execute } },
+      onError() {},
+    });
+    return result.toUIMessageStream(
+      this.seed % 2 ? { originalMessages: messages, generateMessageId: sdk.generateId } : {},
+    );
+  }
+}
