@@ -54,7 +54,12 @@ impl Client {
 
     /// Returns whose share of the read queues `query` uses.
     pub fn get_client_id(&self, query: &ReadQuery) -> ClientId {
-        query.subject_id.unwrap_or(self.connection_id)
+        self.choose_client_id(query.subject_id)
+    }
+
+    /// Like [`Self::get_client_id`], for a request whose token has `subject_id`.
+    pub fn choose_client_id(&self, subject_id: Option<ClientId>) -> ClientId {
+        subject_id.unwrap_or(self.connection_id)
     }
 
     pub fn get_budgets(&self) -> &ClientBudgets {

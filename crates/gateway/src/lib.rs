@@ -20,6 +20,7 @@ mod scheduler;
 mod service;
 mod startup;
 mod transport;
+mod wake_queue;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
 pub use budgets::ClientBudgets;
@@ -34,4 +35,11 @@ pub use transport::{Gateway, WriteDelay};
 pub fn decode_batch(body: &[u8]) -> Vec<tailwater_types::Append> {
     let items = protocol::batch::parse_batch(body).into_iter().flatten().flatten();
     items.filter_map(|(head, body)| Some(head.attach_body(body).ok()?.1)).collect()
+}
+
+/// Returns the names of the valid items in the body of a `POST /v1/read`. The entry point of a fuzz target.
+#[doc(hidden)]
+pub fn decode_multi_tail(body: &[u8]) -> Vec<tailwater_types::StreamName> {
+    let items = protocol::multi_tail::parse_tail_requests(body).into_iter().flatten().flatten();
+    items.map(|(name, _)| name).collect()
 }

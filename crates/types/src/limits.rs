@@ -27,6 +27,8 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_APPEND_BYTES + (2 << 20);
 pub const MAX_WORKER_COUNT: usize = 64;
 /// Most appends in one `POST /v1/batch`.
 pub const MAX_BATCH_ITEM_COUNT: usize = 1000;
+/// Most tails in one `POST /v1/read`.
+pub const MAX_MULTI_TAIL_COUNT: usize = 1000;
 /// A larger write or response is bulk work, which yields to the others.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// Counts against the budgets for each read of checkpointed bytes, beyond its page: one decompressed block.

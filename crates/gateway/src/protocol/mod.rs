@@ -8,6 +8,7 @@ pub mod extended;
 pub mod gzip;
 pub mod json;
 pub mod metadata;
+pub mod multi_tail;
 pub mod problem;
 pub mod read_bounds;
 pub mod request;

@@ -362,9 +362,7 @@ impl ReadQuery {
             Some("sse") => ReadMode::Sse,
             Some(_) => return Err(reject_query("live must be long-poll or sse")),
         };
-        if encoding.as_deref().is_some_and(|encoding| encoding != "base64") {
-            return Err(reject_query("encoding must be base64"));
-        }
+        let requests_base64 = parse_encoding(encoding.as_deref())?;
         let is_paged = match paged.as_deref() {
             None | Some("false") => mode == ReadMode::LongPoll,
             Some("true") => true,
@@ -388,7 +386,7 @@ impl ReadQuery {
             accepts_gzip: head.headers.accepts_gzip,
             mode,
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
-            requests_base64: encoding.is_some(),
+            requests_base64,
             is_paged,
             conditions: head.headers.conditions.clone(),
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
@@ -414,7 +412,15 @@ pub fn find_parameters<'a, const N: usize>(
     Ok(values)
 }
 
-fn parse_heartbeat(text: &str) -> Result<u8, Problem> {
+/// Returns whether `encoding` requests base64.
+pub fn parse_encoding(encoding: Option<&str>) -> Result<bool, Problem> {
+    match encoding {
+        None | Some("base64") => Ok(encoding.is_some()),
+        Some(_) => Err(reject_query("encoding must be base64")),
+    }
+}
+
+pub fn parse_heartbeat(text: &str) -> Result<u8, Problem> {
     let seconds = text.parse().ok().filter(|seconds| (1..=MAX_HEARTBEAT_SECONDS).contains(seconds));
     seconds.ok_or_else(|| {
         reject_query(format!("heartbeat must be an integer from 1 to {MAX_HEARTBEAT_SECONDS}"))

@@ -57,7 +57,7 @@ impl Framing {
         }
     }
 
-    fn is_json(self) -> bool {
+    pub fn is_json(self) -> bool {
         matches!(self, Self::Json | Self::JsonBase64)
     }
 

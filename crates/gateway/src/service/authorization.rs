@@ -9,6 +9,7 @@ use super::dispatch::Route;
 use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
 use crate::protocol::batch::BatchItem;
 use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::multi_tail::TailRequest;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, StreamRequest};
 
@@ -34,6 +35,11 @@ pub(super) fn authorize_route(
             *grant = Some(guard.authenticate_request(credentials)?);
             Ok(false)
         }
+        Route::MultiTail(query) => {
+            query.key_version = guard.get_key_version();
+            query.grant = Some(guard.authenticate_request(credentials)?);
+            Ok(false)
+        }
         Route::Admin(request) => guard.authorize_admin_path(&request.path, credentials).map(|()| false),
     }
 }
@@ -52,6 +58,16 @@ pub(super) fn authorize_batch(
         }
     }
     Ok(items)
+}
+
+/// Replaces each of `requests` that `grant` does not allow by its denial.
+pub(super) fn authorize_tails(grant: &Grant, requests: Vec<TailRequest>) -> Vec<TailRequest> {
+    let authorize_request = |request: TailRequest| {
+        let (name, start) = request?;
+        grant.authorize_action(name.as_str(), Action::Read)?;
+        Ok((name, start))
+    };
+    requests.into_iter().map(authorize_request).collect()
 }
 
 fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> {

@@ -23,6 +23,7 @@ use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::multi_tail::{MAX_MULTI_TAIL_BODY_BYTES, MultiTailQuery, is_multi_tail_path};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -71,6 +72,7 @@ pub(super) enum Route {
     Stream(StreamRequest),
     /// The grant authorizes each item. It is `None` until the route is authorized.
     Batch(Option<Rc<Grant>>),
+    MultiTail(MultiTailQuery),
     Routes(ConditionalHeaders),
     Admin(Box<AdminRequest>),
 }
@@ -79,6 +81,7 @@ impl ParsedRequest {
     /// Returns whether the request is an SSE read or a long-poll.
     pub fn is_live_read(&self) -> bool {
         matches!(&self.route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode != ReadMode::CatchUp)
+            || matches!(self.route, Ok(Route::MultiTail(_)))
     }
 
     /// Returns the largest allowed body, or `None` if the request is answered without its body.
@@ -86,6 +89,7 @@ impl ParsedRequest {
         match self.route.as_ref().ok().filter(|_| self.refusal_delay.is_none())? {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
+            Route::MultiTail(_) => Some(MAX_MULTI_TAIL_BODY_BYTES),
             Route::Routes(_) => None,
             // A request without a token must hold no upload memory.
             Route::Admin(request) => (!is_health_path(&request.path)).then_some(MAX_ADMIN_BODY_BYTES),
@@ -259,6 +263,7 @@ impl RequestDispatcher {
                 })
                 .await
             }
+            Route::MultiTail(query) => self.open_multi_tail(&query, &body, deadline, client),
             Route::Routes(conditions) => {
                 self.service.route_map_cache.build_response(&self.service.router, &conditions)
             }
@@ -355,6 +360,9 @@ fn parse_route<'a>(
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
             head.headers.reject_incarnation("is not supported on a batch; add it to each item")?;
             return Ok(Route::Batch(None));
+        }
+        if method == "POST" && is_multi_tail_path(path) {
+            return MultiTailQuery::parse(query).map(Route::MultiTail);
         }
         if matches!(method, "GET" | "HEAD") && path.trim_end_matches('/') == ROUTES_PATH {
             return Ok(Route::Routes(head.headers.conditions));

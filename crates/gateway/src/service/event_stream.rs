@@ -1,18 +1,16 @@
 //! The body of an SSE response.
 
-use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tailwater_access::SharedKeys;
 use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tokio::time::{Instant, Sleep};
+use tokio::time::Instant;
 
 use super::BodyAborted;
+use super::response_timer::{ResponseTimer, TimerEvent};
 use super::tail_reader::TailReader;
 use crate::GatewayConfig;
 use crate::client::Client;
@@ -22,12 +20,6 @@ use crate::protocol::sse::{EventEncoder, HEARTBEAT};
 
 /// The official TypeScript client stops after three responses that each end within one second.
 const MIN_RESPONSE_DURATION: Duration = Duration::from_millis(1100);
-/// Rotation is delayed by up to this fraction, so that readers do not reconnect at the same time.
-const ROTATION_JITTER: f64 = 0.2;
-/// A connection sends the heartbeats of all its responses in this many batches for each interval.
-const HEARTBEAT_BATCH_COUNT: u32 = 16;
-/// After the token keys change, responses end at random times within this many heartbeat intervals.
-const KEY_CHANGE_HEARTBEAT_COUNT: f64 = 3.0;
 /// A response that is to end is aborted if the next part of its open event takes longer than this to read.
 const LAST_EVENT_READ_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -52,13 +44,8 @@ pub struct EventStream {
     pub reader: TailReader,
     encoder: EventEncoder,
     cursors: CursorGenerator,
-    /// Fires for heartbeats and for the end. Events never reset it.
-    timer: Pin<Box<Sleep>>,
-    heartbeat_interval: Duration,
+    timer: ResponseTimer,
     earliest_end: Instant,
-    rotation_time: Option<Instant>,
-    /// The token keys, and their version when the token was verified.
-    token_keys: Option<(Arc<SharedKeys>, u64)>,
     _reservation: Reservation,
 }
 
@@ -71,35 +58,21 @@ impl EventStream {
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,
     ) -> Self {
-        let now = Instant::now();
-        let add_jitter =
-            |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
-        let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
-        let token_keys = config.access.keys.clone().map(|keys| (keys, query.key_version));
-        let is_token_outdated =
-            token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);
-        let token_deadline = if is_token_outdated { Some(now) } else { query.token_deadline };
-        let mut stream = Self {
+        let ReadQuery { heartbeat_seconds, token_deadline, key_version, .. } = *query;
+        Self {
             phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
+            timer: ResponseTimer::new(config, &client, heartbeat_seconds, token_deadline, key_version),
             reader: TailReader::new(tail, client.get_client_id(query), client, first_chunk),
             encoder,
             cursors: CursorGenerator::new(query.cursor),
-            timer: Box::pin(tokio::time::sleep_until(now)),
-            heartbeat_interval: query
-                .heartbeat_seconds
-                .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
-            earliest_end: now + MIN_RESPONSE_DURATION,
-            rotation_time: rotation_time.into_iter().chain(token_deadline).min(),
-            token_keys,
+            earliest_end: Instant::now() + MIN_RESPONSE_DURATION,
             _reservation: reservation,
-        };
-        stream.schedule_timer(now);
-        stream
+        }
     }
 
     /// Starts loading the timer, which every poll reads, into the CPU cache.
     pub fn prefetch_timer(&self) {
-        tailwater_types::cpu_cache::prefetch_value(&*self.timer);
+        self.timer.prefetch_state();
     }
 
     pub fn poll_next(
@@ -130,9 +103,9 @@ impl EventStream {
                         self.phase = Phase::FinishingEvent { is_waiting: poll.is_pending() };
                         let Poll::Ready(item) = poll else {
                             if !is_waiting {
-                                self.timer.as_mut().reset(Instant::now() + LAST_EVENT_READ_TIMEOUT);
+                                self.timer.set_deadline(Instant::now() + LAST_EVENT_READ_TIMEOUT);
                             }
-                            return self.timer.as_mut().poll(context).map(|()| Some(Err(BodyAborted)));
+                            return self.timer.poll_deadline(context).map(|()| Some(Err(BodyAborted)));
                         };
                         self.handle_item(item)
                     }
@@ -142,7 +115,7 @@ impl EventStream {
                             self.handle_item(TailItem::Draining)
                         }
                         Poll::Pending => {
-                            ready!(self.timer.as_mut().poll(context));
+                            ready!(self.timer.poll_deadline(context));
                             self.handle_timer()
                         }
                     },
@@ -150,7 +123,7 @@ impl EventStream {
                     Phase::Ending | Phase::Ended if is_inside_event => {
                         return Poll::Ready(Some(Err(BodyAborted)));
                     }
-                    Phase::Ending => return self.timer.as_mut().poll(context).map(|()| None),
+                    Phase::Ending => return self.timer.poll_deadline(context).map(|()| None),
                     Phase::Ended => return Poll::Ready(None),
                 };
             if let Some(output) = output {
@@ -161,14 +134,7 @@ impl EventStream {
 
     fn handle_item(&mut self, item: TailItem) -> Option<Bytes> {
         match item {
-            TailItem::Chunk(chunk) => {
-                if let Some(arrival_time) = chunk.arrival_time {
-                    let worker = &self.reader.get_client().worker;
-                    worker.scheduler.record_live_work();
-                    worker.metrics.delivery_delay.record_duration(arrival_time.elapsed());
-                }
-                return self.encode_chunk(&chunk);
-            }
+            TailItem::Chunk(chunk) => return self.encode_chunk(&chunk),
             TailItem::Deleted | TailItem::SoftDeleted | TailItem::Trimmed => self.phase = Phase::Ended,
             TailItem::Draining | TailItem::RolledBack | TailItem::Failed(_) => self.begin_ending(),
         }
@@ -183,30 +149,18 @@ impl EventStream {
         } else if chunk.close_reason.is_some() {
             self.phase = Phase::Ended;
         }
-        let metrics = &self.reader.get_client().worker.metrics;
-        metrics.sse_events.add(usize::from(encoded.frame.is_some() && !self.encoder.is_inside_event()));
-        metrics.delivered_bytes.add(chunk.data.len());
+        self.reader.record_delivery(chunk, encoded.frame.is_some() && !self.encoder.is_inside_event());
         encoded.frame
     }
 
     fn handle_timer(&mut self) -> Option<Bytes> {
-        let now = Instant::now();
-        if self.token_keys.take_if(|(keys, version)| keys.get_version() != *version).is_some() {
-            let delay = self.heartbeat_interval.mul_f64(rand::random_range(0.0..KEY_CHANGE_HEARTBEAT_COUNT));
-            self.rotation_time = self.rotation_time.into_iter().chain([now + delay]).min();
+        match self.timer.take_event(self.reader.get_client()) {
+            TimerEvent::Heartbeat => (!self.encoder.is_inside_event()).then(|| Bytes::from_static(HEARTBEAT)),
+            TimerEvent::End => {
+                self.finish_event();
+                None
+            }
         }
-        if self.rotation_time.is_some_and(|time| now >= time) {
-            self.finish_event();
-            return None;
-        }
-        self.schedule_timer(now);
-        (!self.encoder.is_inside_event()).then(|| Bytes::from_static(HEARTBEAT))
-    }
-
-    fn schedule_timer(&mut self, now: Instant) {
-        let period = self.heartbeat_interval / HEARTBEAT_BATCH_COUNT;
-        let heartbeat_time = self.reader.get_client().align_time(now + self.heartbeat_interval, period);
-        self.timer.as_mut().reset(self.rotation_time.map_or(heartbeat_time, |time| time.min(heartbeat_time)));
     }
 
     fn finish_event(&mut self) {
@@ -216,6 +170,6 @@ impl EventStream {
 
     fn begin_ending(&mut self) {
         self.phase = Phase::Ending;
-        self.timer.as_mut().reset(self.earliest_end);
+        self.timer.set_deadline(self.earliest_end);
     }
 }

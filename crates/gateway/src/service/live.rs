@@ -24,7 +24,7 @@ use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 
 pub const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
 
-const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
+pub const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
 
@@ -48,8 +48,12 @@ pub fn reject_trimmed_start() -> Problem {
 }
 
 impl StreamService {
-    fn reserve_tail(&self) -> Result<Reservation, Problem> {
-        self.metrics.budgets.tails.try_reserve_bytes(TAIL_BYTES).ok_or_else(|| {
+    pub(super) fn reserve_tail(&self) -> Result<Reservation, Problem> {
+        self.reserve_tail_bytes(TAIL_BYTES)
+    }
+
+    pub(super) fn reserve_tail_bytes(&self, byte_count: usize) -> Result<Reservation, Problem> {
+        self.metrics.budgets.tails.try_reserve_bytes(byte_count).ok_or_else(|| {
             let detail =
                 format!("the limit of {} live reads per worker is reached", self.config.max_tail_count);
             Problem::new(ErrorCode::Overloaded, detail)
@@ -195,7 +199,7 @@ fn wait_for_item(tail: &mut Tail) -> impl Future<Output = TailItem> {
     poll_fn(|context| tail.poll_next(context))
 }
 
-fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
+pub fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
     match item {
         TailItem::Chunk(chunk) => Ok(chunk),
         TailItem::Deleted => Err(StreamError::NotFound.into()),

@@ -14,9 +14,11 @@ mod extended;
 pub mod fan_out;
 mod fork;
 mod live;
+mod multi_tail;
 mod page_reader;
 mod page_stream;
 mod read_ahead;
+mod response_timer;
 mod retry;
 mod retry_schedule;
 mod routes;
@@ -40,6 +42,7 @@ use self::batch::BatchResults;
 use self::deadline::Deadline;
 pub use self::delays::DELAY_REPORT_INTERVAL;
 pub use self::event_stream::EventStream;
+use self::multi_tail::MultiTailStream;
 use self::page_stream::PageStream;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
@@ -92,6 +95,11 @@ impl StreamService {
         }
     }
 
+    /// Spreads the retries of the reads that have found storage unavailable.
+    fn delay_read_retry(&self, problem: Problem) -> Problem {
+        problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
+    }
+
     /// Executes `request`. `body` is empty unless the request uses one.
     async fn execute_request(
         &self,
@@ -125,9 +133,7 @@ impl StreamService {
                 Some(&bounds) => Box::pin(self.serve_bounded_read(&query, bounds, deadline, client)).await,
                 None => self.serve_read(&query, deadline, client).await,
             }
-            .map_err(|problem| {
-                problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
-            }),
+            .map_err(|problem| self.delay_read_retry(problem)),
             StreamRequest::Extended(request) => {
                 Box::pin(self.execute_extended_request(*request, body, deadline)).await
             }
@@ -176,6 +182,7 @@ pub enum ResponseBody {
     Complete(Bytes),
     Pages(Box<PageStream>),
     Events(Box<EventStream>),
+    Tails(Box<MultiTailStream>),
     Results(Box<BatchResults>),
 }
 
@@ -190,7 +197,7 @@ impl ResponseBody {
         match self {
             Self::Complete(bytes) => Some(bytes.len() as u64),
             Self::Pages(pages) => pages.get_remaining_length(),
-            Self::Events(_) | Self::Results(_) => None,
+            Self::Events(_) | Self::Tails(_) | Self::Results(_) => None,
         }
     }
 
@@ -199,6 +206,7 @@ impl ResponseBody {
         match self {
             Self::Pages(pages) => pages.needs_bulk_turn(),
             Self::Events(events) => events.reader.needs_bulk_turn(),
+            Self::Tails(tails) => tails.needs_bulk_turn(),
             Self::Complete(_) | Self::Results(_) => false,
         }
     }
@@ -208,6 +216,7 @@ impl ResponseBody {
         match self {
             Self::Pages(pages) => pages.pause_output(is_stream_blocked, context),
             Self::Events(events) => events.reader.pause_output(is_stream_blocked, context),
+            Self::Tails(tails) => tails.pause_output(is_stream_blocked, context),
             Self::Complete(_) | Self::Results(_) => {}
         }
     }
@@ -223,6 +232,7 @@ impl ResponseBody {
             Self::Pages(pages) => pages.poll_next(max_bytes, context),
             Self::Results(results) => results.poll_next(context),
             Self::Events(events) => events.poll_next(max_bytes, context),
+            Self::Tails(tails) => tails.poll_next(max_bytes, context).map(|part| part.map(Ok)),
         }
     }
 }

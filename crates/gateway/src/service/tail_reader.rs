@@ -102,6 +102,17 @@ impl TailReader {
         Poll::Ready(part.and_then(|Page { offset, data }| self.tail.advance_over(offset, data, is_required)))
     }
 
+    /// Counts `chunk` as sent. `ends_event` is whether it has completed an event.
+    pub fn record_delivery(&self, chunk: &Chunk, ends_event: bool) {
+        let worker = &self.client.worker;
+        if let Some(arrival_time) = chunk.arrival_time {
+            worker.scheduler.record_live_work();
+            worker.metrics.delivery_delay.record_duration(arrival_time.elapsed());
+        }
+        worker.metrics.sse_events.add(usize::from(ends_event));
+        worker.metrics.delivered_bytes.add(chunk.data.len());
+    }
+
     /// Moves the bytes that wait for the client to the page cache.
     pub fn pause_output(&mut self, is_stream_blocked: bool, context: &mut Context<'_>) {
         let first_chunk = self.first_chunk.take_if(|chunk| chunk.data.len() > MIN_PART_BYTES);

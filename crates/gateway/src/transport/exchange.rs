@@ -319,7 +319,7 @@ impl OutgoingBody {
                         _ => {}
                     }
                     // What the framing of events adds beyond the window would wait in the backlog.
-                    let is_framed = matches!(self.body, ResponseBody::Events(_));
+                    let is_framed = matches!(self.body, ResponseBody::Events(_) | ResponseBody::Tails(_));
                     let max_bytes = if is_framed { window_bytes / 3 * 2 } else { window_bytes };
                     match self.body.poll_next(max_bytes.min(responder.part_limit_bytes), context) {
                         Poll::Pending => return Ok(Progress::Pending),

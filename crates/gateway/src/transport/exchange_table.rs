@@ -11,7 +11,8 @@ use tailwater_types::cpu_cache::prefetch_value;
 
 use super::admission::Admission;
 use super::exchange::{Exchange, Progress, RequestContext, Responder};
-use super::wake_queue::{RequestWaker, WakeQueue};
+use crate::protocol::multi_tail::is_multi_tail_path;
+use crate::wake_queue::{RequestWaker, WakeQueue};
 
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
@@ -48,7 +49,7 @@ pub struct ExchangeTable {
     /// Responses that wait for a bulk turn, in round-robin order.
     bulk_keys: VecDeque<u32>,
     active_count: u32,
-    /// The active requests other than `GET`.
+    /// The active requests other than reads.
     write_count: u16,
     /// The recent maximum of `write_count`. It falls by one with each write, so a client stays busy between its bursts.
     peak_write_count: u16,
@@ -56,7 +57,7 @@ pub struct ExchangeTable {
     unpolled_count: u16,
     /// Whether a request has begun since the last periodic check.
     has_new_request: bool,
-    /// `GET` requests since the last request with another method. Saturates.
+    /// Reads since the last other request. Saturates.
     read_run_length: u8,
     is_tls: bool,
 }
@@ -261,7 +262,7 @@ impl RequestSink for ExchangeTable {
                 is_write: false,
             });
         }
-        let is_read = head.as_ref().is_ok_and(|head| head.method == "GET");
+        let is_read = head.as_ref().is_ok_and(|head| head.method == "GET" || is_multi_tail_path(head.path));
         self.read_run_length = if is_read { self.read_run_length.saturating_add(1) } else { 0 };
         if self.active_count > 0 {
             self.shared.client.record_concurrent_request();

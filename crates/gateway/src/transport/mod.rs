@@ -11,7 +11,6 @@ mod exchange_table;
 mod gateway;
 mod response_head;
 mod upload;
-mod wake_queue;
 mod write_delay;
 
 pub use gateway::Gateway;

@@ -11,6 +11,7 @@ mod deadlines;
 mod flow_control;
 mod limits;
 mod live;
+mod multi_tail;
 mod positions;
 mod reads;
 mod server;

@@ -1,4 +1,4 @@
-//! A waker for each request of a connection, so that its task polls only those that can advance.
+//! A waker for each request of a connection or each tail of a response, so that its task polls only those that can advance.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,6 +25,10 @@ impl WakeQueue {
             key: AtomicU32::new(key as u32),
             is_queued: AtomicBool::new(false),
         })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().keys.is_empty()
     }
 
     /// Forgets the woken keys, and releases their memory.

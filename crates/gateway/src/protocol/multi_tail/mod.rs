@@ -1,0 +1,95 @@
+//! `POST /v1/read?live=sse`: the request for many tails, and the events of its response.
+
+mod encoder;
+
+use std::borrow::Cow;
+use std::rc::Rc;
+
+use serde::Deserialize;
+use serde_json::Value;
+use tailwater_access::Grant;
+use tailwater_types::limits::MAX_MULTI_TAIL_COUNT;
+use tailwater_types::{ReadStart, StreamName};
+
+pub use self::encoder::{ItemEncoder, write_problem_event};
+use super::problem::{ErrorCode, Problem};
+use super::request::{
+    find_parameters, parse_encoding, parse_heartbeat, parse_start, reject_query, validate_name,
+};
+
+const MULTI_TAIL_PATH: &str = "/v1/read";
+/// Suffices for the largest number of lines with the longest names.
+pub const MAX_MULTI_TAIL_BODY_BYTES: usize = 2 << 20;
+/// Suffices for the longest name with every byte escaped.
+const MAX_LINE_BYTES: usize = 8 << 10;
+
+pub fn is_multi_tail_path(path: &str) -> bool {
+    path.trim_end_matches('/') == MULTI_TAIL_PATH
+}
+
+/// The request without its body.
+pub struct MultiTailQuery {
+    pub requests_base64: bool,
+    pub heartbeat_seconds: Option<u8>,
+    /// Authorizes each item. It is `None` until the route is authorized.
+    pub grant: Option<Rc<Grant>>,
+    /// The version of the token keys from before the token was verified.
+    pub key_version: u64,
+}
+
+impl MultiTailQuery {
+    pub fn parse(query: &str) -> Result<Self, Problem> {
+        let [live, encoding, heartbeat] = find_parameters(query, ["live", "encoding", "heartbeat"])?;
+        if live.as_deref() != Some("sse") {
+            return Err(reject_query(format!("{MULTI_TAIL_PATH} requires live=sse")));
+        }
+        Ok(Self {
+            requests_base64: parse_encoding(encoding.as_deref())?,
+            heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
+            grant: None,
+            key_version: 0,
+        })
+    }
+}
+
+/// An unknown key is an error, so that a later release can give it a meaning.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ItemLine<'a> {
+    #[serde(borrow)]
+    stream: Cow<'a, str>,
+    offset: Value,
+}
+
+/// One tail of the request, or why it is invalid.
+pub type TailRequest = Result<(StreamName, ReadStart), Problem>;
+
+/// Returns an item for each line of `body` that is not blank.
+pub fn parse_tail_requests(body: &[u8]) -> Result<Vec<TailRequest>, Problem> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let mut items = Vec::new();
+    for line in body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty()) {
+        if items.len() == MAX_MULTI_TAIL_COUNT {
+            let detail = format!("the request exceeds the limit of {MAX_MULTI_TAIL_COUNT} lines");
+            return Err(Problem::new(ErrorCode::BodyTooLarge, detail));
+        }
+        let reject_line =
+            |cause| Problem::new(ErrorCode::InvalidBatch, format!("item {}: {cause}", items.len()));
+        if line.len() > MAX_LINE_BYTES || !line.starts_with(b"{") {
+            return Err(reject_line(format!(
+                "its line is not a JSON object of at most {MAX_LINE_BYTES} bytes"
+            )));
+        }
+        let line: ItemLine<'_> =
+            serde_json::from_slice(line).map_err(|error| reject_line(error.to_string()))?;
+        let start = match &line.offset {
+            Value::String(offset) => parse_start("offset", offset),
+            offset => parse_start("offset", &offset.to_string()),
+        };
+        items.push(validate_name(&line.stream).and_then(|name| Ok((name, start?))));
+    }
+    if items.is_empty() {
+        return Err(Problem::new(ErrorCode::InvalidBatch, "the body has no line that names a stream"));
+    }
+    Ok(items)
+}
