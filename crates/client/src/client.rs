@@ -29,7 +29,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Keeps the deadlines of HTTP/2 pings representable with any `attempt_timeout`.
 const MAX_CONNECTION_SILENCE: Duration = Duration::from_secs(3600);
 /// Above a server's largest page: 16 MiB, extended to the end of a message of up to 8 MiB.
-const MAX_RESPONSE_BYTES: usize = 64 << 20;
+pub(crate) const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
 /// Settings of a [`Client`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -122,8 +122,11 @@ impl Response {
     }
 
     pub fn get_next_offset(&self) -> Result<OffsetToken, ClientError> {
-        let token = self.get_header("stream-next-offset").and_then(OffsetToken::parse);
-        token.ok_or(ClientError::InvalidResponse("Stream-Next-Offset"))
+        self.get_offset("Stream-Next-Offset")
+    }
+
+    pub fn get_offset(&self, name: &'static str) -> Result<OffsetToken, ClientError> {
+        self.get_header(name).and_then(OffsetToken::parse).ok_or(ClientError::InvalidResponse(name))
     }
 
     pub fn get_close_reason(&self) -> Option<CloseReason> {

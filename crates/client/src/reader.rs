@@ -1,12 +1,13 @@
 //! The resuming reader.
 
 use bytes::Bytes;
-use http::Method;
+use http::{HeaderValue, Method};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, MediaType, OffsetToken, ReadStart};
 
 use crate::error::ClientError;
 use crate::message::Request;
+use crate::range::{RangeOptions, RangeStart, decode_body};
 use crate::stream::Stream;
 
 /// Consecutive bytes of a stream.
@@ -27,8 +28,11 @@ pub struct Page {
 #[derive(Debug)]
 pub struct Reader {
     stream: Stream,
-    position: ReadStart,
-    is_live: bool,
+    /// The unread part. Its start advances with each response.
+    range: RangeOptions,
+    /// The position of the first page of a bounded read, and whether retained bytes precede it.
+    first_position: Option<(OffsetToken, bool)>,
+    has_ended: bool,
     is_up_to_date: bool,
     has_completed_barriers: bool,
     close_reason: Option<CloseReason>,
@@ -36,11 +40,12 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(stream: Stream, position: ReadStart, is_live: bool) -> Self {
+    pub(crate) fn new(stream: Stream, range: RangeOptions) -> Self {
         Self {
             stream,
-            position,
-            is_live,
+            range,
+            first_position: None,
+            has_ended: false,
             is_up_to_date: false,
             has_completed_barriers: false,
             close_reason: None,
@@ -48,9 +53,19 @@ impl Reader {
         }
     }
 
-    /// Returns the position of the next page.
+    /// Returns the position of the next page. A read from the end reports the tail until its first response.
     pub fn get_position(&self) -> ReadStart {
-        self.position
+        if let RangeStart::Offset(position) = self.range.start { position } else { ReadStart::Tail }
+    }
+
+    /// Returns where a read from the end, or with `before` or `max_bytes`, has started, after its first response.
+    pub fn get_first_offset(&self) -> Option<OffsetToken> {
+        self.first_position.map(|(offset, _)| offset)
+    }
+
+    /// Returns whether such a read has found bytes, and the stream retains others before them.
+    pub fn has_earlier_data(&self) -> bool {
+        self.first_position.is_some_and(|(_, has_earlier_data)| has_earlier_data)
     }
 
     /// Returns why the stream was closed, once the reader has reached its end.
@@ -61,24 +76,35 @@ impl Reader {
     /// Returns the next page, or `None` at the end. After an error or a cancellation, call it again.
     pub async fn read_page(&mut self) -> Result<Option<Page>, ClientError> {
         if !self.has_completed_barriers {
+            self.range.check_values()?;
             self.stream.complete_barriers().await?;
             self.has_completed_barriers = true;
         }
-        while self.close_reason.is_none() && (self.is_live || !self.is_up_to_date) {
+        while !self.has_ended {
             let response = self.stream.send_request(&self.build_request()).await?;
-            let end = response.get_next_offset()?;
-            let media_type = match response.body.is_empty() {
+            let (end, data) = (response.get_next_offset()?, decode_body(&response)?);
+            let media_type = match data.is_empty() {
                 true => None,
                 false => Some(MediaType::parse(response.get_content_type()?)),
             };
-            self.position = ReadStart::At(end);
+            // A node that ignores the bounds would return other bytes.
+            if self.first_position.is_none() && self.range.has_bounds() {
+                let first = response.get_offset("Stream-First-Offset")?;
+                self.first_position =
+                    Some((first, ![end, response.get_offset("Stream-Start-Offset")?].contains(&first)));
+            }
+            self.range.start = RangeStart::Offset(ReadStart::At(end));
             self.is_up_to_date = response.has_flag("stream-up-to-date");
             self.close_reason = response.get_close_reason();
+            self.has_ended = self.close_reason.is_some()
+                || (self.is_up_to_date && !self.range.is_live)
+                || self.range.max_bytes.is_some()
+                || self.range.before.is_some_and(|before| before.offset == end.offset);
             self.cursor = response.get_header("stream-cursor").map(str::to_owned);
             if let Some(media_type) = media_type
-                && (media_type != MediaType::Json || response.body != "[]")
+                && (media_type != MediaType::Json || data != "[]")
             {
-                return Ok(Some(Page { data: response.body, media_type, end }));
+                return Ok(Some(Page { data, media_type, end }));
             }
         }
         Ok(None)
@@ -88,18 +114,17 @@ impl Reader {
     /// since its first attempt.
     fn build_request(&self) -> Request {
         let mut request = self.stream.build_request(Method::GET);
-        request.target += &match self.position {
-            ReadStart::Beginning => "?offset=-1".to_owned(),
-            ReadStart::Tail => "?offset=now".to_owned(),
-            ReadStart::At(token) | ReadStart::Pinned(token) => format!("?offset={token}"),
-        };
+        request.target += &self.range.build_query();
         if self.is_up_to_date {
             request.target += "&live=long-poll";
             if let Some(cursor) = &self.cursor {
                 request.target += &format!("&cursor={}", utf8_percent_encode(cursor, NON_ALPHANUMERIC));
             }
-        } else {
+        } else if self.range.max_bytes.is_none() {
             request.target += "&paged=true";
+        }
+        if self.range.is_compressed {
+            request.headers.insert("accept-encoding", HeaderValue::from_static("gzip"));
         }
         request
     }

@@ -14,6 +14,7 @@ use crate::error::ClientError;
 use crate::incarnation::Incarnation;
 use crate::message::{Request, Response};
 use crate::producer::Producer;
+use crate::range::{RangeOptions, RangeStart};
 use crate::reader::Reader;
 
 pub(crate) const NAME_SEGMENTS_HEADER: &str = "stream-name-segments";
@@ -123,9 +124,7 @@ impl Stream {
     pub async fn trim(&self, offset: OffsetToken) -> Result<OffsetToken, ClientError> {
         let mut request = self.build_resource_request(Method::POST, "trim");
         request.target += &format!("?offset={offset}");
-        let response = self.send_to_current_incarnation(&request).await?;
-        let start = response.get_header("stream-start-offset").and_then(OffsetToken::parse);
-        start.ok_or(ClientError::InvalidResponse("Stream-Start-Offset"))
+        self.send_to_current_incarnation(&request).await?.get_offset("Stream-Start-Offset")
     }
 
     /// Returns the stream's group, leader, hot and cold ranges, producers and readers, for diagnosis.
@@ -189,12 +188,16 @@ impl Stream {
 
     /// Returns a reader that ends at the tail.
     pub fn open_reader(&self, start: ReadStart) -> Reader {
-        Reader::new(self.clone(), start, false)
+        self.open_range(RangeOptions { start: RangeStart::Offset(start), ..Default::default() })
     }
 
     /// Returns a reader that waits for appends, and ends when the stream is closed.
     pub fn open_tail(&self, start: ReadStart) -> Reader {
-        Reader::new(self.clone(), start, true)
+        self.open_range(RangeOptions {
+            start: RangeStart::Offset(start),
+            is_live: true,
+            ..Default::default()
+        })
     }
 
     pub(crate) fn build_request(&self, method: Method) -> Request {

@@ -3,6 +3,7 @@
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionState
 from ._errors import FencedError, ResponseError, RetryTimeoutError, StreamClosedError, TailwaterError
+from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import CloseReason, Closure, StreamInfo
 from ._reader import Chunk
@@ -19,6 +20,8 @@ __all__ = [
     "Closure",
     "ConnectionState",
     "FencedError",
+    "Page",
+    "PageOptions",
     "Producer",
     "ProducerIdentity",
     "ResponseError",

@@ -5,7 +5,7 @@ import math
 import ssl
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
-from typing import Any, Self
+from typing import Any, Self, Unpack
 from urllib.parse import quote, urlencode
 
 import httpx
@@ -17,6 +17,7 @@ from ._connection import AsyncTokenProvider, Connection, ConnectionListener, Con
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
 from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
+from ._pages import Page, PageOptions, decode_page_text, read_page
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
     DEFAULT_CONTENT_TYPE,
@@ -35,7 +36,7 @@ from ._protocol import (
     parse_offset,
     parse_stream_info,
 )
-from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
+from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, parse_messages, read_chunks
 from ._renewal import Creation, build_renewal_request
 from ._retry import RetryPolicy
 from ._routing import RouteTable
@@ -242,6 +243,18 @@ class AsyncStream:
     ) -> AsyncGenerator[Chunk[list[Any]], None]:
         """Reads an `application/json` stream."""
         return read_chunks(self._connection, offset, live, decode_messages, uses_base64=False)
+
+    async def read_byte_page(self, **options: Unpack[PageOptions]) -> Page[bytes]:
+        """Reads part of the stream in one request. Not for `application/json` streams."""
+        return await read_page(self._connection, options, lambda body, _: (body, 0))
+
+    async def read_text_page(self, **options: Unpack[PageOptions]) -> Page[str]:
+        """Like `read_byte_page`. An incomplete last character is left for the next read."""
+        return await read_page(self._connection, options, decode_page_text)
+
+    async def read_message_page(self, **options: Unpack[PageOptions]) -> Page[list[Any]]:
+        """Reads part of an `application/json` stream in one request, such as its last messages."""
+        return await read_page(self._connection, options, lambda body, _: (parse_messages(body), 0))
 
 
 class AsyncClient:

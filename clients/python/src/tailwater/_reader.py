@@ -163,7 +163,7 @@ def parse_messages(payload: bytes) -> list[Any]:
         with suppress(ValueError):
             if isinstance(messages := json.loads(payload, parse_int=parse_int), list):
                 return messages
-    raise TailwaterError("not_json_stream", "read_messages requires an application/json stream")
+    raise TailwaterError("not_json_stream", "reading messages requires an application/json stream")
 
 
 def decode_messages(chunk: Chunk[list[bytes]]) -> Chunk[list[Any]]:

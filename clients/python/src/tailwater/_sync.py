@@ -5,7 +5,7 @@ import ssl
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
 from types import TracebackType
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar, Unpack
 
 import httpx
 
@@ -13,6 +13,7 @@ from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
 from ._executor import DaemonExecutor
+from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, StreamInfo
 from ._reader import Chunk
@@ -205,6 +206,15 @@ class Stream:
         self, offset: str | int = "-1", *, live: bool = True
     ) -> Generator[Chunk[list[Any]], None, None]:
         return self._thread.iterate_items(self._stream.read_messages(offset, live=live))
+
+    def read_byte_page(self, **options: Unpack[PageOptions]) -> Page[bytes]:
+        return self._thread.run_operation(lambda: self._stream.read_byte_page(**options))
+
+    def read_text_page(self, **options: Unpack[PageOptions]) -> Page[str]:
+        return self._thread.run_operation(lambda: self._stream.read_text_page(**options))
+
+    def read_message_page(self, **options: Unpack[PageOptions]) -> Page[list[Any]]:
+        return self._thread.run_operation(lambda: self._stream.read_message_page(**options))
 
 
 class Client:

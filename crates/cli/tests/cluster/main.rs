@@ -5,6 +5,7 @@ mod bad_requests;
 mod bad_startup;
 mod barriers;
 mod batches;
+mod bounded_reads;
 mod catch_up;
 mod commands;
 mod compatibility;

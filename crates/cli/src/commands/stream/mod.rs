@@ -26,7 +26,7 @@ pub enum Command {
     /// Append standard input to a stream as it arrives, and print the offset after it
     Append(append::Args),
     /// Write a stream's current content to standard output
-    Read(read::Args),
+    Read(read::RangeArgs),
     /// Write a stream to standard output, following appends until it is closed
     Tail(read::Args),
     /// Close a stream, and print its final offset
@@ -225,8 +225,8 @@ pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
         }
         Command::Purge(args) => purge::purge_prefix(&args),
         Command::Append(args) => append::append_input(&args),
-        Command::Read(args) => read::print_stream(&args, Stream::open_reader),
-        Command::Tail(args) => read::print_stream(&args, Stream::open_tail),
+        Command::Read(args) => read::print_range(&args),
+        Command::Tail(args) => read::print_tail(&args),
         Command::Close(CloseArgs { stream, reason }) => {
             stream.run_operation(async |stream| print_offset(stream.close(reason).await?))
         }

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::Context;
 use serde_json::value::RawValue;
-use tailwater_client::{CloseReason, MediaType, OffsetToken, Page, ReadStart, Reader, Stream};
+use tailwater_client::{CloseReason, MediaType, OffsetToken, Page, RangeOptions, RangeStart, ReadStart};
 
 use super::StreamArgs;
 
@@ -16,9 +16,38 @@ pub struct Args {
     /// Where to start: -1 for the first retained byte, now for the tail, a byte position or an offset token
     #[arg(long, default_value = "-1", allow_negative_numbers = true, value_parser = parse_offset)]
     offset: ReadStart,
+    /// Start at most this many bytes before the end, at a whole character or JSON message
+    #[arg(long, value_name = "COUNT", conflicts_with = "offset")]
+    tail_bytes: Option<u64>,
+    /// Start this many messages before the end of a JSON stream
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["offset", "tail_bytes"])]
+    tail_messages: Option<u64>,
+    /// Receive the existing content compressed
+    #[arg(long)]
+    compressed: bool,
     /// First exclude the unanswered appends of producers that have stopped, so that none follows the output. Needs a token that allows writing
     #[arg(long)]
     fence: bool,
+}
+
+/// Arguments of `tailwater read`.
+#[derive(clap::Args)]
+pub struct RangeArgs {
+    #[command(flatten)]
+    common: Args,
+    /// End at this byte position or offset token instead of the tail
+    #[arg(long, value_name = "OFFSET", value_parser = parse_token)]
+    before: Option<OffsetToken>,
+    /// End after at most this many bytes, or after one larger JSON message; up to 32 MiB
+    #[arg(long, value_name = "COUNT")]
+    max_bytes: Option<u64>,
+    /// Write next_offset to standard error, for a later --offset. A bounded read also has first_offset, for --before
+    #[arg(long)]
+    print_offsets: bool,
+}
+
+fn parse_token(text: &str) -> anyhow::Result<OffsetToken> {
+    OffsetToken::parse(text).context("expected a byte position or an offset token")
 }
 
 fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
@@ -31,17 +60,37 @@ fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
     }
 }
 
-pub fn print_stream(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow::Result<()> {
+pub fn print_range(args: &RangeArgs) -> anyhow::Result<()> {
+    let options = RangeOptions { before: args.before, max_bytes: args.max_bytes, ..Default::default() };
+    print_stream(&args.common, options, args.print_offsets)
+}
+
+pub fn print_tail(args: &Args) -> anyhow::Result<()> {
+    print_stream(args, RangeOptions { is_live: true, ..Default::default() }, false)
+}
+
+fn print_stream(args: &Args, options: RangeOptions, prints_offsets: bool) -> anyhow::Result<()> {
+    let tail_start =
+        args.tail_bytes.map(RangeStart::TailBytes).or(args.tail_messages.map(RangeStart::TailMessages));
+    let start = tail_start.unwrap_or(RangeStart::Offset(args.offset));
     args.stream.run_operation(async |stream| {
         if args.fence {
             stream.fence_appends().await.context("cannot fence its appends")?;
         }
-        let mut reader = open_reader(&stream, args.offset);
+        let mut reader = stream.open_range(RangeOptions { start, is_compressed: args.compressed, ..options });
         let mut output = BufWriter::new(io::stdout().lock());
         loop {
             let page = match (reader.read_page().await, reader.get_position()) {
                 (Ok(Some(page)), _) => page,
-                (Ok(None), _) => return report_closure(reader.get_close_reason()),
+                (Ok(None), position) => {
+                    if let (true, ReadStart::At(end)) = (prints_offsets, position) {
+                        if let Some(first) = reader.get_first_offset() {
+                            writeln!(io::stderr(), "first_offset {first}")?;
+                        }
+                        writeln!(io::stderr(), "next_offset {end}")?;
+                    }
+                    return report_closure(reader.get_close_reason());
+                }
                 (Err(error), ReadStart::At(offset)) => {
                     return Err(error).context(format!("at offset {offset}"));
                 }

@@ -1,0 +1,77 @@
+"""Reads of part of a stream in one request, such as its last messages."""
+
+import codecs
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Generic, TypedDict, TypeVar
+from urllib.parse import urlencode
+
+from ._barriers import complete_barriers
+from ._connection import Connection
+from ._protocol import CloseReason, build_stream_path, parse_closure, parse_offset, rewind_offset
+from ._transport import Request
+
+T = TypeVar("T")
+
+
+class PageOptions(TypedDict, total=False):
+    """At most one of `offset`, `tail_bytes` and `tail_messages` is allowed. `None` is like an absent key."""
+
+    offset: str | int | None
+    """The start. Default: the first retained byte."""
+    tail_bytes: int | None
+    """Starts at most this far before the end, at a whole character or message, but at least one."""
+    tail_messages: int | None
+    """Starts this many messages before the end of a JSON stream."""
+    before: str | int | None
+    """The end, such as another page's `first_offset`. Default: the tail."""
+    max_bytes: int | None
+    """Ends after at most this many bytes, or after one larger message."""
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    data: T
+    first_offset: str
+    """The position of `data`. Pass it as `before` for the previous page."""
+    offset: str
+    """The position after `data`. Pass it as `offset` for the next page, or to a reader."""
+    has_earlier_data: bool
+    """Whether `data` is not empty, and the stream retains bytes before it."""
+    is_up_to_date: bool
+    """Whether the page reached the tail."""
+    close_reason: CloseReason | None
+    """Set if the page reached the end of a closed stream."""
+
+
+# Receives a body and whether it ends the stream. Returns its value, and the length of its undecoded suffix.
+BodyDecoder = Callable[[bytes, bool], tuple[T, int]]
+
+
+def decode_page_text(body: bytes, is_closed: bool) -> tuple[str, int]:
+    text, decoded_length = codecs.utf_8_decode(body, "replace", is_closed)
+    return text, len(body) - decoded_length
+
+
+async def read_page(connection: Connection, options: PageOptions, decode_body: BodyDecoder[T]) -> Page[T]:
+    # A node ignores an unknown parameter, so a misspelled one would read the whole stream.
+    if unknown_names := options.keys() - PageOptions.__annotations__.keys():
+        raise TypeError(f"unexpected keyword arguments {sorted(unknown_names)}")
+    # With `before`, a node reports the first offset also if there is no other bound.
+    query = {"before": "now"} | {name: value for name, value in options.items() if value is not None}
+
+    def parse_page(headers: Mapping[str, str], body: bytes) -> Page[T]:
+        first_offset, closure = parse_offset(headers, "stream-first-offset"), parse_closure(headers)
+        data, remainder_length = decode_body(body, "stream-closed" in headers)
+        return Page(
+            data,
+            first_offset,
+            rewind_offset(closure.offset, remainder_length),
+            first_offset not in (closure.offset, parse_offset(headers, "stream-start-offset")),
+            "stream-up-to-date" in headers,
+            closure.close_reason if "stream-closed" in headers else None,
+        )
+
+    await complete_barriers(connection, connection.name)
+    request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
+    return await connection.send_request(request, parse_page)

@@ -1,0 +1,83 @@
+"""Reads from the end."""
+
+import asyncio
+import itertools
+
+import pytest
+from support import FaultProxy
+
+from tailwater import AsyncClient, Client, ResponseError, TailwaterError
+
+
+def test_page_backward_through_trimmed_fork_and_follow_it(endpoints, stream):
+    stream.create("application/json")
+    messages = [{"index": index, "text": "é" * (index % 90)} for index in range(500)]
+    producer = stream.create_message_producer()
+    for message in messages:
+        producer.submit(message)
+    producer.flush()
+    with Client(endpoints) as client:
+        fork = client.get_stream(f"{stream.name}/fork")
+        fork.fork_from(stream.name)
+        start = fork.trim(fork.read_message_page(tail_messages=480).first_offset)
+        pages = [fork.read_message_page(tail_messages=50, before=None)]
+        with fork.create_message_producer() as fork_producer:
+            fork_producer.append("new")
+        while pages[0].has_earlier_data:
+            pages.insert(0, fork.read_message_page(tail_messages=50, before=pages[0].first_offset))
+        assert [len(page.data) for page in pages] == [30] + 9 * [50]
+        assert [message for page in pages for message in page.data] == messages[20:]
+        assert [page.is_up_to_date for page in pages] == 9 * [False] + [True]
+        assert pages[0].first_offset == start
+        assert [message for chunk in fork.read_messages(pages[-1].offset) for message in chunk.data] == [
+            "new"
+        ]
+        last_page = fork.read_message_page(offset=pages[-1].offset)
+        assert (last_page.data, last_page.close_reason) == (["new"], "completed")
+
+
+def test_read_whole_characters(stream):
+    stream.create()
+    producer = stream.create_producer()
+    producer.append("a€b😀".encode() + "€".encode()[:2])
+    page = stream.read_text_page(tail_bytes=9)
+    assert (page.data, page.has_earlier_data) == ("b😀", True)
+    producer.append("€".encode()[2:])
+    assert stream.read_text_page(offset=page.offset).data == "€"
+    assert stream.read_text_page(max_bytes=3).data == "a"
+    assert stream.read_byte_page(offset=2, before=5).data == b"\x82\xacb"
+
+
+def test_refuse_invalid_bounds(stream):
+    stream.create()
+    stream.create_producer().append("text")
+    for options in [
+        {"tail_messages": 1},
+        {"max_bytes": 0},
+        {"offset": 0, "tail_bytes": 1},
+        {"tail_bytes": 1.5},
+    ]:
+        with pytest.raises(ResponseError, match="invalid_query"):
+            stream.read_text_page(**options)
+    with pytest.raises(TypeError, match="tail_byte"):
+        stream.read_text_page(tail_byte=1)
+    with pytest.raises(TailwaterError, match="not_json_stream"):
+        stream.read_message_page(tail_bytes=1)
+
+
+def test_repeat_compressed_page_that_is_cut(endpoints, stream):
+    stream.create()
+    text = "".join(f"{index}\n" for index in range(50_000))
+    stream.create_producer().append(text)
+
+    async def read_pages():
+        byte_limits = itertools.cycle([1500, 3000, 20_000])
+        async with (
+            FaultProxy(endpoints[0], lambda: next(byte_limits)) as proxy,
+            AsyncClient([proxy.url]) as client,
+        ):
+            while proxy.cut_count < 5:
+                page = await client.get_stream(stream.name).read_text_page(tail_bytes=20_000)
+                assert page.data == text[-20_000:]
+
+    asyncio.run(read_pages())
