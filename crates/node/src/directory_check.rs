@@ -419,9 +419,10 @@ impl DirectoryCheck {
         match self.get_origin() {
             DirectoryOrigin::Original => None,
             DirectoryOrigin::UnconfirmedMove if !self.has_known_successor() => Some(format!(
-                "The data directory of node {id} is a copy, and the bucket cannot show whether the node has run since. \
+                "The data directory of node {id} is a copy, or another program has changed its files after a crash. \
                  If it is a restored backup, run `tailwater cluster recover`, which closes the open streams. Only if \
-                 it was moved, and its source has not run since, run `tailwater cluster trust-disk {id}` instead."
+                 it was moved and its source has not run since, or only its owner or mode has changed, run \
+                 `tailwater cluster trust-disk {id}` instead."
             )),
             _ => Some(format!(
                 "The data directory of node {id} is a copy, so its replicas are not verified until they have rejoined. \

@@ -2,6 +2,7 @@
 //!
 //! The file `fingerprint` holds its own [`FileFingerprint`], which a copy of it does not have. The node keeps replacing
 //! it with a new file, so that a backup which is written over the directory in place does not match either.
+//! A backup from after the last replacement does match, so the file also holds the known [`ExternalChanges`].
 //!
 //! A clean stop also creates an object, and saves the fingerprint of that. The next run deletes the object. So it has
 //! another fingerprint in any bucket that was copied, or restored to the time of the stop.
@@ -15,7 +16,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_storage::{Disk, FileFingerprint, FileFormat};
+use tailwater_storage::{Disk, ExternalChanges, FileFingerprint, FileFormat};
 use tailwater_tiering::get_transfer_timeout;
 use tailwater_trust::DirectoryOrigin;
 use tailwater_types::{ClusterId, Priority, RunId, codec};
@@ -36,11 +37,12 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) type ObjectFingerprint = [u8; 4];
 
 /// What the file holds besides its own fingerprint.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FingerprintRecord {
     pub origin: DirectoryOrigin,
     /// That of the object of the last run's clean stop.
     pub stop_object: Option<ObjectFingerprint>,
+    pub external_changes: ExternalChanges,
 }
 
 /// Returns the saved record, and whether its file is a copy. An absent or damaged file proves nothing. Blocks on disk.
@@ -52,10 +54,28 @@ pub(crate) fn load_fingerprint_record(disk: &dyn Disk) -> io::Result<(Fingerprin
     Ok((record, disk.read_fingerprint(PATH)?.differs_from(&fingerprint)))
 }
 
+/// What a start finds out about the files.
+pub(crate) struct FileCheck {
+    pub record: FingerprintRecord,
+    pub has_other_fingerprint: bool,
+    pub has_external_change: bool,
+}
+
+/// Must precede all writes to the WAL, which replace its change times. Blocks on disk.
+pub(crate) fn check_files(disk: &dyn Disk) -> io::Result<FileCheck> {
+    let (mut record, has_other_fingerprint) = load_fingerprint_record(disk)?;
+    // A saved record has at least the time of the sentinel.
+    let has_saved_times = record.external_changes != ExternalChanges::default();
+    let has_external_change = record.external_changes.update_from_disk(disk)? && has_saved_times;
+    Ok(FileCheck { record, has_other_fingerprint, has_external_change })
+}
+
 /// A rename preserves a fingerprint, so a crash leaves a file that matches its content.
-fn rotate_file(disk: &dyn Disk, record: FingerprintRecord) -> io::Result<()> {
+fn rotate_file(disk: &dyn Disk, record: &mut FingerprintRecord) -> io::Result<()> {
+    ExternalChanges::create_sentinel(disk)?;
+    record.external_changes.update_from_disk(disk)?;
     let file = disk.create_file(TEMPORARY_PATH)?;
-    file.write_and_sync(&FORMAT.encode(&(disk.read_fingerprint(TEMPORARY_PATH)?, record)), 0)?;
+    file.write_and_sync(&FORMAT.encode(&(disk.read_fingerprint(TEMPORARY_PATH)?, &*record)), 0)?;
     disk.rename_file(TEMPORARY_PATH, PATH)?;
     disk.sync_directory("")
 }
@@ -79,7 +99,7 @@ impl Fingerprints {
     pub(crate) fn save_record(&self, change: impl FnOnce(&mut FingerprintRecord)) {
         let mut record = self.record.lock();
         change(&mut record);
-        if let Err(error) = rotate_file(&*self.node.environment.disk, *record) {
+        if let Err(error) = rotate_file(&*self.node.environment.disk, &mut record) {
             tracing::warn!(%error, "cannot replace the file `{PATH}`");
         }
     }
@@ -98,10 +118,20 @@ impl Fingerprints {
         loop {
             let position = wal.get_synced_position(self.node.environment.run_id);
             sleep(ROTATION_INTERVAL).await;
-            if wal.get_synced_position(position.run_id) != position {
+            if wal.get_synced_position(position.run_id) != position || self.find_external_change().await {
                 self.update_record(|_| ()).await;
             }
         }
+    }
+
+    /// A change beside a running node is no restore, so the next run must not find it.
+    async fn find_external_change(self: &Arc<Self>) -> bool {
+        let fingerprints = self.clone();
+        let find_change = move || {
+            let mut changes = fingerprints.record.lock().external_changes.clone();
+            changes.update_from_disk(&*fingerprints.node.environment.disk).unwrap_or(false)
+        };
+        self.node.environment.executor.run(Priority::Checkpoint, find_change).await
     }
 
     /// Creates the object of this run's clean stop. Waits until the bucket answers.
@@ -167,9 +197,9 @@ mod tests {
     fn keep_fingerprint_valid_through_power_loss_at_any_step_of_rotation() {
         for (success_count, seed) in (0..6).flat_map(|count| (0..16).map(move |seed| (count, seed))) {
             let disk = MemoryDisk::new();
-            rotate_file(&disk, FingerprintRecord::default()).unwrap();
+            rotate_file(&disk, &mut FingerprintRecord::default()).unwrap();
             disk.inject_error(DiskOperation::Any, success_count);
-            assert_eq!(rotate_file(&disk, FingerprintRecord::default()).is_ok(), success_count == 5);
+            assert_eq!(rotate_file(&disk, &mut FingerprintRecord::default()).is_ok(), success_count == 5);
             disk.lose_power(seed);
             assert!(!is_copy(&disk) && is_copy(&disk.copy_files()));
         }
@@ -179,7 +209,7 @@ mod tests {
     fn ignore_absent_or_damaged_file() {
         let disk = MemoryDisk::new();
         assert!(!is_copy(&disk));
-        rotate_file(&disk, FingerprintRecord::default()).unwrap();
+        rotate_file(&disk, &mut FingerprintRecord::default()).unwrap();
         disk.flip_bit(PATH, 75).unwrap();
         assert!(!is_copy(&disk));
     }

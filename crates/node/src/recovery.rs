@@ -17,7 +17,7 @@ use tailwater_types::{GroupId, LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
-use crate::fingerprint::load_fingerprint_record;
+use crate::fingerprint::{FileCheck, FingerprintRecord, check_files};
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
@@ -177,6 +177,9 @@ impl JoinedNode {
             run_id: self.node.environment.run_id,
             file_bytes: self.node.config.wal_file_bytes,
         };
+        let FileCheck { record, has_other_fingerprint, has_external_change } =
+            check_files(&*self.node.environment.disk)
+                .map_err(NodeError::wrap_io_error("check the file `fingerprint`"))?;
         let mut replay_result = Ok::<_, FormatError>(());
         let (disk, marker) = (self.node.environment.disk.clone(), self.node.environment.marker.clone());
         let (queue, mut writer, outcome) = Wal::open(disk, options, marker.clone(), |sequence, batch| {
@@ -193,9 +196,6 @@ impl JoinedNode {
         let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
             .map_err(NodeError::wrap_io_error("update the file `runs`"))?;
 
-        let (fingerprint_record, has_other_fingerprint) =
-            load_fingerprint_record(&*self.node.environment.disk)
-                .map_err(NodeError::wrap_io_error("read the file `fingerprint`"))?;
         let is_lacked = |position| run_history.lacks_position(self.node.environment.run_id, position);
         let startup = StartupEvidence {
             is_initial_voter: self.node.is_initial_voter_of(&identity.descriptor),
@@ -204,7 +204,8 @@ impl JoinedNode {
             lacks_marker_position: outcome.earlier_marker.is_some_and(is_lacked),
             claim,
             has_other_fingerprint,
-            saved_origin: fingerprint_record.origin,
+            has_external_change,
+            saved_origin: record.origin,
         };
         let was_outdated = run_history.was_outdated || claim == StopClaim::Lost;
         let evidence = Evidence { startup, was_outdated, ..Evidence::default() };
@@ -218,11 +219,20 @@ impl JoinedNode {
             ?trust,
             ?origin,
             has_other_fingerprint,
+            has_external_change,
             loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost),
             lacks_marker_position = startup.lacks_marker_position,
             replayed_batch_count = outcome.replayed_batch_count,
             "recovered the WAL"
         );
+        let save_fingerprint = || {
+            let record = FingerprintRecord { origin, stop_object: None, ..record.clone() };
+            self.fingerprints.save_record(|saved| *saved = record);
+        };
+        // The next frame sets the freshness marker, after which a change time proves nothing.
+        if origin != record.origin && !has_other_fingerprint {
+            save_fingerprint();
+        }
         let was_rejoining = (self.node.environment.disk.read_file(RejoinProgress::PATH))
             .map_err(NodeError::wrap_io_error("read the file `rejoining`"))?
             .is_some();
@@ -257,7 +267,7 @@ impl JoinedNode {
             }
         }
         // The new fingerprint no longer reveals a copy, so the WAL must have recorded the trust.
-        self.fingerprints.save_record(|record| record.origin = origin);
+        save_fingerprint();
         if claim != StopClaim::Absent {
             remove_stop_record(&*self.node.environment.disk, claim)?;
         }

@@ -6,6 +6,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod change_times;
 mod descriptors;
 mod device_errors;
 mod disk;
@@ -16,9 +17,11 @@ mod marker;
 mod rows;
 mod wal;
 
+pub use change_times::ExternalChanges;
 pub use device_errors::retry_device_error;
 pub use disk::{
-    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, FileFingerprint, LocalDisk, MemoryDisk,
+    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, FileFingerprint, FileTimes, LocalDisk,
+    MemoryDisk,
 };
 pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;

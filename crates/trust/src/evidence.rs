@@ -41,6 +41,8 @@ pub struct StartupEvidence {
     pub claim: StopClaim,
     /// Whether the directory's fingerprint differs from the one that its last run has saved.
     pub has_other_fingerprint: bool,
+    /// Whether another program has changed files since then. It may have restored them, or only changed their owner.
+    pub has_external_change: bool,
     /// The origin that the last run has saved.
     pub saved_origin: DirectoryOrigin,
 }

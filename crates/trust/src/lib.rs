@@ -39,8 +39,8 @@ pub enum DirectoryOrigin {
     /// The node has written them, or they were moved after a clean stop, or they have no fingerprint.
     #[default]
     Original,
-    /// They were copied after a clean stop, but its claim is inconclusive. Only the operator can tell a move from
-    /// a restored backup, so the replicas vote as lost without losing their trust.
+    /// They were copied after a clean stop whose claim is inconclusive, or changed in place after a crash. Only the
+    /// operator knows whether they are a restored backup, so the replicas vote as lost without losing their trust.
     UnconfirmedMove,
     /// They were copied, and their source may have continued since. The replicas are lost.
     Copy,
@@ -116,7 +116,14 @@ fn decide_startup_trust(evidence: &StartupEvidence) -> (Trust, DirectoryOrigin) 
     };
     let trust =
         if trust == Trust::Unverified && evidence.lacks_marker_position { Trust::Lost } else { trust };
+    // Each start and each clean stop replaces the fingerprint, so only a backup of the last run has the same one.
+    // That run's marker or stop record shows whether the WAL is complete.
+    let may_be_incomplete = wal_trust == Trust::Unverified
+        && !matches!(evidence.claim, StopClaim::Won(position) | StopClaim::Inconclusive(position) if ends_at(position));
     match evidence.claim {
+        _ if !evidence.has_other_fingerprint && evidence.has_external_change && may_be_incomplete => {
+            (trust, evidence.saved_origin.max(DirectoryOrigin::UnconfirmedMove))
+        }
         _ if !evidence.has_other_fingerprint => (trust, evidence.saved_origin),
         StopClaim::Won(_) if trust == Trust::Verified => (trust, evidence.saved_origin),
         StopClaim::Inconclusive(position) if ends_at(position) && trust != Trust::Lost => {

@@ -43,6 +43,27 @@ impl FileFingerprint {
     }
 }
 
+/// The times of a file, since the Unix epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FileTimes {
+    /// That of the last write, unless a program has set it.
+    pub modification_time: Duration,
+    /// That of the last write, rename or change of an attribute.
+    pub change_time: Duration,
+}
+
+impl FileTimes {
+    /// Returns `None` on a file system without stable inodes, which may derive the change time from other values.
+    pub(super) fn read_from_path(path: &Path) -> io::Result<Option<Self>> {
+        let metadata = path.metadata()?;
+        let convert_time = |seconds: i64, nanoseconds: i64| Duration::new(seconds as u64, nanoseconds as u32);
+        Ok(read_linux_fields(path, &metadata)?.inode_number.map(|_| Self {
+            modification_time: convert_time(metadata.mtime(), metadata.mtime_nsec()),
+            change_time: convert_time(metadata.ctime(), metadata.ctime_nsec()),
+        }))
+    }
+}
+
 #[cfg(target_os = "linux")]
 fn read_linux_fields(path: &Path, metadata: &fs::Metadata) -> io::Result<FileFingerprint> {
     use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Disk, DiskFile, FileFingerprint, split_path};
+use super::{Disk, DiskFile, FileFingerprint, FileTimes, split_path};
 use crate::descriptors::retry_descriptor_shortage;
 use crate::device_errors::PathError;
 
@@ -150,6 +150,10 @@ impl Disk for LocalDisk {
 
     fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint> {
         self.access_path(path, FileFingerprint::read_from_path)
+    }
+
+    fn read_times(&self, path: &str) -> io::Result<Option<FileTimes>> {
+        self.access_path(path, FileTimes::read_from_path)
     }
 }
 

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::memory_file::FileContent;
-use super::{DIRECT_IO_ALIGNMENT, Disk, DiskFile, FileFingerprint, split_path};
+use super::{DIRECT_IO_ALIGNMENT, Disk, DiskFile, FileFingerprint, FileTimes, split_path};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -67,6 +68,8 @@ struct State {
     injected_error_count: u64,
     bad_sectors: Vec<BadSector>,
     last_inode_number: u64,
+    /// That of all files. Writes do not advance it.
+    change_time: Duration,
 }
 
 impl State {
@@ -145,6 +148,11 @@ impl MemoryDisk {
         copy
     }
 
+    /// Advances the change time of each file, as `chown -R` or a restore over the existing files does.
+    pub fn advance_change_times(&self) {
+        self.state.lock().change_time += Duration::from_secs(1);
+    }
+
     /// Returns an independent disk on which the currently visible files are durable. They keep their fingerprints,
     /// as in a snapshot below the file system.
     pub fn create_snapshot(&self) -> Self {
@@ -161,6 +169,7 @@ impl MemoryDisk {
             durable: files,
             capacity_bytes: state.capacity_bytes,
             last_inode_number: state.last_inode_number,
+            change_time: state.change_time,
             ..State::default()
         };
         Self { state: Arc::new(Mutex::new(copy)) }
@@ -320,6 +329,12 @@ impl Disk for MemoryDisk {
     fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint> {
         let inode_number = self.state.lock().find_inode(path)?.lock().inode_number;
         Ok(FileFingerprint { inode_number: Some(inode_number), ..FileFingerprint::default() })
+    }
+
+    fn read_times(&self, path: &str) -> io::Result<Option<FileTimes>> {
+        let state = self.state.lock();
+        state.check_directory(path).or_else(|_| state.find_inode(path).map(drop))?;
+        Ok(Some(FileTimes { modification_time: Duration::ZERO, change_time: state.change_time }))
     }
 }
 

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use aligned::{AlignedBuffer, DIRECT_IO_ALIGNMENT};
-pub use fingerprint::FileFingerprint;
+pub use fingerprint::{FileFingerprint, FileTimes};
 pub use local::LocalDisk;
 pub use memory::{DiskOperation, MemoryDisk};
 
@@ -49,6 +49,9 @@ pub trait Disk: Send + Sync {
 
     /// Returns what distinguishes the file at `path` from its copies.
     fn read_fingerprint(&self, path: &str) -> io::Result<FileFingerprint>;
+
+    /// Returns the times of the file or directory at `path`, or `None` unless the file system is known to preserve them.
+    fn read_times(&self, path: &str) -> io::Result<Option<FileTimes>>;
 
     /// Returns the content of a file, or `None` if it does not exist.
     fn read_file(&self, path: &str) -> io::Result<Option<Vec<u8>>> {

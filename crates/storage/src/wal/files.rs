@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
 
 pub const DIRECTORY: &str = "wal";
+/// A file with this suffix marks the file without it as incomplete.
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Has [`TEMPORARY_SUFFIX`], so that the next start removes it.
 pub const PROBE_PATH: &str = "wal/probe.tmp";
@@ -39,12 +40,22 @@ impl FileName {
 /// Creates the WAL directory if necessary, removes incomplete files and lists the others.
 pub fn prepare_directory(disk: &dyn Disk) -> io::Result<Vec<FileName>> {
     disk.create_directory(DIRECTORY)?;
-    let names = disk.list_files(DIRECTORY)?;
-    for name in names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)) {
-        disk.remove_file(&format!("{DIRECTORY}/{name}"))?;
+    for name in disk.list_files(DIRECTORY)? {
+        if let Some(name) = name.strip_suffix(TEMPORARY_SUFFIX) {
+            remove_incomplete_file(disk, &format!("{DIRECTORY}/{name}"))?;
+        }
     }
     disk.sync_directory(DIRECTORY)?;
-    Ok(names.iter().filter_map(|name| FileName::parse_name(name)).collect())
+    Ok(disk.list_files(DIRECTORY)?.iter().filter_map(|name| FileName::parse_name(name)).collect())
+}
+
+/// Removes the file at `path` if it exists, and then its flag.
+fn remove_incomplete_file(disk: &dyn Disk, path: &str) -> io::Result<()> {
+    match disk.remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => disk.sync_directory(DIRECTORY)?,
+    }
+    disk.remove_file(&format!("{path}{TEMPORARY_SUFFIX}"))
 }
 
 /// The files of a log by role.
@@ -192,24 +203,29 @@ impl FilePool {
         Ok(())
     }
 
-    /// Creates a file that has its full length before it has its name.
+    /// Creates a file, beside an empty flag file until it has its full length. A rename would look like an external
+    /// change to [`crate::ExternalChanges`].
     fn create_file(&self, length: usize, should_zero: bool) -> io::Result<FileName> {
         let mut state = self.state.lock();
         let name = FileName { number: state.files.next_number, length };
         state.files.next_number += 1;
         drop(state);
-        let temporary_path = name.get_path() + TEMPORARY_SUFFIX;
-        let file = self.disk.create_file(&temporary_path)?;
-        let result = file.set_length(length as u64).and_then(|()| match should_zero {
-            true => write_zeros(&*self.disk.open_direct_file(&temporary_path)?, length),
-            false => Ok(()),
-        });
-        if let Err(error) = result {
-            self.disk.remove_file(&temporary_path)?;
-            return Err(error);
+        let (path, flag_path) = (name.get_path(), name.get_path() + TEMPORARY_SUFFIX);
+        self.disk.create_file(&flag_path)?;
+        self.disk.sync_directory(DIRECTORY)?;
+        let allocate_file = || {
+            let file = self.disk.create_file(&path)?;
+            file.set_length(length as u64)?;
+            if should_zero {
+                write_zeros(&*self.disk.open_direct_file(&path)?, length)?;
+            }
+            Ok(file)
+        };
+        match allocate_file() {
+            Ok(file) => file.sync()?,
+            Err(error) => return remove_incomplete_file(&*self.disk, &path).and(Err(error)),
         }
-        file.sync()?;
-        self.disk.rename_file(&temporary_path, &name.get_path())?;
+        self.disk.remove_file(&flag_path)?;
         self.disk.sync_directory(DIRECTORY)?;
         Ok(name)
     }

@@ -97,6 +97,69 @@ fn refuse_restored_backup_of_disks_and_bucket_until_recovery() {
     });
 }
 
+/// The backup has the last fingerprint, and the restore keeps each file's inode.
+#[test]
+fn refuse_hot_backup_that_is_written_over_its_source_after_crash() {
+    run_with_both_sizes(async |launcher, machines, processes| {
+        let backups: Vec<_> = machines.iter().map(Machine::snapshot_disk).collect();
+        let bucket_backup = back_up_bucket(launcher).await;
+        assert_append_succeeds(&processes[0]).await;
+        drop(processes);
+
+        launcher.object_store = bucket_backup;
+        for machine in &backups {
+            machine.disk.advance_change_times();
+            machine.reboot(0);
+        }
+        assert_refusal(&start_all(launcher, &backups)).await;
+        let processes = start_all(launcher, &backups);
+        assert!(assert_refusal(&processes).await.contains("If it is a restored backup"));
+        recover_and_check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn keep_streams_open_after_change_of_owner() {
+    run_with_both_sizes(async |launcher, machines, processes| {
+        let change_owners = || machines.iter().for_each(|machine| machine.disk.advance_change_times());
+        let reboot_all = || machines.iter().for_each(|machine| machine.reboot(0));
+        let restart_and_append = async |launcher: &mut Launcher| {
+            let processes = start_all(launcher, &machines);
+            assert_append_succeeds(&processes[0]).await;
+            processes
+        };
+        // The running node, the freshness marker and the stop record each show that no file was restored.
+        change_owners();
+        sleep(Duration::from_secs(11)).await;
+        drop(processes);
+        reboot_all();
+        drop(restart_and_append(launcher).await);
+        change_owners();
+        let processes = restart_and_append(launcher).await;
+        sleep(Duration::from_secs(6)).await;
+        stop_all(launcher, processes).await;
+        change_owners();
+        reboot_all();
+        let processes = restart_and_append(launcher).await;
+
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        drop(processes);
+        reboot_all();
+        change_owners();
+        let processes = start_all(launcher, &machines);
+        assert!(assert_refusal(&processes).await.contains("only its owner or mode has changed"));
+        for id in 1..=processes.len() as u32 {
+            processes[0].node.trust_disk(NodeId(id), false).await.unwrap();
+        }
+        let result = processes[0]
+            .wait_for_router()
+            .await
+            .submit_write(build_name(2 * STREAM_COUNT - 1), build_append("more"))
+            .await;
+        assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+    });
+}
+
 #[test]
 fn continue_after_move_with_bucket_once_disks_are_trusted() {
     for store_url in ["s3://bucket", "s3://other"] {
