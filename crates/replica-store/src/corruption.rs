@@ -3,7 +3,7 @@
 //! Corruption never changes saved state: the fragment stays until a snapshot replaces its keyspace or
 //! its segment is trimmed. Corruption in an uploaded segment needs no repair, since reads use the object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tailwater_types::codec::compute_checksum;
@@ -24,8 +24,8 @@ pub(crate) type CorruptSegments = Mutex<BTreeMap<KeyspaceId, ReadFailures>>;
 
 #[derive(Default)]
 pub(crate) struct ReadFailures {
-    /// The highest segment with an unreadable fragment.
-    last_segment: Option<SegmentId>,
+    /// The segments with an unreadable fragment.
+    segments: BTreeSet<SegmentId>,
     /// The highest segment with a fragment whose bytes are wrong or missing. An I/O error does not show that.
     last_proven_segment: Option<SegmentId>,
 }
@@ -62,9 +62,8 @@ impl HotFiles {
         if let Err(error) = &result {
             let mut corrupt_segments = self.corrupt_segments.lock();
             let failures = corrupt_segments.entry(keyspace).or_default();
-            if failures.last_segment < Some(segment_id) {
+            if failures.segments.insert(segment_id) {
                 tracing::error!(%error, "found a damaged fragment");
-                failures.last_segment = Some(segment_id);
             }
             if error.is_corruption() {
                 failures.last_proven_segment = failures.last_proven_segment.max(Some(segment_id));
@@ -78,7 +77,7 @@ fn find_last_failure(
     machine: &MachineRecord,
     corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>,
 ) -> Option<SegmentId> {
-    corrupt_segments.get(&machine.keyspace)?.last_segment
+    corrupt_segments.get(&machine.keyspace)?.segments.last().copied()
 }
 
 fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>) -> bool {
@@ -97,7 +96,9 @@ impl ReplicaStore {
             state.groups.iter().filter_map(|(group, record)| Some((*group, record.machine.as_ref()?)));
         let mut corrupt_machines: Vec<_> = machines
             .filter(|(_, machine)| {
-                find_last_failure(machine, &corrupt_segments) >= Some(machine.first_local_segment)
+                let first_retained = machine.retained_segments.first().map(|range| range.start);
+                find_last_failure(machine, &corrupt_segments)
+                    >= first_retained.or(Some(machine.first_local_segment))
             })
             .collect();
         if corrupt_machines.is_empty() {
@@ -107,9 +108,10 @@ impl ReplicaStore {
         corrupt_machines.into_iter().map(|(group, _)| group).collect()
     }
 
-    /// Returns the last segment of `machine` in which a read has failed. Does not block.
-    pub(crate) fn find_last_damaged_segment(&self, machine: &MachineRecord) -> Option<SegmentId> {
-        find_last_failure(machine, &self.hot_files.corrupt_segments.lock())
+    /// Returns the segments of `machine` in which a read has failed. Does not block.
+    pub(crate) fn list_damaged_segments(&self, machine: &MachineRecord) -> BTreeSet<SegmentId> {
+        let corrupt_segments = self.hot_files.corrupt_segments.lock();
+        corrupt_segments.get(&machine.keyspace).map(|failures| failures.segments.clone()).unwrap_or_default()
     }
 
     /// Returns whether a fragment of `group` that is in no object has wrong or missing bytes. Does not block.

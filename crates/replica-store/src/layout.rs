@@ -17,6 +17,8 @@ pub(crate) type KeyspaceId = u32;
 /// A hot file. Never reused once a commit has referred to it.
 pub(crate) type FileId = u64;
 
+pub(crate) type SegmentSet = rangemap::RangeSet<SegmentId>;
+
 /// The first byte of a key.
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
@@ -148,6 +150,24 @@ pub(crate) struct GroupRecord {
     pub machine: Option<MachineRecord>,
 }
 
+impl GroupRecord {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut encoded = codec::encode(self);
+        if let Some(machine) = self.machine.as_ref().filter(|machine| !machine.retained_segments.is_empty()) {
+            encoded.extend(codec::encode(&machine.retained_segments));
+        }
+        encoded
+    }
+
+    pub(crate) fn decode_from_row(mut row: &[u8]) -> Result<Self, StoreError> {
+        let (_raft_state, mut record): (&[u8], Self) = codec::decode_next(&mut row)?;
+        if let Some(machine) = record.machine.as_mut().filter(|_| !row.is_empty()) {
+            machine.retained_segments = codec::decode(row)?;
+        }
+        Ok(record)
+    }
+}
+
 /// Returns the Raft state at the start of a row of [`Table::Groups`], whose record is in memory.
 pub(crate) fn decode_raft_state(group: GroupId, row: Option<Bytes>) -> Result<Bytes, StoreError> {
     let row = row.ok_or_else(|| StoreError::Corrupt(format!("the row of group {group} is missing")))?;
@@ -164,11 +184,22 @@ pub(crate) struct MachineRecord {
     pub applied_index: LogIndex,
     pub last_change: ChangeLink,
     pub header: GroupHeader,
-    /// This segment and all later ones are completely local; earlier ones are trimmed.
+    /// This segment and all later ones are completely local; earlier ones are trimmed or retained.
     /// Invariant: at most `header.first_uncommitted_segment`.
     pub first_local_segment: SegmentId,
     /// Stored size of the fragments from `header.first_uncommitted_segment` on.
     pub untiered_bytes: u64,
+    /// The completely local segments before `first_local_segment`, whose objects were missing. Unless it is empty,
+    /// it follows the record in the group's row.
+    #[serde(skip)]
+    pub retained_segments: SegmentSet,
+}
+
+impl MachineRecord {
+    pub(crate) fn has_segment(&self, segment_id: SegmentId) -> bool {
+        (self.first_local_segment..=self.header.open_segment).contains(&segment_id)
+            || self.retained_segments.contains(&segment_id)
+    }
 }
 
 /// Refers to a checkpoint that changed a group's rows.

@@ -22,6 +22,7 @@ mod hot_files;
 mod layout;
 mod load;
 mod maintenance;
+mod missing_objects;
 mod pending_reads;
 mod recovery;
 mod snapshot;

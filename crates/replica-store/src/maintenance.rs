@@ -43,13 +43,12 @@ impl Timer {
 pub(crate) struct MaintenanceSchedule {
     timer: Option<Timer>,
     retired_files: Vec<Weak<FileId>>,
-    /// The groups that have a deferred trim.
-    deferred_groups: Vec<(GroupId, Arc<GroupRecord>)>,
+    /// The groups that have a deferred trim or retained segments, and whether they have the former.
+    deferred_groups: Vec<(GroupId, Arc<GroupRecord>, bool)>,
 }
 
-fn has_confirmed_segment(group: GroupId, record: &GroupRecord, confirmations: &Confirmations) -> bool {
-    let machine = record.machine.as_ref();
-    machine.is_some_and(|machine| confirmations.get_end_segment(group, machine) > machine.first_local_segment)
+fn has_retained_segments(record: &GroupRecord) -> bool {
+    record.machine.as_ref().is_some_and(|machine| !machine.retained_segments.is_empty())
 }
 
 impl MaintenanceSchedule {
@@ -57,10 +56,13 @@ impl MaintenanceSchedule {
         // The writer itself holds one pin of each retired file.
         self.timer.is_some_and(|timer| timer.is_expired(now))
             || self.retired_files.iter().any(|pin| pin.strong_count() == 1)
-            || self
-                .deferred_groups
-                .iter()
-                .any(|(group, record)| has_confirmed_segment(*group, record, confirmations))
+            || self.deferred_groups.iter().any(|(group, record, has_deferred_trim)| {
+                record.machine.as_ref().is_some_and(|machine| {
+                    let lookups = confirmations.get_lookups(*group, machine);
+                    (*has_deferred_trim && lookups.end_segment > machine.first_local_segment)
+                        || !lookups.list_releasable_segments(machine).is_empty()
+                })
+            })
     }
 }
 
@@ -69,6 +71,7 @@ impl Writer {
     pub(crate) fn run_maintenance(&mut self, now: UnixMillis) -> Result<(), StoreError> {
         let is_disk_low = self.is_disk_low()?;
         self.trim_segments(now, is_disk_low)?;
+        self.release_retained_segments(now)?;
         self.purge_garbage(self.config.maintenance_row_count, now)?;
         self.expire_changes(now)?;
         self.copy_remaining_fragments(now, is_disk_low)
@@ -76,8 +79,11 @@ impl Writer {
 
     pub(crate) fn build_maintenance_schedule(&self) -> Result<MaintenanceSchedule, StoreError> {
         let retired_files = self.retired_files.iter().map(Arc::downgrade).collect();
-        let deferred_groups =
-            self.deferred_trims.keys().map(|group| (*group, self.groups[group].clone())).collect();
+        let deferred_groups = (self.groups.iter())
+            .map(|(group, record)| (*group, record, self.deferred_trims.contains_key(group)))
+            .filter(|(_, record, has_deferred_trim)| *has_deferred_trim || has_retained_segments(record))
+            .map(|(group, record, has_deferred_trim)| (group, record.clone(), has_deferred_trim))
+            .collect();
         Ok(MaintenanceSchedule { timer: self.get_maintenance_timer()?, retired_files, deferred_groups })
     }
 
@@ -172,7 +178,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Trims the confirmed segments of `target`, and defers the others. Returns the number of deleted fragments.
+    /// Trims the confirmed segments of `target`, retains the missing ones, and defers the unchecked ones. Returns the
+    /// number of deleted fragments.
     fn trim_group(&mut self, target: TrimTarget, now: UnixMillis) -> Result<usize, StoreError> {
         let mut record =
             self.groups.get(&target.group).map(|record| GroupRecord::clone(record)).unwrap_or_default();
@@ -186,23 +193,55 @@ impl Writer {
             "group {}: segments {segments:?} are not both local and uploaded",
             target.group
         );
-        let confirmed_end = self.confirmations.get_end_segment(target.group, machine);
-        if confirmed_end < segments.end {
+        let lookups = self.confirmations.get_lookups(target.group, machine);
+        if lookups.end_segment < segments.end {
             self.deferred_trims.insert(target.group, target);
         } else {
             self.deferred_trims.remove(&target.group);
         }
-        let segments = segments.start..segments.end.min(confirmed_end);
+        let segments = segments.start..segments.end.min(lookups.end_segment);
         if segments.is_empty() {
             return Ok(0);
         }
         machine.first_local_segment = segments.end;
-        self.put_group(target.group, &self.read_raft_state(target.group)?, record);
-        let fragments = self.transaction.scan_rows(get_fragment_range(target.keyspace, segments))?;
-        let fragment_count = fragments.len();
-        for (key, value) in fragments {
-            self.delete_fragment(key, &value, now)?;
+        machine.retained_segments.insert(segments);
+        self.release_confirmed_segments(target.group, record, now)
+    }
+
+    fn release_retained_segments(&mut self, now: UnixMillis) -> Result<(), StoreError> {
+        let is_due = |(group, record): &(&GroupId, &Arc<GroupRecord>)| {
+            record.machine.as_ref().filter(|_| has_retained_segments(record)).is_some_and(|machine| {
+                !self.confirmations.get_lookups(**group, machine).list_releasable_segments(machine).is_empty()
+            })
+        };
+        let due_groups: Vec<_> = self.groups.iter().filter(is_due).map(|(group, _)| *group).collect();
+        let mut row_count = 0;
+        for group in due_groups {
+            if row_count < self.config.maintenance_row_count {
+                row_count +=
+                    self.release_confirmed_segments(group, GroupRecord::clone(&self.groups[&group]), now)?;
+            }
         }
+        Ok(())
+    }
+
+    /// Saves `record` without its retained segments that are confirmed. Returns the number of deleted fragments.
+    fn release_confirmed_segments(
+        &mut self,
+        group: GroupId,
+        mut record: GroupRecord,
+        now: UnixMillis,
+    ) -> Result<usize, StoreError> {
+        let Some(machine) = &mut record.machine else { return Ok(0) };
+        let mut fragment_count = 0;
+        for segments in self.confirmations.get_lookups(group, machine).list_releasable_segments(machine) {
+            machine.retained_segments.remove(segments.clone());
+            for (key, value) in self.transaction.scan_rows(get_fragment_range(machine.keyspace, segments))? {
+                self.delete_fragment(key, &value, now)?;
+                fragment_count += 1;
+            }
+        }
+        self.put_group(group, &self.read_raft_state(group)?, record);
         Ok(fragment_count)
     }
 

@@ -9,7 +9,7 @@ use tailwater_storage::{Disk, RowStore};
 use tailwater_types::{Bytes, ClusterVersion, GroupId, LogIndex, codec};
 
 use crate::hot_files::{HOT_DIRECTORY, HotFiles, parse_file_name};
-use crate::layout::{ChangeLink, FileId, KeyspaceId, Metadata, Table, parse_key_field};
+use crate::layout::{ChangeLink, FileId, GroupRecord, KeyspaceId, Metadata, Table, parse_key_field};
 use crate::transaction::{Transaction, visit_rows};
 use crate::writer::{FileState, Garbage, Writer};
 use crate::{StoreConfig, StoreError};
@@ -102,8 +102,7 @@ fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
     let rows = &*writer.transaction.committed;
     visit_rows(rows, Table::Groups.get_range(), |key, value| {
         let group = GroupId(u32::from_be_bytes(parse_key_field(&key, 1)?));
-        let (_raft_state, record): (&[u8], _) = codec::decode(&value)?;
-        writer.groups.insert(group, Arc::new(record));
+        writer.groups.insert(group, Arc::new(GroupRecord::decode_from_row(&value)?));
         Ok(())
     })?;
     visit_rows(rows, Table::Files.get_range(), |key, value| {

@@ -15,7 +15,9 @@ use tailwater_streams::GroupHeader;
 use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::confirmation::SnapshotSegments;
 use crate::layout::{KeyspaceId, MachineRecord, build_detached_key};
+use crate::missing_objects::MissingObjects;
 use crate::snapshot::Page;
 use crate::{ReplicaStore, StoreError};
 
@@ -81,8 +83,8 @@ pub struct StagedSnapshot {
     pub raft_state: Bytes,
     /// Absent if the source's state machine is empty.
     pub header: Option<GroupHeader>,
-    /// The source omits the fragments of earlier segments.
-    pub(crate) first_segment: SegmentId,
+    pub(crate) segments: SnapshotSegments,
+    pub(crate) missing_objects: MissingObjects,
     pub(crate) machine: Option<MachineRecord>,
     pub(crate) delta: Option<StagedDelta>,
     /// Whether the group has no quorum without this replica.
@@ -118,7 +120,7 @@ impl ReplicaStore {
         group: GroupId,
         raft_state: Bytes,
         header: Option<GroupHeader>,
-        first_segment: SegmentId,
+        segments: SnapshotSegments,
         delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
         let abandoned_keyspaces = self.abandoned_keyspaces.clone();
@@ -126,7 +128,8 @@ impl ReplicaStore {
             group,
             raft_state,
             header,
-            first_segment,
+            segments,
+            missing_objects: MissingObjects::default(),
             machine: None,
             delta,
             may_use_reserve: false,
@@ -154,7 +157,7 @@ impl ReplicaStore {
         let available_bytes = self.measure_usable_bytes()?;
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
-            .is_some_and(|current| current.first_uncommitted_segment < snapshot.first_segment);
+            .is_some_and(|current| current.first_uncommitted_segment < snapshot.segments.first_segment);
         // One that is only needed for a quorum leaves space for those, and for the copies that reclaim discarded ones.
         let sixteenth_count = match (frees_fragments, snapshot.may_use_reserve) {
             (true, _) => 2,
@@ -164,10 +167,15 @@ impl ReplicaStore {
         if available_bytes < self.config.min_available_bytes / 16 * sixteenth_count {
             return Err(StoreError::DiskFull { available_bytes });
         }
+        if snapshot.machine.is_none() {
+            snapshot.missing_objects = MissingObjects::load(self, snapshot.group, snapshot.delta.is_some())?;
+        }
+        snapshot.missing_objects.find_in_rows(&page.rows)?;
         self.with_writer(|writer| {
             let machine = snapshot.machine.get_or_insert_with(|| {
                 let machine = MachineRecord {
-                    first_local_segment: snapshot.first_segment,
+                    first_local_segment: snapshot.segments.first_segment,
+                    retained_segments: snapshot.segments.retained_segments.clone(),
                     ..writer.create_machine(header.clone())
                 };
                 writer.transaction.put_row(build_detached_key(machine.keyspace), &());

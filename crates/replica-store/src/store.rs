@@ -1,7 +1,6 @@
 //! The store's thread-safe interface.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tailwater_storage::{Disk, RowSnapshot, RowStore};
@@ -76,7 +75,6 @@ pub struct ReplicaStore {
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
-    pub(crate) are_repairs_pending: AtomicBool,
     pub(crate) abandoned_keyspaces: AbandonedKeyspaces,
 }
 
@@ -107,7 +105,6 @@ impl ReplicaStore {
             config,
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
-            are_repairs_pending: AtomicBool::new(false),
             abandoned_keyspaces: AbandonedKeyspaces::default(),
             writer: Mutex::new(Ok(writer)),
         };

@@ -160,9 +160,8 @@ impl GroupView {
 
     fn get_local_keyspace(&self, segment_id: SegmentId) -> Option<KeyspaceId> {
         let machine = self.get_machine()?;
-        let local_segments = machine.first_local_segment.max(machine.header.restore.next_segment)
-            ..=machine.header.open_segment;
-        local_segments.contains(&segment_id).then_some(machine.keyspace)
+        (segment_id >= machine.header.restore.next_segment && machine.has_segment(segment_id))
+            .then_some(machine.keyspace)
     }
 
     /// Calls `visit` with the segment's fragments, oldest first, until it returns true.

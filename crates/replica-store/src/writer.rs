@@ -1,6 +1,7 @@
 //! The single writer: applies checkpoints and commits them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tailwater_storage::RowStore;
@@ -16,6 +17,7 @@ use crate::layout::{
     build_group_key, build_trim_key, decode_raft_state, get_file_contents_range, get_fragment_range,
 };
 use crate::load::CheckpointLoad;
+use crate::missing_objects::MissingObjects;
 use crate::store::CommittedState;
 use crate::transaction::Transaction;
 use crate::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot, StoreConfig, StoreError, StoreStats};
@@ -173,6 +175,9 @@ impl Writer {
         if kept_end.is_none() && machine.first_local_segment < end_segment {
             self.deferred_trims.insert(group, TrimTarget { group, keyspace: machine.keyspace, end_segment });
         }
+        if let Some(previous) = previous.as_ref().filter(|_| kept_end.is_none()) {
+            self.inherit_missing_segments(&mut machine, previous, &snapshot.missing_objects)?;
+        }
         let Some(delta) = &mut snapshot.delta else {
             self.detach_machine(previous);
             self.transaction.delete_row(build_detached_key(machine.row_keyspace));
@@ -206,11 +211,41 @@ impl Writer {
                 subtract_bytes(kept_bytes, codec::decode::<FragmentRecord>(&value)?.summary.byte_count)?;
             self.delete_fragment(key, &value, now)?;
         }
+        self.move_fragments(machine.keyspace, base.keyspace, kept_end..SegmentId(u64::MAX))?;
+        machine.retained_segments = base.retained_segments.clone();
+        (machine.keyspace, machine.first_local_segment) = (base.keyspace, base.first_local_segment);
+        machine.untiered_bytes += kept_bytes;
+        Ok(())
+    }
+
+    /// Moves the segments of `missing_objects` that the staged `machine` lacks out of `previous`, which it replaces.
+    fn inherit_missing_segments(
+        &mut self,
+        machine: &mut MachineRecord,
+        previous: &MachineRecord,
+        missing_objects: &MissingObjects,
+    ) -> Result<(), StoreError> {
+        for segment_id in missing_objects.iter_shared_segments(previous.keyspace) {
+            if previous.has_segment(segment_id) && !machine.has_segment(segment_id) {
+                let range = segment_id..SegmentId(segment_id.0 + 1);
+                self.move_fragments(previous.keyspace, machine.keyspace, range.clone())?;
+                machine.retained_segments.insert(range);
+            }
+        }
+        Ok(())
+    }
+
+    fn move_fragments(
+        &mut self,
+        source: KeyspaceId,
+        destination: KeyspaceId,
+        segments: Range<SegmentId>,
+    ) -> Result<(), StoreError> {
         let mut file_contents = BTreeMap::<FileId, (Bytes, Vec<FragmentId>)>::new();
-        for (key, value) in self.transaction.scan_rows(get_range(machine.keyspace))? {
-            let fragment_id = FragmentId { keyspace: base.keyspace, ..FragmentId::parse_key(&key)? };
+        for (key, value) in self.transaction.scan_rows(get_fragment_range(source, segments))? {
+            let fragment_id = FragmentId { keyspace: destination, ..FragmentId::parse_key(&key)? };
             let FragmentRecord { file_id, offset, .. } = codec::decode(&value)?;
-            // No commit ends inside a fragment, so this key is unused.
+            // No commit ends inside a fragment, so only an earlier move into `source` can have used this key.
             let build_contents = || (build_file_contents_key(file_id, offset + 1), Vec::new());
             file_contents.entry(file_id).or_insert_with(build_contents).1.push(fragment_id);
             self.transaction.delete_row(key);
@@ -219,8 +254,6 @@ impl Writer {
         file_contents
             .into_values()
             .for_each(|(key, fragment_ids)| self.transaction.put_row(key, &fragment_ids));
-        (machine.keyspace, machine.first_local_segment) = (base.keyspace, base.first_local_segment);
-        machine.untiered_bytes += kept_bytes;
         Ok(())
     }
 
@@ -236,6 +269,7 @@ impl Writer {
             first_local_segment: header.first_uncommitted_segment,
             header,
             untiered_bytes: 0,
+            retained_segments: Default::default(),
         }
     }
 
@@ -254,7 +288,7 @@ impl Writer {
     pub(crate) fn put_group(&mut self, group: GroupId, raft_state: &Bytes, record: GroupRecord) {
         let mut row = codec::encode(raft_state);
         // Growing by default would double the buffer of a large Raft state.
-        let encoded_record = codec::encode(&record);
+        let encoded_record = record.encode();
         row.reserve_exact(encoded_record.len());
         row.extend(encoded_record);
         self.transaction.put_encoded(build_group_key(group), row.into());

@@ -18,69 +18,114 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 const OBJECTS_PER_PASS: usize = 16;
 const CUT_OFF_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
-/// Repairs of missing objects count as pending until the bucket's ownership has allowed them for this long.
-const REPAIR_DURATION: Duration = Duration::from_secs(60);
 /// Each lookup opens a connection to each other voter.
 pub(crate) const MAX_PEER_LOOKUPS_PER_SECOND: u64 = 100;
 
+/// What the voters' buckets show about an object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LookupResult {
+    Found,
+    Missing,
+    Unknown,
+}
+
+/// Which segments of a group a pass looks up. Each kind has its own backoff, so a missing object delays no later one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum PassKind {
+    Unchecked,
+    Missing,
+}
+
+/// Follows a pass that has not found each object.
+#[derive(Clone, Copy)]
+struct Retry {
+    failure_count: u32,
+    time: Instant,
+    /// Where the pass has ended.
+    next_segment: SegmentId,
+}
+
 /// Never returns.
 pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
-    // The failure count and the time of the next attempt.
-    let mut retries = FxHashMap::<GroupId, (u32, Instant)>::default();
-    let mut repair_deadline = Instant::now();
+    let mut retries = FxHashMap::<(GroupId, PassKind), Retry>::default();
     loop {
-        if host.suspects_other_copy() {
-            repair_deadline = Instant::now() + REPAIR_DURATION;
-        }
-        context.replicas.set_repairs_pending(Instant::now() < repair_deadline);
         sleep(POLL_INTERVAL).await;
         if host.is_bucket_suspected() {
             context.replicas.clear_confirmations();
             continue;
         }
-        let mut groups = context.replicas.list_unconfirmed_groups();
-        groups.retain(|group| retries.get(group).is_none_or(|&(_, time)| time <= Instant::now()));
-        let checks =
-            stream::iter(groups).map(async |group| (group, confirm_group(host, context, group).await));
+        let unchecked =
+            context.replicas.list_unchecked_groups().into_iter().map(|group| (group, PassKind::Unchecked));
+        let missing = context.replicas.list_groups_with_missing_segments();
+        let passes = unchecked.chain(missing.into_iter().map(|group| (group, PassKind::Missing)));
+        let due_passes: Vec<_> = (passes.map(|pass| (pass, retries.get(&pass).copied())))
+            .filter(|(_, retry)| retry.is_none_or(|retry| retry.time <= Instant::now()))
+            .collect();
+        let checks = stream::iter(due_passes).map(async |(pass @ (group, kind), retry)| {
+            let next_segment = retry.map_or(SegmentId(0), |retry| retry.next_segment);
+            (pass, run_pass(host, context, group, kind, next_segment).await)
+        });
         let mut results = checks.buffer_unordered(MAX_CONCURRENT_GROUPS);
-        while let Some((group, is_confirmed)) = results.next().await {
-            let failure_count = retries.remove(&group).map_or(0, |(count, _)| count) + 1;
-            if !is_confirmed {
-                retries.insert(
-                    group,
-                    (failure_count, Instant::now() + context.backoff.draw_delay(failure_count)),
-                );
+        while let Some((pass, result)) = results.next().await {
+            let failure_count = retries.remove(&pass).map_or(0, |retry| retry.failure_count) + 1;
+            if let Err(next_segment) = result {
+                let time = Instant::now() + context.backoff.draw_delay(failure_count);
+                retries.insert(pass, Retry { failure_count, time, next_segment });
             }
         }
     }
 }
 
-/// Returns whether the bucket has the next [`OBJECTS_PER_PASS`] objects of `group`.
-async fn confirm_group(host: &impl TieringHost, context: &Arc<TieringContext>, group: GroupId) -> bool {
+/// Looks up the next [`OBJECTS_PER_PASS`] objects of `group`. Unless all exist, returns the segment at which it has
+/// ended. The missing segments take turns, from `next_segment`.
+async fn run_pass(
+    host: &impl TieringHost,
+    context: &Arc<TieringContext>,
+    group: GroupId,
+    kind: PassKind,
+    next_segment: SegmentId,
+) -> Result<(), SegmentId> {
     if host.is_bucket_suspected() {
-        return false;
+        return Err(next_segment);
     }
     let view = context.replicas.open_view(group);
-    let (segments, task_view) = (context.replicas.get_unconfirmed_segments(&view), view.clone());
-    let list = move || list_objects(&task_view, segments.start, OBJECTS_PER_PASS);
-    let Ok(objects) = context.executor.run(Priority::Background, list).await else {
-        context.metrics.local_read_failures.add(1);
-        return false;
+    let mut segments = match kind {
+        PassKind::Unchecked => context.replicas.get_unchecked_segments(&view),
+        PassKind::Missing => {
+            let ranges = context.replicas.list_missing_segments(&view);
+            let next_range = ranges.iter().find(|range| range.end > next_segment);
+            let next_range = next_range.map(|range| range.start.max(next_segment)..range.end);
+            next_range.or(ranges.first().cloned()).unwrap_or_default()
+        }
     };
+    let task_view = view.clone();
+    let list = move || list_objects(&task_view, segments.start, OBJECTS_PER_PASS);
+    let Ok(mut objects) = context.executor.run(Priority::Background, list).await else {
+        context.metrics.local_read_failures.add(1);
+        return Err(next_segment);
+    };
+    objects.retain(|object| object.first_segment < segments.end);
     let checks = stream::iter(&objects)
         .map(async |object| (object, confirm_object(host, context, group, *object).await));
-    let mut results = checks.buffered(OBJECTS_PER_PASS / 4);
-    while let Some((object, is_found)) = results.next().await {
-        if !is_found || host.is_bucket_suspected() {
-            return false;
+    let (mut results, mut has_missing_object) = (checks.buffered(OBJECTS_PER_PASS / 4), false);
+    while let Some((object, result)) = results.next().await {
+        if result == LookupResult::Unknown || host.is_bucket_suspected() {
+            return Err(segments.start);
         }
-        context.replicas.confirm_segments(&view, segments.start..SegmentId(object.last_segment.0 + 1));
+        // Erasure has dropped the objects of the segments between the entries.
+        context.replicas.confirm_segments(&view, segments.start..object.first_segment);
+        segments.start = SegmentId(object.last_segment.0 + 1);
+        if result == LookupResult::Found {
+            context.replicas.confirm_segments(&view, object.first_segment..segments.start);
+        } else {
+            context.replicas.retain_segments(&view, object.first_segment..segments.start);
+            has_missing_object = true;
+        }
     }
     if objects.len() < OBJECTS_PER_PASS {
-        // Erasure has dropped the objects of any remaining segments.
-        context.replicas.confirm_segments(&view, segments);
+        context.replicas.confirm_segments(&view, segments.clone());
     }
-    true
+    if has_missing_object { Err(segments.start) } else { Ok(()) }
 }
 
 async fn confirm_object(
@@ -88,12 +133,12 @@ async fn confirm_object(
     context: &TieringContext,
     group: GroupId,
     object: ObjectDescriptor,
-) -> bool {
+) -> LookupResult {
     let is_cut_off = host.is_cut_off_from_store();
     let max_duration = if is_cut_off { CUT_OFF_REQUEST_TIMEOUT } else { Duration::MAX };
     let own_result = timeout(max_duration, context.find_object(group, object)).await.unwrap_or_default();
     match own_result {
-        Some(true) if host.has_shared_bucket() => return true,
+        Some(true) if host.has_shared_bucket() => return LookupResult::Found,
         Some(true) => {}
         Some(false) => {
             context.confirmation_misses.add(1);
@@ -105,7 +150,7 @@ async fn confirm_object(
         None => {
             context.metrics.get_failures.add(1);
             if !is_cut_off {
-                return false;
+                return LookupResult::Unknown;
             }
         }
     }
@@ -118,7 +163,13 @@ async fn confirm_object(
     if own_result == Some(false) && peer_results.contains(&Some(true)) {
         context.metrics.missing_objects.add(1);
     }
-    has_enough_evidence(own_result, &peer_results, is_half_full)
+    if has_enough_evidence(own_result, &peer_results, is_half_full) {
+        LookupResult::Found
+    } else if own_result == Some(false) || peer_results.contains(&Some(false)) {
+        LookupResult::Missing
+    } else {
+        LookupResult::Unknown
+    }
 }
 
 /// A majority must find the object, and none may miss it. To stay within its hot budget, a node that `is_half_full`

@@ -224,7 +224,7 @@ async fn repair_candidates(host: &impl TieringHost, context: &Arc<TieringContext
             for &group in led_groups.keys() {
                 if !context.missing_objects.list_unrepairable_objects(group).is_empty() {
                     context.replacement_requested.notify_waiters();
-                    scan_unconfirmed_objects(context, group).await;
+                    scan_later_objects(context, group).await;
                     next_scan_time = Instant::now() + SCAN_INTERVAL;
                 }
             }
@@ -248,9 +248,11 @@ async fn sample_object(
     Ok(manifest.into_iter().filter(|object| object.key.term < led_group.term).max_by_key(|object| object.key))
 }
 
-/// Adds the candidates that confirmations do not reach, because they stop at the first missing object.
-async fn scan_unconfirmed_objects(context: &TieringContext, group: GroupId) {
-    let segments = context.replicas.get_unconfirmed_segments(&context.replicas.open_view(group));
+/// Adds the candidates from the first missing object on. A bucket that has lost one may also lose confirmed ones.
+async fn scan_later_objects(context: &TieringContext, group: GroupId) {
+    let view = context.replicas.open_view(group);
+    let first_missing = context.replicas.list_missing_segments(&view).into_iter().next();
+    let segments = first_missing.unwrap_or_else(|| context.replicas.get_unchecked_segments(&view));
     let manifest = read_manifest(context, group, segments.start, usize::MAX).await;
     for object in context.list_unlisted_objects(group, &manifest).await.unwrap_or_default() {
         context.missing_objects.add_candidate(group, object);

@@ -8,6 +8,7 @@ use tailwater_types::{Bytes, LogIndex, SegmentId, codec};
 
 use super::FetchError;
 use crate::change_log::ChangeQuery;
+use crate::confirmation::SnapshotSegments;
 use crate::fragment::EncodedFragment;
 use crate::layout::{
     FragmentId, FragmentRecord, KEYSPACE_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
@@ -39,19 +40,17 @@ pub(super) struct Cursor {
     start_key: Bytes,
     /// Absent in a full snapshot.
     pub base: Option<DeltaBase>,
+    segments: SnapshotSegments,
 }
 
 impl Cursor {
     /// Returns the cursor of the first page: of a delta if `view` has all changes since `base`.
     pub(super) fn create_first(
         view: &GroupView,
-        first_segment: SegmentId,
+        segments: SnapshotSegments,
         base: Option<DeltaBase>,
     ) -> Result<Self, StoreError> {
-        let mut cursor = Self::default();
-        if let Some(machine) = view.get_machine() {
-            cursor.start_key = get_fragment_range(machine.keyspace, first_segment..SegmentId(u64::MAX)).start;
-        }
+        let mut cursor = Self { segments, ..Self::default() };
         if let Some((machine, base)) = view.get_machine().zip(base)
             && build_query(base, &[], 1).find_keys(&*view.rows, machine)?.is_some()
         {
@@ -85,19 +84,24 @@ impl Page {
         let mut page = Self::default();
         let Some(machine) = view.get_machine() else { return Ok(page) };
         let kept_end = cursor.base.and_then(|base| base.untiered_segments.find_kept_end(&machine.header));
-        let segments = kept_end.unwrap_or(machine.first_local_segment)..SegmentId(u64::MAX);
-        let mut range = get_fragment_range(machine.keyspace, segments);
-        range.start = range.start.max(cursor.start_key.clone());
-        visit_rows_until(&*view.rows, range, |key, value| {
-            let record: FragmentRecord = codec::decode(&value)?;
-            let segment_id = FragmentId::parse_segment_id(&key)?;
-            let data = Bytes::from(view.hot_files.read_fragment(machine.keyspace, segment_id, &record)?);
-            let index = Bytes::copy_from_slice(record.summary.index);
-            let byte_count = data.len() + index.len();
-            let fragment = EncodedFragment { data, checksum: record.summary.checksum, index };
-            page.fragments.push((segment_id, fragment));
-            Ok(page.finish_item(&key, byte_count, page_bytes))
-        })?;
+        for segments in cursor.segments.omit_before(kept_end).iter_ranges() {
+            let mut range = get_fragment_range(machine.keyspace, segments);
+            range.start = range.start.max(cursor.start_key.clone());
+            if page.next_cursor.is_some() || range.is_empty() {
+                continue;
+            }
+            visit_rows_until(&*view.rows, range, |key, value| {
+                let record: FragmentRecord = codec::decode(&value)?;
+                let segment_id = FragmentId::parse_segment_id(&key)?;
+                let data =
+                    Bytes::from(view.hot_files.read_fragment(machine.keyspace, segment_id, &record)?);
+                let index = Bytes::copy_from_slice(record.summary.index);
+                let byte_count = data.len() + index.len();
+                let fragment = EncodedFragment { data, checksum: record.summary.checksum, index };
+                page.fragments.push((segment_id, fragment));
+                Ok(page.finish_item(&key, byte_count, page_bytes))
+            })?;
+        }
         if page.next_cursor.is_none() {
             let mut range = Table::Replicated.get_keyspace_range(machine.row_keyspace);
             range.start = range.start.max(cursor.start_key.clone());
@@ -108,7 +112,8 @@ impl Page {
                 })?,
             }
         }
-        page.next_cursor.iter_mut().for_each(|next_cursor| next_cursor.base = cursor.base);
+        page.next_cursor =
+            page.next_cursor.map(|next| Cursor { start_key: next.start_key, ..cursor.clone() });
         Ok(page)
     }
 
@@ -142,7 +147,7 @@ impl Page {
     /// Counts the item that was added for `key`, and returns whether the page is full.
     fn finish_item(&mut self, key: &[u8], byte_count: usize, page_bytes: usize) -> bool {
         self.byte_count += byte_count;
-        let build_cursor = || Cursor { start_key: get_successor(key), base: None };
+        let build_cursor = || Cursor { start_key: get_successor(key), ..Cursor::default() };
         self.next_cursor = (self.byte_count >= page_bytes).then(build_cursor);
         self.next_cursor.is_some()
     }
@@ -164,18 +169,18 @@ impl Page {
         snapshot: &StagedSnapshot,
         last_key: &mut Option<Bytes>,
     ) -> Result<(), FetchError> {
-        if snapshot
-            .header
-            .as_ref()
-            .is_some_and(|header| snapshot.first_segment > header.first_uncommitted_segment)
-        {
+        let SnapshotSegments { first_segment, retained_segments } = &snapshot.segments;
+        if snapshot.header.as_ref().is_some_and(|header| *first_segment > header.first_uncommitted_segment) {
             return Err(FetchError::InvalidPage("the snapshot omits an uncommitted segment"));
         }
+        if retained_segments.last().is_some_and(|range| range.end > *first_segment) {
+            return Err(FetchError::InvalidPage("a retained segment follows the snapshot's first segment"));
+        }
+        let segments = snapshot.segments.omit_before(snapshot.find_kept_end());
         for (segment_id, fragment) in &self.fragments {
-            let segments = snapshot.header.as_ref().map(|header| {
-                snapshot.find_kept_end().unwrap_or(snapshot.first_segment)..=header.open_segment
-            });
-            if !segments.is_some_and(|segments| segments.contains(segment_id)) {
+            if snapshot.header.as_ref().is_none_or(|header| *segment_id > header.open_segment)
+                || !segments.iter_ranges().any(|range| range.contains(segment_id))
+            {
                 return Err(FetchError::InvalidPage("a fragment is outside the snapshot's segments"));
             }
             if compute_checksum(&fragment.data) != fragment.checksum {

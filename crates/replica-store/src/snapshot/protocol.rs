@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::codec::{self, DecodeError};
-use tailwater_types::{Bytes, GroupId, Message, RunId, SegmentId};
+use tailwater_types::{Bytes, GroupId, Message, RunId};
 
 use super::page::{Cursor, DeltaBase, Page};
+use crate::confirmation::SnapshotSegments;
 
-const PROTOCOL_VERSION: u8 = 4;
+const PROTOCOL_VERSION: u8 = 5;
 const PREFIX_BYTES: usize = 5;
 
 /// Chosen by the receiving node. Never reused, also across restarts.
@@ -39,7 +40,7 @@ pub(super) enum Response {
     Opened {
         raft_state: Bytes,
         header: Option<GroupHeader>,
-        first_segment: SegmentId,
+        segments: SnapshotSegments,
         is_delta: bool,
         page: Page,
     },
@@ -92,7 +93,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_protocol_version() {
-        let error = SnapshotMessage::decode(&[5; PREFIX_BYTES]).unwrap_err();
-        assert_eq!(error.to_string(), "snapshot protocol version 5 is not supported; expected 4");
+        let error = SnapshotMessage::decode(&[6; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 6 is not supported; expected 5");
     }
 }

@@ -190,12 +190,12 @@ fn read_response(
         PageStart::Next(cursor) => Response::Continued { page: Page::read(view, &cursor, page_bytes)? },
         PageStart::First(base) => {
             let Some(raft_state) = view.get_raft_state()? else { return Ok(Response::NoCheckpoint) };
-            let first_segment = store.get_first_snapshot_segment(view);
-            let cursor = Cursor::create_first(view, first_segment, base)?;
+            let segments = store.select_snapshot_segments(view);
+            let cursor = Cursor::create_first(view, segments.clone(), base)?;
             Response::Opened {
                 raft_state: filter_raft_state(&raft_state)?,
                 header: view.get_header().cloned(),
-                first_segment,
+                segments,
                 is_delta: cursor.base.is_some(),
                 page: Page::read(view, &cursor, page_bytes)?,
             }

@@ -264,9 +264,9 @@ impl<'a> Transfer<'a> {
             Response::Opened { is_delta: true, header, .. } if delta.is_none() || header.is_none() => {
                 return Err(FetchError::InvalidPage("a delta has no base or no header"));
             }
-            Response::Opened { raft_state, header, first_segment, is_delta, page } => {
+            Response::Opened { raft_state, header, segments, is_delta, page } => {
                 let delta = delta.filter(|_| is_delta);
-                (self.context.store.start_snapshot(group, raft_state, header, first_segment, delta), page)
+                (self.context.store.start_snapshot(group, raft_state, header, segments, delta), page)
             }
             response => return Err(convert_refusal(response)),
         };

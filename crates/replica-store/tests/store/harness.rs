@@ -103,7 +103,7 @@ impl Storage {
 
 /// Confirms all present and future segments.
 pub fn confirm_all_segments(store: &ReplicaStore, groups: impl Iterator<Item = GroupId>) {
-    for view in groups.chain(store.list_unconfirmed_groups()).map(|group| store.open_view(group)) {
+    for view in groups.chain(store.list_unchecked_groups()).map(|group| store.open_view(group)) {
         store.confirm_segments(&view, SegmentId(0)..SegmentId(u64::MAX));
     }
 }

@@ -59,7 +59,7 @@ fn keep_unconfirmed_segment_through_restart() {
     assert!(
         store.open_view(GROUP).is_segment_local(SegmentId(0)) && !store.is_maintenance_due(UnixMillis(2000))
     );
-    assert_eq!(store.list_unconfirmed_groups(), [GROUP]);
+    assert_eq!(store.list_unchecked_groups(), [GROUP]);
     finish_maintenance(&store, 2000);
     assert!(storage.list_hot_files().is_empty());
     model.assert_matches(&store.open_view(GROUP));

@@ -1,7 +1,6 @@
 //! Full snapshot transfers between two stores.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -9,10 +8,14 @@ use tailwater_replica_store::{
     Checkpoint, FetchError, ReplicaStore, SnapshotConfig, StoreConfig, StoreError,
 };
 use tailwater_storage::DiskOperation;
-use tailwater_types::{Bytes, GroupId, NodeId, SegmentId, UnixMillis};
+use tailwater_types::{Bytes, GroupId, NodeId, ObjectDescriptor, ObjectKey, SegmentId, UnixMillis, codec};
 
 use crate::harness::*;
 use crate::model::GroupModel;
+
+/// The key of the manifest row of an object that ends with segment 0.
+const MANIFEST_KEY: &[u8] = b"m\0";
+const ROW_VERSION: u8 = 1;
 
 /// A source whose group needs many pages, and an empty receiver.
 struct Scenario {
@@ -122,12 +125,72 @@ async fn keep_unconfirmed_segments_of_snapshot_until_receiver_confirms_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn omit_unconfirmed_segments_above_twice_the_hot_budget() {
-    for (hot_budget_bytes, expected) in [(40_000, vec![0, 1, 2]), (20_000, vec![])] {
+async fn send_only_segments_of_missing_object_whatever_the_hot_budget() {
+    for is_trimmed in [false, true] {
         let mut scenario = Scenario::create_with_unconfirmed_segments();
-        scenario.source = scenario.source_storage.open(StoreConfig { hot_budget_bytes, ..build_config() });
+        let config = StoreConfig { hot_budget_bytes: 1000, ..build_config() };
+        scenario.source = scenario.source_storage.open(config.clone());
+        let view = scenario.source.open_view(GROUP);
+        scenario.source.retain_segments(&view, SegmentId(0)..SegmentId(1));
+        scenario.source.confirm_segments(&view, SegmentId(1)..SegmentId(3));
+        if is_trimmed {
+            scenario.source.write_checkpoint(Checkpoint::default(), UnixMillis(0)).unwrap();
+            scenario.source = scenario.source_storage.open(config);
+        }
         scenario.assert_transfer_succeeds(&scenario.connect(|_, payload| Some(payload))).await;
-        assert_eq!(scenario.list_received_segments(), expected);
+        scenario.receiver = scenario.receiver_storage.open(build_config());
+        scenario.receiver.write_checkpoint(Checkpoint::default(), UnixMillis(0)).unwrap();
+        assert_eq!(scenario.list_received_segments(), [0]);
+        scenario.model.assert_matches(&scenario.receiver.open_view(GROUP));
+        assert!(!scenario.receiver.is_maintenance_due(UnixMillis(0)));
+
+        confirm_all_segments(&scenario.receiver, [GROUP].into_iter());
+        finish_maintenance(&scenario.receiver, 0);
+        assert_eq!(
+            (scenario.list_received_segments(), scenario.receiver.get_stats().live_bytes),
+            (vec![], 0)
+        );
+    }
+}
+
+/// Returns a store with the committed `object`, which has segment 0.
+fn open_with_object(storage: &Storage, object: ObjectDescriptor) -> (Arc<ReplicaStore>, GroupModel) {
+    let (store, mut model) = (storage.open(build_config()), GroupModel::default());
+    model.append(1, 20_000);
+    model.seal_segment();
+    model.commit_sealed_segments();
+    model.change_row(MANIFEST_KEY, Some(codec::encode(&(ROW_VERSION, object)).into()));
+    let checkpoint = Checkpoint { groups: vec![model.take_checkpoint(GROUP)], ..Checkpoint::default() };
+    store.write_checkpoint(checkpoint, UnixMillis(0)).unwrap();
+    (store, model)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_own_segments_of_missing_object_that_snapshot_lists_and_omits() {
+    let build_object = |footer_checksum| ObjectDescriptor {
+        key: ObjectKey::default(),
+        first_segment: SegmentId(0),
+        last_segment: SegmentId(0),
+        byte_count: 1,
+        footer_byte_count: 1,
+        footer_checksum,
+    };
+    for (footer_checksum, expected) in [(1, vec![0]), (2, vec![])] {
+        let (source_storage, receiver_storage) = (Storage::default(), Storage::default());
+        let (source, model) = open_with_object(&source_storage, build_object(1));
+        let (receiver, _) = open_with_object(&receiver_storage, build_object(footer_checksum));
+        finish_maintenance(&source, 0);
+        receiver.retain_segments(&receiver.open_view(GROUP), SegmentId(0)..SegmentId(1));
+        let scenario = Scenario { source_storage, source, receiver_storage, receiver, model };
+        let network = scenario.connect(|_, payload| Some(payload));
+        // The later checkpoints purge the replaced keyspaces, and copy sparse files.
+        for wall_time in [0, 10_000, 20_000] {
+            let snapshot = network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap();
+            let checkpoint = Checkpoint { groups: vec![build_install(snapshot)], ..Checkpoint::default() };
+            scenario.receiver.write_checkpoint(checkpoint, UnixMillis(wall_time)).unwrap();
+            assert_eq!(scenario.list_received_segments(), expected);
+            scenario.model.assert_matches(&scenario.receiver.open_view(GROUP));
+        }
     }
 }
 
@@ -286,27 +349,4 @@ async fn pace_pages_by_spare_rate_without_timeout() {
         scenario.assert_transfer_succeeds(&network).await;
         assert!(expected_ms.contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
     }
-}
-
-/// Expected to fail. See journal/bugs/unbounded-snapshot-never-catches-up.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the transfer repeats the received segments")]
-async fn omit_received_segments_from_repeated_snapshot_while_repairs_are_pending() {
-    let mut scenario = Scenario::create_with_unconfirmed_segments();
-    scenario.source =
-        scenario.source_storage.open(StoreConfig { hot_budget_bytes: 20_000, ..build_config() });
-    scenario.source.set_repairs_pending(true);
-    let byte_count = Arc::new(AtomicUsize::new(0));
-    let counter = byte_count.clone();
-    let network = scenario.connect(move |_, payload| {
-        counter.fetch_add(payload.len(), Ordering::Relaxed);
-        Some(payload)
-    });
-    scenario.assert_transfer_succeeds(&network).await;
-    let first_byte_count = byte_count.swap(0, Ordering::Relaxed);
-    scenario.assert_transfer_succeeds(&network).await;
-    assert!(
-        byte_count.load(Ordering::Relaxed) < first_byte_count / 2,
-        "the transfer repeats the received segments"
-    );
 }

@@ -325,7 +325,7 @@ impl TestNode {
             self.run_for(100).await;
         }
         self.shard.write_checkpoint();
-        while !self.shard.replicas.list_unconfirmed_groups().is_empty() {
+        while !self.shard.replicas.list_unchecked_groups().is_empty() {
             assert!(Instant::now() < deadline, "the objects were not confirmed");
             self.run_for(10).await;
         }

@@ -8,7 +8,9 @@ use rand::{RngCore, SeedableRng};
 use tailwater_placement::MemberChange;
 use tailwater_storage::DiskOperation;
 use tailwater_tiering::Ownership;
-use tailwater_types::{NodeId, Operation, Outcome};
+use tailwater_types::{
+    NodeId, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, StreamId, StreamOffset,
+};
 use tokio::time::sleep;
 
 use super::rollback::replace_bucket;
@@ -256,9 +258,7 @@ fn repair_missing_object_behind_unrepairable_one() {
     });
 }
 
-/// See journal/bugs/missing-merged-object-stops-repairs.md.
 #[test]
-#[should_panic(expected = "later segments stay local")]
 fn trim_segments_behind_unrepairable_object() {
     run_test(async |mut launcher| {
         let machines = create_partly_local_object(&mut launcher).await;
@@ -273,6 +273,58 @@ fn trim_segments_behind_unrepairable_object() {
             processes[0].node.get_stats().await.store.live_bytes <= live_bytes,
             "later segments stay local"
         );
+    });
+}
+
+async fn append_random_megabytes(process: &Process, megabyte_count: usize) {
+    let (router, mut generator) = (process.wait_for_router().await, StdRng::seed_from_u64(1));
+    for _ in 0..4 * megabyte_count {
+        let mut data = vec![0; 256 << 10];
+        generator.fill_bytes(&mut data);
+        let result = router.submit_write(build_name(1), build_append(data)).await;
+        assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+/// Replaces the disk of each node in turn, and returns the new machines.
+async fn replace_all_disks(
+    launcher: &mut Launcher,
+    processes: &mut Vec<Process>,
+    interval: Duration,
+) -> [Machine; 3] {
+    let machines: [Machine; 3] = Default::default();
+    for (id, machine) in (1..).zip(&machines) {
+        processes.remove(0);
+        processes.push(launcher.start_node(id, machine).unwrap());
+        sleep(interval).await;
+    }
+    machines
+}
+
+#[test]
+fn keep_surviving_part_of_lost_object_through_catch_ups_above_twice_the_hot_budget() {
+    run_test(async |mut launcher| {
+        let machines = create_partly_local_object(&mut launcher).await;
+        delete_objects(&launcher, "/0/0/").await;
+        launcher.hot_budget_bytes = 1 << 20;
+        let mut processes = restart_without_merges(&mut launcher, &machines);
+        append_random_megabytes(&processes[0], 3).await;
+        sleep(Duration::from_secs(40)).await;
+        let machines = replace_all_disks(&mut launcher, &mut processes, Duration::from_secs(7)).await;
+        drop(processes);
+        let processes = launcher.start_nodes(&machines);
+        let name = build_name(0);
+        let start = ReadStart::At(OffsetToken {
+            stream_id: StreamId(0),
+            offset: StreamOffset(name.as_str().len() as u64),
+        });
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        let page = processes[0].wait_for_router().await.submit_read(request).await;
+        assert_eq!(page.unwrap().unwrap().data, "more");
+        for process in &processes {
+            assert!(process.node.get_stats().await.store.live_bytes < 1 << 20);
+        }
     });
 }
 
@@ -379,19 +431,8 @@ fn repair_object_after_catch_ups_above_twice_the_hot_budget_in_unclaimed_cluster
         assert!(!copy_objects(&launcher, 0).await.is_empty());
         delete_objects(&launcher, "/0/0/").await;
         let mut processes = launcher.start_nodes(&machines);
-        let (router, mut generator) = (processes[0].wait_for_router().await, StdRng::seed_from_u64(1));
-        for _ in 0..12 {
-            let mut data = vec![0; 256 << 10];
-            generator.fill_bytes(&mut data);
-            let result = router.submit_write(build_name(1), build_append(data)).await;
-            assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
-            sleep(Duration::from_secs(2)).await;
-        }
-        for id in 1..=3 {
-            processes.remove(0);
-            processes.push(launcher.start_node(id, &Machine::default()).unwrap());
-            sleep(Duration::from_secs(12)).await;
-        }
+        append_random_megabytes(&processes[0], 3).await;
+        replace_all_disks(&mut launcher, &mut processes, Duration::from_secs(12)).await;
         processes[0].node.claim_bucket().await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
