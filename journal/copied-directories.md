@@ -34,7 +34,7 @@ the directory check merged seven atomic flags that several tasks wrote.
 | Directory | The inode and birth time of the directory itself | Rejected: `cp -a backup/. data` changes neither |
 | | A file with a new name for each run | Works, but a crash leaves two files or none, which needs rules |
 | | **One name, replaced by a rename** | Chosen. The content names the inode, so old content in a newer file is a mismatch too. It is replaced at each start and clean stop, and every 10 s while the WAL grows |
-| | Device number, change time | Rejected: a remount and `chgrp -R` change them. The file system ID of XFS is its device number |
+| | Device number, change time | Rejected as part of the fingerprint: a remount and `chgrp -R` change them. [Change times](restores-in-place.md) are weaker evidence now. The file system ID of XFS is its device number |
 | | Let a matching freshness marker overrule a mismatch | Rejected: the marker of a machine that a volume has left also matches a backup from that time |
 | Bucket | The modification time of `cluster.json` | Rejected: a restore that skips unchanged objects keeps it |
 | | The entity tag of a local file | Not enough: `cp -a` preserves the time, and ext4 reuses inode numbers |

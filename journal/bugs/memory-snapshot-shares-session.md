@@ -16,4 +16,16 @@ in each run, and a HEAD before each later one. `overwrite_nothing_in_memory_snap
 
 **What remains.** The copy [reuses offsets, and can delete uploads that no heartbeat follows](undetectable-copies.md).
 
+**Why that stays.** Take the snapshot while an upload is uncommitted. In the original, the leader commits it, and the nodes trim its segments. In the copy,
+the leader crashes first, so the object is an orphan, which erasure must delete by its deadline. The copy's memory, disks and bucket equal those of a single cluster
+with that crash. So the original must write to the bucket between the commit and the trim, and the store must order that write against the deletion. These options were considered by reasoning only:
+
+| Option | Why it was not built |
+|---|---|
+| Trim only uploads that a heartbeat has followed | Trims would need the metadata group, so appends would stop at the hot budget without it. It is also unsound: the copy's DELETE can arrive after its check, the heartbeat and the trim |
+| Random keys, and a log entry for each key before its upload, so that a copy deletes only keys from its own log | The upload in the argument has that entry in both logs. It narrows the loss, and costs a commit for each upload |
+| A create-only record for each object, which either the trim or the deletion wins | Sound, and needs no metadata group. It doubles the PUTs, and the records can never be deleted, because a snapshot can be resumed at any time. The copy can also win and stop the original's trims |
+| One such log of records for the cluster, which gates all trims and deletions | Sound and cheap, but it replaces the ownership protocol, and trims would need the metadata group |
+| Delete no orphans | Erased bytes would stay in them, which breaks the promise of erasure |
+
 **Test.** `supersede_one_of_two_coordinators_with_the_same_memory` in `crates/tiering/src/ownership/arbiter.rs`. Its steps were an expected failure before.

@@ -10,8 +10,8 @@
 
 **Cost.** That listing.
 
-**What remains.** If some of the segments are gone, or erasure has passed them, there is no repair. The local ones may then be the last copy, and a node can trim only a prefix, so it keeps all later bytes of the group.
-Trimming them would lose readable bytes. Keeping only them needs a new format of the local rows, which was not built. `trim_segments_behind_unrepairable_object` is expected to fail.
+**What remains.** If some of the segments are gone, or erasure has passed them, there is no repair. The local ones may then be the last copy. A node used to keep all later bytes of the group too.
+It now [retains only those segments](../retained-segments.md), and `trim_segments_behind_unrepairable_object` passes.
 
 **Tests.** In `crates/node/tests/lifecycle/ownership/missing_objects.rs`, `repair_missing_object_before_takeover_delay_has_passed` fails without the replacement, `repair_missing_object_behind_unrepairable_one` without the listing, and
 `upload_no_erased_bytes_in_place_of_missing_object` without the check of erasure. The tester's script is lost. A new one shows the missing repair on real processes before the fix, and passes after it.

@@ -1,5 +1,7 @@
 # Above twice the hot budget, catch-ups destroyed all copies of a repairable object
 
+**Status:** fixed for every missing object. [Retained segments](../retained-segments.md) have replaced the bound, so the cost and the limit below are gone.
+
 **Found by** an independent tester (a model), on real processes.
 
 **How it showed.** The bucket of an `unclaimed` cluster lost an object whose bytes all nodes had. 40 MiB followed, with a hot budget of 16 MiB. Each node in turn then needed a snapshot, after which no node had the bytes.

@@ -27,6 +27,7 @@ Each row pairs the harmful execution with one in which the system must act as it
 | `cluster claim-bucket` runs on a copy beside an idle cluster of release 0.1 | It runs after that cluster has moved | An idle 0.1 cluster sends no request to the bucket, and its code cannot change |
 | `cluster recover` runs on a copy of one node while the original is stopped, which is fenced afterwards | The other nodes were lost, the survivor moved, and its old machine returns with them | The recovered cluster has told clients that each stream is closed, so the old voters must not append. The original keeps its logs, and a second recovery returns its committed bytes |
 | A recovery cuts an acknowledged append that the survivor holds without knowing of its commit | The lost majority replaced that entry, and clients read other bytes at its offset | The survivor's log is equal in both. A leader would have to make each commit durable on every voter before its answer, so one dead node would stop all appends. The entry is exported instead |
+| A snapshot with the machines' memory deletes an upload that the original has committed and trimmed since its last heartbeat | The cluster pauses, and the leader crashes before the commit. Erasure must delete the upload | Memory, disks and bucket are equal, because a commit and a trim write nothing to the bucket. [The options](memory-snapshot-shares-session.md) all add such a write |
 
 The first two rows also cover a survivor of a recovery whose disk was rolled back to a point after its last published position.
 
@@ -36,7 +37,7 @@ have no evidence either, and the documented return after a power loss would end.
 ## What is open without a proof
 
 - **A snapshot with the machines' memory** is a paused cluster until it reads the bucket, so the first row above covers its appends. It now
-  [stops at its next listing or heartbeat](memory-snapshot-shares-session.md). Until then it can delete uploads that no heartbeat follows.
+  [stops at its next listing or heartbeat](memory-snapshot-shares-session.md). Until then it can delete uploads that no heartbeat follows, as the last row shows.
   `refuse_appends_on_memory_snapshot_before_it_reads_bucket` and `keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` are expected to fail.
 - **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), and [get no permit beside a running original](copy-gets-permit-beside-original.md). One that takes the place of a stopped node does, and the copies acknowledge appends after they have split off.
   Until the original answers in the bucket, that looks to each copy like a reboot beside running peers that then rebooted too.
