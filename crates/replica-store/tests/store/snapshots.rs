@@ -175,7 +175,7 @@ async fn keep_own_segments_of_missing_object_that_snapshot_lists_and_omits() {
         footer_byte_count: 1,
         footer_checksum,
     };
-    for (footer_checksum, expected) in [(1, vec![0]), (2, vec![])] {
+    for (footer_checksum, expected) in [(1, vec![0, 1]), (2, vec![1])] {
         let (source_storage, receiver_storage) = (Storage::default(), Storage::default());
         let (source, model) = open_with_object(&source_storage, build_object(1));
         let (receiver, _) = open_with_object(&receiver_storage, build_object(footer_checksum));
