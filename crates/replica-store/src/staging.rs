@@ -85,7 +85,7 @@ pub struct StagedSnapshot {
     pub header: Option<GroupHeader>,
     pub(crate) segments: SnapshotSegments,
     pub(crate) missing_objects: MissingObjects,
-    pub(crate) machine: Option<MachineRecord>,
+    pub(crate) machine: Option<Box<MachineRecord>>,
     pub(crate) delta: Option<StagedDelta>,
     /// Whether the group has no quorum without this replica.
     pub(crate) may_use_reserve: bool,
@@ -182,7 +182,7 @@ impl ReplicaStore {
                 if snapshot.delta.is_none() {
                     writer.transaction.put_row(build_detached_key(machine.row_keyspace), &());
                 }
-                machine
+                Box::new(machine)
             });
             for (segment_id, fragment) in &page.fragments {
                 writer.add_fragment(machine.keyspace, *segment_id, fragment.get_summary(), &fragment.data)?;

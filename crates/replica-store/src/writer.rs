@@ -165,7 +165,7 @@ impl Writer {
         now: UnixMillis,
     ) -> Result<Option<MachineRecord>, StoreError> {
         let kept_end = snapshot.find_kept_end();
-        let Some(mut machine) = snapshot.machine.take() else {
+        let Some(mut machine) = snapshot.machine.take().map(|machine| *machine) else {
             self.detach_machine(previous);
             return Ok(None);
         };
