@@ -35,6 +35,7 @@ struct CatalogEntry {
     #[serde(skip_serializing_if = "Option::is_none")]
     source_branch: Option<String>,
     /// Absent before version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
     partition_delimiter: Option<PartitionDelimiter>,
     /// [`Self::compute_checksum`]. Absent before version 3.
     checksum: Option<u32>,
