@@ -132,8 +132,8 @@ impl HeaderSink for ResultSink<'_> {
     #[inline]
     fn add_bytes(&mut self, header: Header, value: &[u8]) {
         use Header::*;
-        if let NextOffset | Closed | CloseReason | ProducerEpoch | ProducerSequence | ExpectedSequence
-        | ReceivedSequence | BarrierIndex | RetryAfter | RetryAfterMillis = header
+        if let NextOffset | StartOffset | Closed | CloseReason | ProducerEpoch | ProducerSequence
+        | ExpectedSequence | ReceivedSequence | BarrierIndex | RetryAfter | RetryAfterMillis = header
         {
             self.0.extend_from_slice(b",\"");
             self.0.extend_from_slice(Header::NAMES[header as usize].as_bytes());

@@ -9,7 +9,7 @@ use crate::protocol::batch::write_result;
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::response::get_close_reason_name;
-use crate::protocol::sse::{Framing, MAX_CHARACTER_BYTES};
+use crate::protocol::sse::{Framing, MAX_CHARACTER_BYTES, is_text_type};
 
 /// A longer JSON message, with its separator, may be sent in partial events.
 const MAX_WHOLE_MESSAGE_BYTES: usize = (64 << 10) + 1;
@@ -20,6 +20,8 @@ pub struct ItemEncoder {
     index: u32,
     stream_id: StreamId,
     framing: Framing,
+    /// Whether the stream is text, also if `framing` is base64.
+    is_text: bool,
     /// The incomplete character or JSON message that ended the previous chunk.
     held_bytes: Box<[u8]>,
     /// Whether a partial event has begun a JSON message.
@@ -60,10 +62,12 @@ impl ItemEncoder {
         requests_base64: bool,
         output: &mut Vec<u8>,
     ) -> Self {
+        let media_type = MediaType::parse(&info.content_type);
         let encoder = Self {
             index: index as u32,
             stream_id: info.stream_id,
-            framing: Framing::select(&MediaType::parse(&info.content_type), requests_base64, None),
+            framing: Framing::select(&media_type, requests_base64, None),
+            is_text: is_text_type(&media_type),
             held_bytes: Box::default(),
             is_inside_message: false,
         };
@@ -92,6 +96,10 @@ impl ItemEncoder {
         }
         let end = match self.framing {
             Framing::Text if !is_closed => Some(find_character_end(data)),
+            // In base64, only the writer can split a character.
+            Framing::Base64 if self.is_text && !chunk.is_up_to_date && !is_closed => {
+                Some(find_character_end(data))
+            }
             // The tail is always a message boundary. Before it, only a separator proves one.
             _ if is_json && !chunk.is_up_to_date && !is_closed => memchr::memrchr(json::SEPARATOR, data),
             _ => Some(data.len()),
@@ -171,7 +179,8 @@ mod tests {
         max_held_bytes: usize,
     ) -> Vec<(Vec<u8>, usize)> {
         let (stream_id, held_bytes) = (StreamId(1), Box::default());
-        let mut encoder = ItemEncoder { index: 0, stream_id, framing, held_bytes, is_inside_message: false };
+        let mut encoder =
+            ItemEncoder { index: 0, stream_id, framing, is_text: true, held_bytes, is_inside_message: false };
         let (mut output, mut offset, mut lengths) = (Vec::new(), 0, lengths.iter().cycle());
         while offset < stored.len() {
             let end = stored.len().min(offset + lengths.next().unwrap());
@@ -218,7 +227,7 @@ mod tests {
             let mut received = Vec::new();
             for (data, end) in encode_in_chunks(framing, &stored, &lengths, 0) {
                 let splits_character = str::from_utf8(&stored).is_ok_and(|text| !text.is_char_boundary(end));
-                prop_assert!(framing == Framing::Base64 || !splits_character);
+                prop_assert!(!splits_character);
                 received.extend(data);
                 prop_assert_eq!(&received, &stored[..end]);
             }
