@@ -58,7 +58,8 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
         report.count_event("appends of JSON messages");
     }
     if response.is_batch_item {
-        report.count_event("appends in batches");
+        let is_read = matches!(request, Request::Read { .. });
+        report.count_event(if is_read { "tails in shared responses" } else { "appends in batches" });
     }
     match status {
         0 => report.count_event("no response"),

@@ -14,8 +14,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::http::{self, REQUEST_TIMEOUT};
+use super::multi_tail::TailRequest;
 use super::{Recorder, sse};
-use crate::history::{Entry, Offset, Operation, Payload, ReadMode, Request, Response};
+use crate::history::{Cursor, Entry, Offset, Operation, Payload, ReadMode, Request, Response};
 use crate::payload::{HEADER_BYTES, MESSAGE_END};
 
 /// How long a client waits before it also tries another node. The first attempt stays open.
@@ -196,6 +197,19 @@ impl StreamClient {
     async fn exchange_messages(&self, node: usize, request: Request) -> anyhow::Result<Response> {
         let Recorder { history, clients, endpoints, batchers, run_id, .. } = &*self.recorder;
         let (client, endpoint) = (&clients[usize::from(self.draw_bool(0.5))], endpoints[node].as_str());
+        if let Request::Read { cursor, mode: ReadMode::Sse { is_base64, max_event_count } } = request
+            && !matches!(cursor, Cursor::LastEventId(_))
+            && self.draw_bool(0.5)
+        {
+            let url =
+                format!("{endpoint}/v1/read?live=sse{}", if is_base64 { "&encoding=base64" } else { "" });
+            let (name, offset) = (http::get_stream_name(*run_id, self.stream), http::format_cursor(cursor));
+            let (is_json, lists_headers) = (self.is_json(), self.format == StreamFormat::TransientText);
+            let request = TailRequest { name, offset, max_event_count, is_json, lists_headers };
+            return Ok(self.recorder.tail_batchers[node]
+                .send_read(&self.recorder, (client, url), request)
+                .await?);
+        }
         let mut http_request = http::build_request(endpoint, *run_id, self.stream, self.is_json(), request);
         let fits_in_batch = self.format != StreamFormat::LargeText;
         if matches!(request, Request::Append { .. }) && fits_in_batch && self.draw_bool(0.25) {

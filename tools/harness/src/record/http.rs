@@ -96,13 +96,18 @@ pub fn build_request(
     builder.body(body.into()).expect("the endpoint was validated")
 }
 
-fn build_read_query(cursor: Cursor, mode: ReadMode) -> String {
-    let offset = match cursor {
+/// Returns the `offset` parameter of a read at `cursor`.
+pub fn format_cursor(cursor: Cursor) -> String {
+    match cursor {
         Cursor::Start | Cursor::LastEventId(_) => "-1".into(),
         Cursor::Now => "now".into(),
         Cursor::Position(position) => position.to_string(),
         Cursor::Token(offset) => format_offset(offset),
-    };
+    }
+}
+
+fn build_read_query(cursor: Cursor, mode: ReadMode) -> String {
+    let offset = format_cursor(cursor);
     let live_parameters = match mode {
         ReadMode::CatchUp | ReadMode::ReadBack => "",
         ReadMode::LongPoll => "&live=long-poll",

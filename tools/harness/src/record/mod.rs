@@ -4,6 +4,7 @@ mod batch;
 mod client;
 mod http;
 mod lifecycles;
+mod multi_tail;
 mod readers;
 mod sse;
 mod writers;
@@ -64,6 +65,7 @@ pub struct Recorder {
     clients: [http::HttpClient; 2],
     /// One for each endpoint.
     batchers: Vec<Arc<batch::Batcher>>,
+    tail_batchers: Vec<Arc<multi_tail::TailBatcher>>,
     attempt_permits: Arc<Semaphore>,
     is_stopping: AtomicBool,
     next_stream: AtomicU64,
@@ -85,6 +87,7 @@ impl Recorder {
         history.write_entry(&Entry::Start { version, run_id, unix_time_ms, endpoints: endpoints.clone() });
         Ok(Arc::new(Self {
             batchers: endpoints.iter().map(|_| Arc::default()).collect(),
+            tail_batchers: endpoints.iter().map(|_| Arc::default()).collect(),
             history,
             options,
             endpoints,

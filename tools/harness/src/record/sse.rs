@@ -12,7 +12,7 @@ use crate::history::{HistoryWriter, Response, TailEvent};
 use crate::payload::{decode_messages, summarize_body};
 
 /// Three of the server's 15 s comment intervals.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 struct EventReader {
