@@ -103,7 +103,7 @@ fn encode_line(name: &StreamName, request: &Request) -> Option<Vec<u8>> {
 }
 
 /// Returns a result line's index, and the response that it stands for.
-fn parse_result(line: &[u8]) -> Option<(usize, Response)> {
+pub(crate) fn parse_result(line: &[u8]) -> Option<(usize, Response)> {
     let mut fields: BTreeMap<&str, Value> = serde_json::from_slice(line).ok()?;
     let index = fields.remove("index")?.as_u64()? as usize;
     let status = StatusCode::from_u16(fields.remove("status")?.as_u64()?.try_into().ok()?).ok()?;

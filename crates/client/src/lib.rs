@@ -39,14 +39,17 @@ mod retry;
 mod routes;
 mod sender;
 mod stream;
+mod tail_set;
 mod upload;
 
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
 pub use listing::{ListedStream, Listing};
+pub use message::get_close_reason_name;
 pub use producer::Producer;
 pub use range::{RangeOptions, RangeStart};
 pub use reader::{Page, Reader};
 pub use routes::RouteNode;
 pub use stream::{CreateOptions, ForkOptions, Stream, StreamMetadata};
+pub use tail_set::{TailEvent, TailSet};
 pub use tailwater_types::{CloseReason, Expiry, MediaType, OffsetToken, ReadStart, StreamName};

@@ -18,6 +18,18 @@ const CLOSE_REASONS: [(CloseReason, &str); 3] = [
     (CloseReason::Failed, "failed"),
 ];
 
+/// Returns the name of `reason` in the HTTP API, such as `completed`.
+pub fn get_close_reason_name(reason: CloseReason) -> &'static str {
+    let entry = CLOSE_REASONS.into_iter().find(|&(known_reason, _)| known_reason == reason);
+    entry.expect("every reason has a name").1
+}
+
+/// An unknown `text` gives the default reason.
+pub(crate) fn parse_close_reason(text: &str) -> CloseReason {
+    let entry = CLOSE_REASONS.into_iter().find(|&(_, known_text)| known_text == text);
+    entry.map(|(reason, _)| reason).unwrap_or_default()
+}
+
 /// A request that is safe to send more than once.
 #[derive(Debug, Clone)]
 pub(crate) struct Request {
@@ -79,9 +91,7 @@ impl Request {
 
     pub fn set_close_reason(&mut self, reason: CloseReason) {
         self.headers.insert("stream-closed", HeaderValue::from_static("true"));
-        for (_, text) in CLOSE_REASONS.into_iter().filter(|&(known_reason, _)| known_reason == reason) {
-            self.headers.insert("stream-close-reason", HeaderValue::from_static(text));
-        }
+        self.headers.insert("stream-close-reason", HeaderValue::from_static(get_close_reason_name(reason)));
     }
 }
 
@@ -130,9 +140,8 @@ impl Response {
     }
 
     pub fn get_close_reason(&self) -> Option<CloseReason> {
-        let text = self.get_header("stream-close-reason");
-        let reason = CLOSE_REASONS.into_iter().find(|&(_, known_text)| Some(known_text) == text);
-        self.has_flag("stream-closed").then(|| reason.map(|(reason, _)| reason).unwrap_or_default())
+        let text = self.get_header("stream-close-reason").unwrap_or_default();
+        self.has_flag("stream-closed").then(|| parse_close_reason(text))
     }
 
     pub fn parse_json<T: serde::de::DeserializeOwned>(&self) -> Result<T, ClientError> {

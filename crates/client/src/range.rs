@@ -69,9 +69,7 @@ impl RangeOptions {
 
     pub(crate) fn build_query(&self) -> String {
         let mut query = match self.start {
-            RangeStart::Offset(ReadStart::Beginning) => "?offset=-1".to_owned(),
-            RangeStart::Offset(ReadStart::Tail) => "?offset=now".to_owned(),
-            RangeStart::Offset(ReadStart::At(token) | ReadStart::Pinned(token)) => format!("?offset={token}"),
+            RangeStart::Offset(start) => format!("?offset={}", format_start(start)),
             RangeStart::TailBytes(count) => format!("?tail_bytes={count}"),
             RangeStart::TailMessages(count) => format!("?tail_messages={count}"),
         };
@@ -115,5 +113,14 @@ pub(crate) fn decode_body(response: &Response) -> Result<Bytes, ClientError> {
         Ok(..=MAX_RESPONSE_BYTES) => Ok(data.into()),
         Ok(_) => Err(ClientError::InvalidBody(format!("it expands to more than {MAX_RESPONSE_BYTES} bytes"))),
         Err(error) => Err(ClientError::InvalidBody(error.to_string())),
+    }
+}
+
+/// Returns the `offset` of a read from `start`.
+pub(crate) fn format_start(start: ReadStart) -> String {
+    match start {
+        ReadStart::Beginning => "-1".to_owned(),
+        ReadStart::Tail => "now".to_owned(),
+        ReadStart::At(token) | ReadStart::Pinned(token) => token.to_string(),
     }
 }

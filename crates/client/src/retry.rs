@@ -57,7 +57,14 @@ impl AttemptFailure {
         matches!(self.kind, FailureKind::Status | FailureKind::Overload)
     }
 
-    fn draw_delay(&self, backoff: Duration, limit: Duration) -> Duration {
+    /// Returns the error of a request whose last attempt has failed at `endpoint`.
+    pub fn build_error(&self, endpoint: &Endpoint, is_outcome_unknown: bool) -> ClientError {
+        ClientError::Unavailable { cause: format!("{}: {}", endpoint.url, self.cause), is_outcome_unknown }
+    }
+
+    /// Returns the delay after `round_count` earlier rounds of attempts, which is at most `limit`.
+    pub fn draw_delay(&self, round_count: u32, limit: Duration) -> Duration {
+        let backoff = INITIAL_BACKOFF.saturating_mul(2u32.saturating_pow(round_count)).min(MAX_BACKOFF);
         let retry_delay = self.retry_delay.unwrap_or_default().min(limit);
         let retry_delay = retry_delay.saturating_add((retry_delay / 2).mul_f64(rand::random()));
         retry_delay.max(backoff.mul_f64(rand::random_range(0.5..1.0))).min(limit)
@@ -70,7 +77,7 @@ impl Client {
     /// Each round of attempts begins at the stream's leader, and has one for each configured endpoint.
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         let (state, routes) = (&self.0, &self.0.routes);
-        let (mut round_failure_count, mut failover_count, mut backoff) = (0, 0, INITIAL_BACKOFF);
+        let (mut round_failure_count, mut failover_count, mut round_count) = (0, 0, 0);
         let mut first_failure_time = None;
         loop {
             let name = request.stream.as_ref().filter(|_| round_failure_count == 0);
@@ -109,15 +116,11 @@ impl Client {
             let remaining = state.config.retry_timeout.saturating_sub(elapsed);
             let have_all_failed = round_failure_count == routes.configured_endpoints.len();
             if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
-                let cause = format!("{}: {}", endpoint.url, failure.cause);
-                return Err(ClientError::Unavailable {
-                    cause,
-                    is_outcome_unknown: request.may_have_executed(),
-                });
+                return Err(failure.build_error(&endpoint, request.may_have_executed()));
             }
             if have_all_failed || failure.kind == FailureKind::Overload {
-                sleep(failure.draw_delay(backoff, remaining)).await;
-                (round_failure_count, backoff) = (0, (backoff * 2).min(MAX_BACKOFF));
+                sleep(failure.draw_delay(round_count, remaining)).await;
+                (round_failure_count, round_count) = (0, round_count + 1);
             }
         }
     }
@@ -165,7 +168,7 @@ impl Client {
 }
 
 /// Turns a response that a retry could change into a failure.
-fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
+pub(crate) fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
     let may_have_executed = match response.status.as_u16() {
         408 | 429 | 503 => response.is_proxy_error(),
         // Proxies and CDNs report a failed or silent origin with these statuses.

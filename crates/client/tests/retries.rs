@@ -482,3 +482,64 @@ async fn take_no_proxy_page_for_a_deletion_or_a_fence() {
         assert!(matches!(result, Err(ClientError::Rejected { status: 200, .. })), "{result:?}");
     }
 }
+
+/// Returns a complete response of `POST /v1/read`. Each event is an index, its other fields, and its next offset.
+fn build_event_response(events: &[(usize, &str, Option<u64>)]) -> String {
+    let format_event = |&(index, fields, offset): &(usize, &str, Option<u64>)| {
+        let offset = offset.map(|offset| format!(",\"next_offset\":\"{}\"", build_token(offset)));
+        format!("data:{{\"index\":{index},{fields}{}}}\n\n", offset.unwrap_or_default())
+    };
+    let body: String = events.iter().map(format_event).collect();
+    build_response(200, 0, "", &body).replace("text/plain\r\n", "text/event-stream\r\n")
+}
+
+#[tokio::test]
+async fn resume_tail_set_after_partial_message_unavailable_item_and_refused_token() {
+    let start = r#""data":"W10=","content_type":"application/json""#;
+    let unavailable = r#""status":503,"problem":{"code":"no_leader","detail":"","status":503}"#;
+    let (url, server) = start_server(vec![
+        build_event_response(&[(0, start, Some(4)), (0, r#""data":"WzE=","partial":true"#, None)]),
+        build_event_response(&[(0, unavailable, None)]),
+        build_response(401, 0, "", ""),
+        build_event_response(&[
+            (0, start, Some(4)),
+            (0, r#""data":"WzE=","partial":true"#, None),
+            (0, r#""data":"Ml0=","close_reason":"failed""#, Some(7)),
+        ]),
+    ])
+    .await;
+    let mut tails = Client::new([url], ClientConfig::default()).unwrap().open_tails();
+    tails.add_stream(&StreamName::parse("s/").unwrap(), ReadStart::Tail);
+    assert!(matches!(tails.read_event().await, Err(ClientError::Rejected { status: 401, .. })));
+    let page = Page { data: "[12]".into(), media_type: MediaType::Json, end: build_token(7) };
+    for event in [TailEvent::Page(page), TailEvent::Closed(CloseReason::Failed)] {
+        assert_eq!(tails.read_event().await, Ok(Some((StreamName::parse("s").unwrap(), event))));
+    }
+    assert_eq!(tails.read_event().await, Ok(None));
+    let requests = server.await.unwrap();
+    assert!(requests[0].contains(r#""offset":"now""#), "{}", requests[0]);
+    assert!(
+        requests[1..].iter().all(|request| request.contains(&build_token(4).to_string())),
+        "{requests:?}"
+    );
+}
+
+#[tokio::test]
+async fn report_unavailable_item_and_unreachable_cluster_of_tail_set() {
+    let (_socket, refusing_url) = bind_refusing_socket();
+    let unavailable = r#""status":503,"problem":{"code":"no_leader","detail":"","status":503}"#;
+    let (url, _server) = start_server(vec![build_event_response(&[(0, unavailable, None)])]).await;
+    let open_tails = |url: &str, retry_timeout| {
+        let client = Client::new([url], ClientConfig { retry_timeout, ..ClientConfig::default() }).unwrap();
+        let mut tails = client.open_tails();
+        tails.add_stream(&StreamName::parse("s").unwrap(), ReadStart::Beginning);
+        tails
+    };
+    let result = open_tails(&url, Duration::ZERO).read_event().await;
+    assert!(matches!(
+        result,
+        Ok(Some((_, TailEvent::Failed(ClientError::Unavailable { .. }, ReadStart::Beginning))))
+    ));
+    let result = open_tails(&refusing_url, Duration::MAX).read_event().await;
+    assert!(matches!(result, Err(ClientError::Unavailable { is_outcome_unknown: false, .. })), "{result:?}");
+}

@@ -9,6 +9,7 @@ from ._protocol import CloseReason, Closure, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
 from ._sync import Client, Producer, Stream
+from ._tails import TailEvent
 
 __all__ = [
     "AsyncClient",
@@ -30,5 +31,6 @@ __all__ = [
     "Stream",
     "StreamClosedError",
     "StreamInfo",
+    "TailEvent",
     "TailwaterError",
 ]

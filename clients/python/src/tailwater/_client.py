@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os.path
 import ssl
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
@@ -40,6 +41,7 @@ from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, 
 from ._renewal import Creation, build_renewal_request
 from ._retry import RetryPolicy
 from ._routing import RouteTable
+from ._tails import TailEvent, TailSet
 from ._transport import AiohttpTransport, HttpxTransport, Request
 
 # How long a closing client waits for the closures of streams, and then for its barriers.
@@ -313,6 +315,14 @@ class AsyncClient:
                 yield stream
             if after is None:
                 return
+
+    def tail_streams(self, offsets: Mapping[str, str | int]) -> AsyncGenerator[TailEvent, None]:
+        """Follows each stream from its offset, on one connection for each 1,000, until all have ended.
+
+        A token function receives the longest common prefix of the names.
+        """
+        prefix = os.path.commonprefix(list(offsets))  # noqa: RUF071 (names are no paths)
+        return TailSet(Connection(prefix, self._cluster, self._token), offsets).read_events()
 
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""

@@ -53,16 +53,24 @@ async def receive_chunks(response: Response) -> AsyncIterator[bytes]:
         yield chunk
 
 
-async def parse_events(response: Response) -> AsyncGenerator[tuple[list[bytes], Any], None]:
-    """Yields the payloads of the data events before each control event, with that event."""
+async def receive_lines(response: Response) -> AsyncGenerator[bytes, None]:
+    """Yields the complete lines of an event stream."""
     if not response.headers.get("content-type", "").startswith("text/event-stream"):
         raise InvalidResponseError("the response is not an event stream")
-    partial_line = event_type = b""
-    data_lines: list[bytes] = []
-    payloads: list[bytes] = []
+    partial_line = b""
     async for received_bytes in receive_chunks(response):
         *lines, partial_line = (partial_line + received_bytes).split(b"\n")
         for line in lines:
+            yield line
+
+
+async def parse_events(response: Response) -> AsyncGenerator[tuple[list[bytes], Any], None]:
+    """Yields the payloads of the data events before each control event, with that event."""
+    event_type = b""
+    data_lines: list[bytes] = []
+    payloads: list[bytes] = []
+    async with aclosing(receive_lines(response)) as lines:
+        async for line in lines:
             field_name, _, value = line.partition(b":")
             if field_name == b"event":
                 event_type = value.strip()

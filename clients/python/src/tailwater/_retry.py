@@ -53,6 +53,12 @@ class RetryState:
     may_have_accepted_copy: bool = False
     """Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself."""
 
+    def restart(self, timeout: float) -> None:
+        """Forgets all failures, after the current attempt has made progress."""
+        self.timeout, self.start_time = timeout, time.monotonic()
+        self.attempt_timeout, self.backoff = FIRST_ATTEMPT_TIMEOUT_SECONDS, MIN_BACKOFF_SECONDS
+        self.failure_count, self.retry_after, self.has_refreshed_token = 0, 0, False
+
     def exceeds_timeout(self, delay: float = 0) -> bool:
         return time.monotonic() + delay - self.start_time > self.timeout
 

@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar, Unpack
 
@@ -18,6 +18,7 @@ from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
+from ._tails import TailEvent
 
 T = TypeVar("T")
 
@@ -249,6 +250,9 @@ class Client:
         self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
     ) -> Generator[StreamInfo, None, None]:
         return self._thread.iterate_items(self._client.list_streams(prefix, after=after, page_size=page_size))
+
+    def tail_streams(self, offsets: Mapping[str, str | int]) -> Generator[TailEvent, None, None]:
+        return self._thread.iterate_items(self._client.tail_streams(offsets))
 
     def close(self) -> None:
         """Closes the connections, and cancels the calls of other threads. Flush the producers first."""

@@ -29,6 +29,7 @@ mod routes;
 mod stream_commands;
 mod streams;
 mod support;
+mod tail_sets;
 mod tails;
 mod tiering;
 mod tls;

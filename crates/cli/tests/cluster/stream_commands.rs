@@ -1,6 +1,6 @@
 //! The stream commands against a real cluster.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Command, Output, Stdio};
 
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
@@ -73,6 +73,43 @@ fn continue_append_and_tail_after_their_node_is_killed() {
     append.stdin.take().unwrap().write_all(b" world").unwrap();
     expect_success(append.wait_with_output().unwrap());
     assert_eq!(expect_success(tail.wait_with_output().unwrap()), b" world");
+}
+
+#[test]
+fn tail_many_streams_across_a_killed_node() {
+    let mut cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let contents: [(&str, &str, &[u8]); 3] = [
+        ("a=b", "text/plain", "xé\r\n".as_bytes()),
+        ("json", "application/json", b"{\n\"a\":1}"),
+        ("binary", "a/b", b"\xff"),
+    ];
+    for (name, content_type, content) in contents {
+        expect_success(run_command(&cluster, &["create", name, "--content-type", content_type], b""));
+        expect_success(run_command(&cluster, &["append", name], content));
+    }
+    let mut tail = spawn_command(&cluster, &["tail-many", "json", "binary", "missing", "--resume", "a=b=1"]);
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut output: Vec<_> = lines.by_ref().take(4).collect();
+    cluster.kill_node(0);
+    expect_success(run_command(&cluster, &["append", "a=b"], b"z"));
+    for (name, ..) in contents {
+        expect_success(run_command(&cluster, &["close", name, "--reason", "cancelled"], b""));
+    }
+    output.extend(lines);
+    expect_failure(tail.wait_with_output().unwrap(), "1 of the streams");
+    let summarize_line = |line: &String| {
+        let event: serde_json::Value = serde_json::from_str(line).unwrap();
+        let value = ["data", "close_reason", "error"].iter().find_map(|key| event.get(key)).unwrap();
+        (event["stream"].as_str().unwrap().to_owned(), value.to_string())
+    };
+    let mut events: Vec<_> = output.iter().map(summarize_line).collect();
+    events.sort_by_key(|(name, _)| name.clone());
+    let values: Vec<_> = events.iter().map(|(_, value)| value.trim_matches('"')).collect();
+    let error = "the stream does not exist (HTTP 404)";
+    assert_eq!(
+        values,
+        ["é\\r\\n", "z", "cancelled", "/w==", "cancelled", r#"[{"a":1}]"#, "cancelled", error]
+    );
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod append;
 mod metadata;
 mod purge;
 mod read;
+mod tail_many;
 mod termination;
 
 use std::io::{self, Write};
@@ -29,6 +30,8 @@ pub enum Command {
     Read(read::RangeArgs),
     /// Write a stream to standard output, following appends until it is closed
     Tail(read::Args),
+    /// Follow many streams on one connection until all are closed, and print each event as a line of JSON
+    TailMany(tail_many::Args),
     /// Close a stream, and print its final offset
     Close(CloseArgs),
     /// Delete a stream
@@ -209,9 +212,11 @@ fn print_offset(offset: OffsetToken) -> anyhow::Result<()> {
 pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Append(_) => require_open_input()?,
-        Command::Read(_) | Command::Tail(_) | Command::List(_) | Command::Inspect(_) => {
-            require_open_output()?
-        }
+        Command::Read(_)
+        | Command::Tail(_)
+        | Command::TailMany(_)
+        | Command::List(_)
+        | Command::Inspect(_) => require_open_output()?,
         _ => {}
     }
     match command {
@@ -227,6 +232,7 @@ pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
         Command::Append(args) => append::append_input(&args),
         Command::Read(args) => read::print_range(&args),
         Command::Tail(args) => read::print_tail(&args),
+        Command::TailMany(args) => tail_many::print_tails(&args),
         Command::Close(CloseArgs { stream, reason }) => {
             stream.run_operation(async |stream| print_offset(stream.close(reason).await?))
         }

@@ -50,7 +50,7 @@ fn parse_token(text: &str) -> anyhow::Result<OffsetToken> {
     OffsetToken::parse(text).context("expected a byte position or an offset token")
 }
 
-fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
+pub fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
     match text {
         "-1" => Ok(ReadStart::Beginning),
         "now" => Ok(ReadStart::Tail),
@@ -106,11 +106,8 @@ fn print_stream(args: &Args, options: RangeOptions, prints_offsets: bool) -> any
 
 /// Tells a person that the content is incomplete. The read itself has succeeded.
 fn report_closure(reason: Option<CloseReason>) -> anyhow::Result<()> {
-    let name = match reason {
-        None | Some(CloseReason::Completed) => return Ok(()),
-        Some(CloseReason::Cancelled) => "cancelled",
-        Some(CloseReason::Failed) => "failed",
-    };
+    let Some(reason) = reason.filter(|&reason| reason != CloseReason::Completed) else { return Ok(()) };
+    let name = tailwater_client::get_close_reason_name(reason);
     Ok(writeln!(io::stderr(), "the stream was closed as {name}")?)
 }
 

@@ -1,0 +1,76 @@
+//! `tailwater tail-many`.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::{Context, ensure};
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde_json::json;
+use tailwater_client::{MediaType, Page, ReadStart, StreamName, TailEvent, get_close_reason_name};
+
+use super::ClusterArgs;
+use super::read::parse_offset;
+
+/// Arguments of `tailwater tail-many`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Streams to follow from --offset
+    #[arg(value_name = "NAME", value_parser = StreamName::parse, required_unless_present = "resume")]
+    names: Vec<StreamName>,
+    /// Where each NAME starts: -1 for the first retained byte, now for the tail, or a byte position
+    #[arg(long, default_value = "-1", allow_negative_numbers = true, value_parser = parse_offset)]
+    offset: ReadStart,
+    /// Also follow this stream from this offset, such as its last next_offset. Can be repeated
+    #[arg(long, value_name = "NAME=OFFSET", value_parser = parse_position)]
+    resume: Vec<(StreamName, ReadStart)>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+fn parse_position(text: &str) -> anyhow::Result<(StreamName, ReadStart)> {
+    let (name, offset) = text.rsplit_once('=').context("expected NAME=OFFSET")?;
+    Ok((StreamName::parse(name)?, parse_offset(offset)?))
+}
+
+pub fn print_tails(args: &Args) -> anyhow::Result<()> {
+    args.cluster.run_with_client(async |client| {
+        let mut tails = client.open_tails();
+        args.names.iter().for_each(|name| tails.add_stream(name, args.offset));
+        args.resume.iter().for_each(|(name, offset)| tails.add_stream(name, *offset));
+        let (mut output, mut failure_count) = (BufWriter::new(io::stdout().lock()), 0);
+        while let Some((name, event)) = tails.read_event().await? {
+            failure_count += usize::from(matches!(event, TailEvent::Failed(..)));
+            match write_event(&name, &event, &mut output) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+                result => result.context("cannot write standard output")?,
+            }
+        }
+        ensure!(failure_count == 0, "{failure_count} of the streams could not be read to their end");
+        Ok(())
+    })
+}
+
+/// Writes one line of JSON.
+fn write_event(name: &StreamName, event: &TailEvent, output: &mut impl Write) -> io::Result<()> {
+    write!(output, "{{\"stream\":{},", json!(name.as_str()))?;
+    match event {
+        TailEvent::Page(page) => {
+            write!(output, "\"data\":{},\"next_offset\":\"{}\"", format_data(page), page.end)?
+        }
+        TailEvent::Closed(reason) => {
+            write!(output, "\"close_reason\":\"{}\"", get_close_reason_name(*reason))?
+        }
+        TailEvent::Failed(error, _) => write!(output, "\"error\":{}", json!(error.to_string()))?,
+    }
+    writeln!(output, "}}")?;
+    output.flush()
+}
+
+fn format_data(page: &Page) -> String {
+    match str::from_utf8(&page.data) {
+        // In valid JSON, line breaks are only ever whitespace.
+        Ok(array) if page.media_type == MediaType::Json => array.replace(['\r', '\n'], " "),
+        Ok(text) if page.media_type.as_str().starts_with("text/") => json!(text).to_string(),
+        _ => format!("\"{}\",\"encoding\":\"base64\"", BASE64.encode(&page.data)),
+    }
+}
