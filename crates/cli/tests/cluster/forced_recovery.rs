@@ -123,7 +123,13 @@ fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     for line in String::from_utf8(run_command(&["cluster", "recover", "--export"])).unwrap().lines() {
         let line: Value = serde_json::from_str(line).unwrap();
         assert_eq!(line["stream"], "chat");
-        bytes.extend(BASE64_STANDARD.decode(line["data"].as_str().unwrap()).unwrap());
+        let data = BASE64_STANDARD.decode(line["data"].as_str().unwrap()).unwrap();
+        let sequence = line["producer"]["sequence"].as_u64().unwrap() as usize;
+        assert!(data == appends[sequence], "entry {} has other bytes", line["entry"]);
+        // A retry is an entry of its own, and its first attempt may be in the stream or in the export.
+        if bytes.len() < appends[..=sequence].iter().map(Vec::len).sum() {
+            bytes.extend(data);
+        }
     }
     assert!(bytes == appends.concat(), "the stream and the export hold {} bytes", bytes.len());
     let unknown_url = format!("{}/v1/cluster/recover/unconfirmed/unknown", cluster.get_node_url(0));
