@@ -81,7 +81,7 @@ entries, and clients had read the replacements. The model finds this in 11 steps
 
 | Option | Result |
 |---|---|
-| Keep the whole log | Wrong bytes. It remains as `--keep-uncommitted` |
+| Keep the whole log | Wrong bytes. It remained as `--keep-uncommitted` until [a later rule](kept-entries.md) |
 | Always drop what is not known to be committed | Loses acknowledged appends in the most common case, one dead node and one reboot |
 | Keep the entries, under new stream IDs | Not built. Rows and objects are keyed by ID, and plain byte positions would still conflict |
 | Drop them only if the missing and lost voters are a majority | Chosen. Otherwise a reachable voter would hold the replacement, and so have the better log |

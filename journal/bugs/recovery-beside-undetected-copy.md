@@ -1,7 +1,8 @@
 # A recovery beside an undetected copy gives an offset other bytes
 
 **Status:** fixed for copied files, which [a fingerprint reveals](../copied-directories.md) (e1f546e8). The tests that are called expected failures below now copy files, and pass.
-What is called open still applies to snapshots that preserve the fingerprint.
+What is called open still applies to snapshots that preserve the fingerprint. Since b7861e68 it also applies to a copy if the leader crashed before it could step down,
+because cutting that entry [lost acknowledged appends](../kept-entries.md) after a move.
 
 **Found by** the project's journal, by reasoning. It was reproduced on in-memory nodes.
 

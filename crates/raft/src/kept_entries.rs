@@ -139,3 +139,46 @@ impl Replica {
         floor.index >= index && self.log.get_term(floor.index) == Some(floor.term)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a copy in `term` that knows only index 1 to be committed. `term_ends` has terms and indexes.
+    fn build_copy(term: u64, term_ends: &[(u64, u64)]) -> LogEvidence {
+        let term_ends = [(1, 1)].iter().chain(term_ends);
+        let term_ends: SmallVec<_> = term_ends
+            .map(|&(term, index)| LogPosition { term: Term(term), index: LogIndex(index) })
+            .collect();
+        LogEvidence {
+            term: Term(term),
+            commit_index: LogIndex(1),
+            last_counted: term_ends.last().copied(),
+            term_ends,
+            trust: Trust::Lost,
+            is_outdated: false,
+        }
+    }
+
+    fn find_index_of_three_voters(logs: &[LogEvidence], is_outdated: bool) -> u64 {
+        let membership = Membership { voters: [0, 1, 2].map(NodeId)[..].into(), ..Membership::default() };
+        let logs = logs.iter().map(|log| LogEvidence { is_outdated, ..log.clone() });
+        find_kept_index(&membership, &(0..).map(NodeId).zip(logs).collect::<Vec<_>>()).unwrap().0
+    }
+
+    #[test]
+    fn keep_what_majority_of_outdated_logs_holds_unless_term_lies_between() {
+        for (term, expected_index) in [(2, 4), (3, 4), (4, 1)] {
+            let logs = [build_copy(term, &[(2, 5)]), build_copy(term, &[(2, 4)])];
+            assert_eq!(find_index_of_three_voters(&logs, true), expected_index);
+            assert_eq!(find_index_of_three_voters(&logs, false), 5);
+        }
+    }
+
+    /// Figure 8 of the Raft paper: the leader of term 3 can still replace the entry that a majority holds.
+    #[test]
+    fn cut_entry_of_majority_that_later_leader_lacks() {
+        let logs = [build_copy(4, &[(2, 2), (4, 3)]), build_copy(4, &[(2, 2)]), build_copy(3, &[(3, 2)])];
+        assert_eq!(find_index_of_three_voters(&logs, false), 1);
+    }
+}

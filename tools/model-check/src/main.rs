@@ -28,7 +28,7 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
         campaign_count: 1,
         ..copies
     };
-    let moved_voter = Budget { membership_step_count: 1, campaign_count: 0, ..copies };
+    let moved_voter = Budget { membership_step_count: 1, campaign_count: 0, ..two_copies };
     vec![
         (
             "identity/two-processes",
@@ -128,7 +128,8 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
         ("forced/power-loss", create_forced_model(Budget { power_loss_count: 1, ..forced })),
         ("forced/unsynced", create_forced_model(Budget { crash_count: 1, ..forced })),
         ("forced/snapshots", create_forced_model(Budget { checkpoint_count: 1, ..forced })),
-        ("kept/three-copies", create_led_model(copies)),
+        ("kept/three-copies", create_led_model(Budget { campaign_count: 1, ..copies })),
+        ("kept/two-elections", create_led_model(two_copies)),
         (
             "kept/wiped-disk",
             create_led_model(Budget { state_loss_count: 1, campaign_count: 1, ..two_copies }),
@@ -137,7 +138,10 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
             "kept/deposed-leader",
             create_forced_model(Budget { state_loss_count: 1, proposal_count: 0, ..two_copies }),
         ),
-        ("kept/resignation", create_led_model(Budget { resignation_count: 1, ..two_copies })),
+        (
+            "kept/resignation",
+            create_led_model(Budget { resignation_count: 1, campaign_count: 1, ..two_copies }),
+        ),
         ("kept/snapshots", create_led_model(Budget { checkpoint_count: 1, campaign_count: 1, ..two_copies })),
         (
             "kept/trust-disk",
@@ -159,14 +163,14 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
             "kept/replace-wiped-disk",
             RestartModel::create_replacement(
                 0,
-                Budget { state_loss_count: 1, current_copy_count: 2, proposal_count: 0, ..moved_voter },
+                Budget { state_loss_count: 1, current_copy_count: 1, proposal_count: 0, ..moved_voter },
             ),
         ),
         (
             "kept/replace-election",
             RestartModel::create_replacement(
                 0,
-                Budget { campaign_count: 1, current_copy_count: 2, proposal_count: 0, ..moved_voter },
+                Budget { campaign_count: 1, current_copy_count: 1, proposal_count: 0, ..moved_voter },
             ),
         ),
     ]

@@ -7,7 +7,7 @@
 
 use stateright::{Model, Property};
 use tailwater_raft::get_epoch;
-use tailwater_types::{LogIndex, NodeId};
+use tailwater_types::{LogIndex, NodeId, Trust};
 
 use crate::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
 
@@ -68,7 +68,7 @@ pub struct RestartModel {
     /// Whether any number of nodes may lose state, provided that each detects it. The group must
     /// then stay safe, but need not recover.
     pub allows_detected_majority_loss: bool,
-    /// Whether `cluster recover` runs only with all nodes reachable.
+    /// Whether `cluster recover` runs only with all nodes reachable. With copies, only then is liveness checked.
     pub reaches_all_nodes: bool,
 }
 
@@ -121,6 +121,10 @@ const FAULTS: [Fault; 10] = [
 ];
 
 impl Budget {
+    fn has_copies(&self) -> bool {
+        self.current_copy_count + self.outdated_copy_count + self.undetected_old_copy_count > 0
+    }
+
     /// Returns the counter that `action` consumes, if it is bounded.
     fn get_counter(&mut self, action: RestartAction) -> Option<&mut u8> {
         use RestartAction::*;
@@ -217,10 +221,14 @@ impl RestartModel {
 
     /// The fault model: the nodes that have lost state and are not verified again are a minority.
     fn is_fault_allowed(&self, cluster: &Cluster, id: NodeId, fault: Fault) -> bool {
+        // That would only be a crash.
+        if fault == Fault::CurrentCopy && cluster.get_replica(id).get_hard_state().trust == Trust::Lost {
+            return false;
+        }
         if self.budget.forced_recovery_count > 0 {
             // A survivor is the only voter at first, so its loss would need another recovery.
             let has_recovered = get_epoch(cluster.get_replica(id).get_term()) > 0;
-            return !(fault.loses_state() || fault == Fault::CurrentCopy)
+            return !fault.loses_state()
                 || !(has_recovered || fault == Fault::Rollback { is_detected: false });
         }
         if self.allows_detected_majority_loss {
@@ -258,6 +266,7 @@ impl RestartModel {
         if !state.cluster.network.is_empty()
             || state.cluster.weakness.is_some()
             || self.allows_detected_majority_loss
+            || (self.budget.has_copies() && !self.reaches_all_nodes)
             || (self.budget.forced_recovery_count > 0 && state.last_epoch == 0)
         {
             return true;
@@ -290,6 +299,10 @@ impl Model for RestartModel {
 
     fn actions(&self, state: &RestartState, actions: &mut Vec<RestartAction>) {
         use RestartAction::*;
+        // Copies change only what a recovery keeps. The models without them explore what follows it.
+        if state.last_epoch > 0 && self.budget.has_copies() {
+            return;
+        }
         if state.cluster.network.is_empty() {
             state.cluster.list_nodes().for_each(|id| self.list_node_actions(&state.cluster, id, actions));
             actions.push(LosePower);

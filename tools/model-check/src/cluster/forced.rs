@@ -27,7 +27,13 @@ impl Cluster {
             }
             _ => kept_index,
         };
-        let is_intact = |id| reachable_nodes.contains(&id) && !self.get_node(id).has_lost_state();
+        // A removal discards the log, so the new voters must be reachable instead.
+        let is_intact = |id| {
+            reachable_nodes.contains(&id)
+                && !self.get_node(id).has_lost_state()
+                && self.get_replica(id).get_log().get_last()
+                    >= self.get_replica(id).get_hard_state().vote_floor
+        };
         let has_undetected_old_copy =
             reachable_nodes.iter().any(|&id| self.get_node(id).old_copy_has_successor == Some(false));
         let must_keep_all = epoch == 1 && !has_undetected_old_copy && has_quorum(membership, is_intact);
