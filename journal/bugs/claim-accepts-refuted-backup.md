@@ -1,6 +1,6 @@
 # `cluster claim-bucket` accepted a backup that a peer had refuted
 
-**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it.
+**Status:** fixed. A claim [no longer accepts any outdated directory](../outdated-state.md).
 
 **Found by** a model that read [717d870](copy-outdates-sole-voter.md). It was reproduced on in-memory nodes.
 

@@ -1,5 +1,7 @@
 # A claim misses a merge that runs during its manifest check
 
+**Status:** fixed. A claim now waits until the ownership is known, and [refuses a superseded cluster](../outdated-state.md). `cluster recover` checks the objects after its probe, and the heartbeats after that.
+
 **Found by** an independent tester (a model), on real processes. It shows on 1668b295 and on 4fdf08b2.
 
 **How it showed.** A `superseded` copy ran `cluster claim-bucket` without `--accept-loss`, and one group's listing took 25 s. Meanwhile the original merged and deleted objects of the other group, and was then killed.
@@ -15,5 +17,6 @@ Repeating the check on the coordinator was not tried, because a long check there
 **Test.** `refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check` in `crates/node/tests/lifecycle/ownership/copies.rs` fails without the fix.
 The tester's script showed the bug in two of two runs without the fix, and in none of three with it.
 
-**Still open.** Another independent tester (a model) ran the command as soon as the copy answered. In two of two runs, it exited with 0, and 11 or 12 objects were missing.
-By the code, the ownership is not yet known then, so the first challenge is skipped. Challenging in that state too has not been tried, and no test shows this case.
+**What that fix missed.** Another independent tester (a model) ran the command as soon as the copy answered. In two of two runs, it exited with 0, and 11 or 12 objects were missing.
+The ownership was not yet known then, so the first challenge was skipped. `refuse_claim_of_copy_that_has_just_started_beside_idle_original` covers that case now,
+and `refuse_recovery_of_copy_whose_idle_original_stops_during_command` has replaced the test above.

@@ -1,5 +1,7 @@
 # `cluster claim-bucket` did nothing in a cluster that owned its bucket
 
+**Status:** the status has no `last_claim` any more, and a claim [discards no copy of a single node](../outdated-state.md).
+
 **Found by** a model. The report is lost, so this entry rests on the commit and its test.
 
 **How it showed.** The status advises the command after a copy has claimed a node's clean stop. It reported success, but did not discard that copy.

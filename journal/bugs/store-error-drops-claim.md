@@ -1,5 +1,7 @@
 # One store error dropped a claim, and `cluster claim-bucket` succeeded
 
+**Status:** the polling of the status is gone, with its tests. The command now gets [the outcome of its claim](../outdated-state.md#the-outcome-of-a-command).
+
 **Found by** an independent tester (a model), on real processes.
 
 **How it showed.** The store refused the claim's heartbeat once. The command exited with 0, and all groups stayed unavailable.

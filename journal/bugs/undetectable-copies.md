@@ -1,6 +1,6 @@
 # Copies and recoveries that still lose appends
 
-**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it, or an operator's command.
+**Status:** since e1f546e8, [a fingerprint reveals](../copied-directories.md) copied files. The remaining cases below need a snapshot that preserves it, or an operator's command. A recovered copy [deletes nothing](../outdated-state.md) until `tiering.accepted_epoch`.
 
 **Found by** earlier reviews by models, which called all of these cases undetectable. A model that did not write that argument checked it case by
 case. Each case below has an expected failure in `crates/node/tests/lifecycle/ownership/undetected.rs`.

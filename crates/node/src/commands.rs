@@ -75,10 +75,11 @@ impl Node {
         timeout(MEMBER_CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
     }
 
-    /// Asks the coordinator to discard all other copies of the cluster. Succeeds once it has acknowledged that.
-    /// The result appears in [`Self::get_bucket_ownership`].
-    pub async fn claim_bucket(&self) -> Result<(), BucketClaimError> {
-        self.get_running().ok_or(BucketClaimError::NoCoordinator)?.ownership_service.claim_bucket(None).await
+    /// Makes the cluster the owner of its bucket, unless it is superseded or another copy runs. Without
+    /// `accepts_loss`, the bucket must have every object to which the groups refer.
+    pub async fn claim_bucket(&self, accepts_loss: bool) -> Result<(), BucketClaimError> {
+        let running = self.get_running().ok_or(BucketClaimError::Unavailable)?;
+        running.ownership_service.claim_bucket(accepts_loss).await
     }
 
     /// Answers [`ControlRequest::EndStoreWait`].
@@ -130,7 +131,9 @@ impl Node {
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
     pub async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
-        self.require_phase(self.get_running())?.forced_recovery.force_recovery(plan_id).await
+        let running = self.require_phase(self.get_running())?;
+        let has_outdated_directory = running.ownership_service.has_outdated_directory().await;
+        running.forced_recovery.force_recovery(plan_id, has_outdated_directory).await
     }
 
     /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.

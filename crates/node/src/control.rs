@@ -139,8 +139,8 @@ pub(crate) enum ControlRequest {
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
-    /// Answered with a `ClaimResponse`.
-    ClaimBucket { cluster_id: ClusterId, node: NodeId, checks: crate::cluster::ClaimChecks },
+    /// Answered with an `Option<ClaimState>`.
+    ClaimBucket { cluster_id: ClusterId, node: NodeId, request: crate::cluster::ClaimRequest },
     /// Answered with a `ProbeResult`. It has the target of the sender's failed GET, if any.
     ProbeStore(Option<tailwater_tiering::ObjectRange>),
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
@@ -173,6 +173,8 @@ pub(crate) enum ControlRequest {
     CheckRemainingEvidence(ClusterId),
     /// Asks the receiver to upload these missing objects from its segments. Answered with `()`.
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
+    /// Answered with an `Option<Option<ScrubCursor>>`, which only that running node fills, with its next cursor.
+    ScrubFragments { cluster_id: ClusterId, node: NodeId, cursor: tailwater_replica_store::ScrubCursor },
 }
 
 impl ControlRequest {

@@ -8,7 +8,7 @@ use tailwater_tiering::find_catalog;
 use tailwater_types::{Bytes, codec};
 
 use crate::Node;
-use crate::cluster::{ClaimResponse, StatusReport};
+use crate::cluster::StatusReport;
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
 
@@ -65,12 +65,10 @@ impl Node {
                 }
                 codec::encode(&())
             }
-            ControlRequest::ClaimBucket { cluster_id, node, checks } => {
-                codec::encode(&match find_addressee(cluster_id, node) {
-                    Some(running) => running.ownership_service.queue_claim(checks).await,
-                    None => ClaimResponse::NotCoordinator,
-                })
-            }
+            ControlRequest::ClaimBucket { cluster_id, node, request } => codec::encode(
+                &find_addressee(cluster_id, node)
+                    .and_then(|running| running.ownership_service.poll_claim(request)),
+            ),
             ControlRequest::ProbeStore(failed_range) => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer(failed_range).await,
                 None => crate::store_access::ProbeResult::Failed,
@@ -95,6 +93,12 @@ impl Node {
                     Some(running) => {
                         running.shared.tiering.read_manifest_page(request.group, request.first_segment).await
                     }
+                    None => None,
+                })
+            }
+            ControlRequest::ScrubFragments { cluster_id, node, cursor } => {
+                codec::encode(&match find_addressee(cluster_id, node) {
+                    Some(running) => Some(running.disk_monitor.scrub_for_recovery(cursor).await),
                     None => None,
                 })
             }

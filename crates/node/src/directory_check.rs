@@ -28,8 +28,8 @@ use crate::worker_request::WorkerRequest;
 /// After this long without an answer of the bucket, an operator can let sole voters campaign.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Elections wait for a claim, so a superseded cluster looks for one more often.
-const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For conditions that need no request.
+const LOCAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The replicas that vote as lost, because they have not rejoined since the positions that their directory lacks.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl DirectoryCheck {
         self.evidence.lock().initial_generations = initial.clone();
         // A request continues across polls, so that a slow store only delays it.
         let mut request = pin!(self.collect_evidence(Duration::ZERO));
-        let (mut max_duration, mut was_superseded, mut branch_ids) = (FIRST_ANSWER_TIMEOUT, false, None);
+        let (mut max_duration, mut branch_ids) = (FIRST_ANSWER_TIMEOUT, None);
         while self.apply_verdict().await {
             self.progress.lock().branch_ids.clone_from(&branch_ids);
             if let Ok((comparison, lacked_branch_ids)) = timeout(max_duration, &mut request).await {
@@ -112,12 +112,7 @@ impl DirectoryCheck {
             } else if branch_ids.is_none() {
                 self.evidence.lock().bucket = BucketEvidence::Overdue;
             }
-            // A superseded cluster also serves again once the metadata group's voters are on their latest disks.
-            was_superseded |= self.ownership.is_superseded_by_heartbeat();
-            self.evidence.lock().is_claimed = was_superseded
-                && self.ownership.has_discarded_copies()
-                && self.ownership.get_serving_permit() == ServingPermit::Granted;
-            max_duration = if was_superseded { CLAIM_POLL_INTERVAL } else { POLL_INTERVAL };
+            max_duration = POLL_INTERVAL;
             if self.get_verdict().has_successor {
                 self.record_successor().await;
             }
@@ -185,7 +180,7 @@ impl DirectoryCheck {
             } else {
                 self.progress.lock().state == DirectoryState::Current
             };
-            if is_resolved { self.accept_origin().await } else { sleep(CLAIM_POLL_INTERVAL).await }
+            if is_resolved { self.accept_origin().await } else { sleep(LOCAL_POLL_INTERVAL).await }
         }
     }
 
@@ -196,12 +191,17 @@ impl DirectoryCheck {
         self.apply_verdict().await;
     }
 
-    /// Returns whether the next run would find evidence against the directory.
+    /// Returns whether the next run would find evidence against the directory. Also starts to replace that evidence.
     pub(crate) async fn has_remaining_evidence(&self) -> bool {
-        !self.progress.lock().is_finished
-            || self.is_copy()
-            || (!self.position_records.has_replaced_earlier_runs() && self.find_outdated().await)
-            || !self.list_observed_positions().await.is_empty()
+        if !self.progress.lock().is_finished || self.is_copy() {
+            return true;
+        }
+        // A start has no coordinator's heartbeat yet, so even the positions of a discarded copy count.
+        let lacks_position = self.compare_positions().await.0.lacks_any_position;
+        if lacks_position {
+            self.position_records.request_publication();
+        }
+        lacks_position || !self.list_observed_positions().await.is_empty()
     }
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
@@ -228,7 +228,7 @@ impl DirectoryCheck {
     /// Waits until the bucket answers. Returns the comparison without its generations, and the lacked valid positions.
     ///
     /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced an
-    /// uncontested heartbeat that lacks their branch, which takes `cluster claim-bucket` or a forced recovery.
+    /// uncontested heartbeat that lacks their branch, which takes a forced recovery or the claim of a contested bucket.
     async fn compare_positions(&self) -> (PositionComparison, Vec<PositionRecord>) {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
         let mut records =
@@ -247,12 +247,8 @@ impl DirectoryCheck {
             lacks_any_position: !records.is_empty(),
             has_own_position: records.len() < published_count
                 && !records.iter().any(|record| record.is_complete),
-            has_discarded_copies: self.ownership.has_discarded_copies(),
             ..PositionComparison::default()
         };
-        if records.is_empty() && comparison.has_discarded_copies && self.evidence.lock().was_outdated {
-            self.check_observers(&[]).await;
-        }
         if let Some(heartbeat) = self.ownership.get_uncontested_heartbeat().filter(|_| !records.is_empty())
             && let Ok((heartbeat_chain, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
@@ -317,7 +313,7 @@ impl DirectoryCheck {
             match state {
                 DirectoryState::Current => return,
                 DirectoryState::Unknown if self.list_observed_positions().await.is_empty() => return,
-                DirectoryState::Unchecked => sleep(CLAIM_POLL_INTERVAL).await,
+                DirectoryState::Unchecked => sleep(LOCAL_POLL_INTERVAL).await,
                 DirectoryState::Unknown | DirectoryState::Outdated => sleep(POLL_INTERVAL).await,
             }
         }
@@ -328,7 +324,7 @@ impl DirectoryCheck {
     pub(crate) async fn is_pending(&self) -> bool {
         let deadline = Instant::now() + POLL_INTERVAL;
         while self.progress.lock().state == DirectoryState::Unchecked && Instant::now() < deadline {
-            sleep(CLAIM_POLL_INTERVAL).await;
+            sleep(LOCAL_POLL_INTERVAL).await;
         }
         matches!(self.progress.lock().state, DirectoryState::Unchecked | DirectoryState::Unknown)
             && self.apply_verdict().await
@@ -440,8 +436,7 @@ impl DirectoryCheck {
             (DirectoryState::Outdated, _) if has_no_position && !self.is_stale_by_observer() => {
                 Some(format!(
                     "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
-                 its latest data. If that copy has served no client, run `tailwater cluster claim-bucket`. If it has \
-                 and is lost, run `tailwater cluster recover`."
+                 its latest data. If that is impossible, run `tailwater cluster recover`."
                 ))
             }
             (DirectoryState::Outdated, true) => Some(format!(

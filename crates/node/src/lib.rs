@@ -57,7 +57,7 @@ mod worker;
 mod worker_request;
 
 pub use bootstrap::InitError;
-pub use cluster::{ClusterStatus, NodeState, NodeStatus};
+pub use cluster::{BucketClaimError, ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::MessageDispatcher;
@@ -69,7 +69,6 @@ pub use identity::read_replica_count;
 pub use joined::JoinedNode;
 pub use latency_stats::LatencyStats;
 pub use mailbox::{Event, Mailboxes};
-pub use manifest_check::BucketClaimError;
 pub use node::Node;
 pub use recovery::NodeParts;
 pub use relay::decode_relayed_message;

@@ -8,37 +8,13 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{ManifestPage, Ownership, TieringContext, format_object_path, retry_with_limit};
+use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
 use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, SegmentId};
 
-use crate::Node;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
 
 const MAX_CONCURRENT_GROUPS: usize = 32;
-
-/// Why the bucket was not claimed. Nothing was changed.
-#[derive(Debug, thiserror::Error)]
-pub enum BucketClaimError {
-    /// The claim would leave bytes unreadable.
-    #[error(
-        "nothing was changed: {group_count} groups refer to objects that the bucket lacks, such as {path}. If \
-         another copy of the cluster has merged or erased them, start that copy, or stop these nodes and run \
-         `tailwater cluster restore` on empty ones. --accept-loss claims the bucket and loses their bytes"
-    )]
-    MissingObjects {
-        /// The groups with a missing object.
-        group_count: usize,
-        /// One of the objects.
-        path: String,
-    },
-    /// A group or the bucket did not answer. Retry.
-    #[error("cannot check that the bucket has the cluster's objects: {0}")]
-    Unchecked(String),
-    /// The node is starting, or no coordinator has acknowledged the claim. Retry.
-    #[error("the metadata group has no leader that answers this node")]
-    NoCoordinator,
-}
 
 /// Answered with an `Option<ManifestPage>`, which only that node of that cluster fills.
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,26 +106,5 @@ impl ManifestCheck<'_> {
         let request = ManifestRequest { cluster_id: self.cluster_id, node_id, group, first_segment };
         let address = self.node.addresses.find_address(node_id)?;
         self.node.call_node(&address, &ControlRequest::ReadManifest(request)).await.ok()?
-    }
-}
-
-impl Node {
-    /// Like [`Self::claim_bucket`], but only if the bucket has every object to which the groups refer.
-    pub async fn claim_intact_bucket(&self) -> Result<(), BucketClaimError> {
-        let running = self.get_running().ok_or(BucketClaimError::NoCoordinator)?;
-        let (cluster_id, map) = (running.cluster.descriptor.cluster_id, running.cluster.get_map());
-        let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
-        let check = ManifestCheck { node: &running.node, cluster_id, tiering: &running.shared.tiering };
-        // Another copy that runs during the check can merge the objects of a group that has passed it.
-        let earlier_heartbeats = running.ownership_service.list_heartbeats().await?;
-        // A merge writes no heartbeat, and the owner may stop before the coordinator probes it.
-        if self.get_bucket_ownership() == Some(Ownership::Superseded) {
-            running.ownership_service.probe_owner(&earlier_heartbeats).await?;
-        }
-        let paths = check.find_missing_objects(groups).await.map_err(BucketClaimError::Unchecked)?;
-        if let Some(path) = paths.values().next() {
-            return Err(BucketClaimError::MissingObjects { group_count: paths.len(), path: path.clone() });
-        }
-        running.ownership_service.claim_bucket(Some(earlier_heartbeats)).await
     }
 }

@@ -20,6 +20,8 @@ use crate::{JoinedNode, NodeError};
 /// With [`SCRUB_STEP_INTERVAL`], a scrub reads at most 10 MiB/s.
 const SCRUB_STEP_BYTES: usize = 1 << 20;
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// A recovery scrubs without pauses. A step must end within the timeout of a control call.
+const RECOVERY_SCRUB_STEP_BYTES: usize = 4 << 20;
 /// The pause between two passes is the flush interval, but at most this.
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// A node hands over its leaderships while one checkpoint has been writing for this long.
@@ -117,19 +119,28 @@ impl DiskMonitor {
         }
     }
 
+    /// Returns the next cursor, or `None` at the end of a pass.
+    async fn scrub_step(&self, cursor: ScrubCursor, byte_count: usize) -> Option<ScrubCursor> {
+        let store = self.shared.store.clone();
+        let scrub = move || store.scrub_fragments(&cursor, byte_count);
+        // The scrub reports only errors of the row store, which `check_rows` acts on.
+        self.node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot list the fragments to scrub");
+            None
+        })
+    }
+
+    /// Like [`Self::scrub_step`]. Every later report of a replica shows the corruption that it has found.
+    pub(crate) async fn scrub_for_recovery(&self, cursor: ScrubCursor) -> Option<ScrubCursor> {
+        let next_cursor = self.scrub_step(cursor, RECOVERY_SCRUB_STEP_BYTES).await;
+        self.shared.store.list_corrupt_groups().into_iter().for_each(|group| self.request_repair(group));
+        next_cursor
+    }
+
     async fn scrub_fragments(&self) -> Result<(), NodeError> {
         let mut cursor = ScrubCursor::default();
         loop {
-            let store = self.shared.store.clone();
-            let scrub = move || store.scrub_fragments(&cursor, SCRUB_STEP_BYTES);
-            // The scrub reports only errors of the row store, which `check_rows` acts on.
-            let next_cursor =
-                self.node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(
-                    |error| {
-                        tracing::error!(%error, "cannot list the fragments to scrub");
-                        None
-                    },
-                );
+            let next_cursor = self.scrub_step(cursor, SCRUB_STEP_BYTES).await;
             let pause = MAX_SCRUB_PAUSE.min(self.node.config.flush_interval);
             sleep(if next_cursor.is_some() { SCRUB_STEP_INTERVAL } else { pause }).await;
             cursor = next_cursor.unwrap_or_default();

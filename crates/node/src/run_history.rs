@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
@@ -54,7 +54,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
-const CONCURRENT_REPLACEMENT_COUNT: usize = 64;
 /// A stop sends another PUT after each such delay, in case the earlier ones are never answered.
 const LAST_PUBLICATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const LAST_PUBLICATION_CONCURRENCY: u32 = 4;
@@ -215,7 +214,10 @@ pub(crate) struct PositionRecords {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    /// Whether this run has deleted or adopted the positions of its node's other runs.
     has_replaced_earlier_runs: AtomicBool,
+    /// Set by [`Self::request_publication`] until the next publication starts.
+    is_publication_requested: AtomicBool,
 }
 
 impl PositionRecords {
@@ -229,12 +231,13 @@ impl PositionRecords {
             cluster: cluster.clone(),
             binding: binding.clone(),
             has_replaced_earlier_runs: AtomicBool::new(false),
+            is_publication_requested: AtomicBool::new(false),
         }
     }
 
-    /// Returns whether this run has deleted or adopted the positions of its node's other runs.
-    pub(crate) fn has_replaced_earlier_runs(&self) -> bool {
-        self.has_replaced_earlier_runs.load(Ordering::Relaxed)
+    /// Makes the next publication due, even on an idle node.
+    pub(crate) fn request_publication(&self) {
+        self.is_publication_requested.store(true, Ordering::Relaxed);
     }
 
     fn build_position_prefix(&self) -> Path {
@@ -350,29 +353,6 @@ impl PositionRecords {
         Ok(keeps_earlier_runs)
     }
 
-    /// For `cluster claim-bucket`, replaces each member's positions with equal ones that list no replica. These
-    /// restrict no vote, also after a restart, but still show sole voters and `cluster trust-disk` what a directory lacks.
-    pub(crate) async fn clear_published_generations(&self) -> Result<(), String> {
-        let (request_timeout, map) = (get_transfer_timeout(0), self.cluster.get_map());
-        let listing = timeout(request_timeout, self.list_position_records()).await;
-        let mut records = listing.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
-        records.retain(|record| map.get_member_state(record.node) != MemberState::Removed);
-        let replace_record = |PositionRecord { path, node, position, branch_id, is_complete }| async move {
-            let content = GENERATIONS_FORMAT.encode(&ReplicaGenerations::new());
-            let requests = async {
-                self.put_position(node, position, branch_id, content.into(), is_complete).await?;
-                self.node.environment.object_store.delete(&path).await
-            };
-            let result = timeout(2 * request_timeout, requests).await;
-            result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
-        };
-        stream::iter(records)
-            .map(replace_record)
-            .buffer_unordered(CONCURRENT_REPLACEMENT_COUNT)
-            .try_collect()
-            .await
-    }
-
     /// Returns the highest generation of each replica in `records`, unless one is unreadable. Those of removed
     /// nodes, of empty disks and of earlier releases are empty.
     pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> Option<ReplicaGenerations> {
@@ -465,7 +445,9 @@ impl PositionPublisher {
         loop {
             sleep(POLL_INTERVAL).await;
             let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
-            let is_idle = published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL;
+            let is_requested = &self.position_records.is_publication_requested;
+            let is_idle =
+                published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL || is_requested.load(Ordering::Relaxed);
             let is_voting = (position.sequence > published.0 || is_idle)
                 && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
                 && (self.is_voting().await || (is_idle && self.is_unused_member().await));
@@ -473,6 +455,7 @@ impl PositionPublisher {
                 continue;
             }
             self.has_voted.store(true, Ordering::Relaxed);
+            is_requested.store(false, Ordering::Relaxed);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
             let is_owner = self.ownership.get_bucket_ownership() == Some(Ownership::Owner);
             let publication =
@@ -482,10 +465,12 @@ impl PositionPublisher {
                 // The directory looks outdated while those positions remain, so the end of the rejoin ends the pause.
                 let records = &self.position_records;
                 let wait_for_rejoin = async {
-                    if !keeps_earlier_runs {
-                        return std::future::pending().await;
+                    while !keeps_earlier_runs && !is_requested.load(Ordering::Relaxed) {
+                        sleep(POLL_INTERVAL).await;
                     }
-                    while records.has_pending_rejoin(&records.list_intact_generations().await) {
+                    while keeps_earlier_runs
+                        && records.has_pending_rejoin(&records.list_intact_generations().await)
+                    {
                         sleep(POLL_INTERVAL).await;
                     }
                 };

@@ -57,7 +57,7 @@ impl RunningNode {
         Arc::new(Self {
             coordinator: CoordinatorService::new(joined, &routes),
             agent: ClusterAgent::new(joined, &routes, &health, &reporter, &ownership_service),
-            forced_recovery: ForcedRecovery::new(joined, &shared.tiering, &directory_check),
+            forced_recovery: ForcedRecovery::new(joined, &shared, &directory_check),
             store_monitor: StoreMonitor::new(joined, &shared),
             disk_monitor: DiskMonitor::new(joined, &shared),
             disk_trust: DiskTrust::new(joined, &directory_check, &run_history),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::channel::oneshot::{self, Sender};
 use tailwater_placement::ClusterMap;
 use tailwater_replication::{
-    DependentCounts, GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage, ZoneMap,
+    DependentCounts, ForcedEpoch, GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage,
+    ZoneMap,
 };
 use tailwater_router::RouterStats;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime};
@@ -21,7 +22,7 @@ use crate::latency_stats::{ShardLatency, measure_shard_latency};
 use crate::status::count_backlog_segments;
 use crate::tiering_host::{LedGroupReport, report_led_groups};
 use crate::worker::ShardContext;
-use crate::{Event, GroupRecovery, Mailboxes};
+use crate::{Event, Mailboxes};
 
 /// A request to one worker. The [`Sender`], if there is one, receives the result.
 pub enum WorkerRequest {
@@ -37,7 +38,7 @@ pub enum WorkerRequest {
     RepairReplica(GroupId),
     RepairUnreadableReplica(GroupId),
     FenceReplica { group: GroupId, epoch: u32 },
-    ForceRecovery { planned: GroupRecovery, epoch: u32 },
+    ForceRecovery(GroupId, ForcedEpoch),
     ListReplicaReports(Sender<Vec<ReplicaReport>>),
     ReadUncommittedPage(GroupId, LogIndex, Sender<Option<UncommittedPage>>),
     ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
@@ -85,9 +86,7 @@ impl WorkerRequest {
             Self::RepairReplica(group) => shard.repair_replica(group),
             Self::RepairUnreadableReplica(group) => shard.repair_unreadable_replica(group),
             Self::FenceReplica { group, epoch } => shard.fence_replica(group, epoch),
-            Self::ForceRecovery { planned, epoch } => {
-                shard.force_recovery(planned.group, epoch, planned.last_entry, planned.committed_index);
-            }
+            Self::ForceRecovery(group, forced) => shard.force_recovery(group, forced),
             Self::ListReplicaReports(sender) => send_reply(sender, shard.list_replica_reports()),
             Self::ReadUncommittedPage(group, after_index, sender) => {
                 send_reply(sender, shard.read_uncommitted_page(group, after_index));

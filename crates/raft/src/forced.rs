@@ -32,10 +32,10 @@ pub enum EpochCheck {
 }
 
 impl Replica {
-    /// Makes this replica the only voter, in the first term of `epoch`, with `command` as its last entry.
+    /// Makes this replica the only voter, in the first term of `epoch`, with `commands` as its last entries.
     ///
     /// Given `kept_index`, it first drops the entries after both that and its own commit index.
-    pub fn force_recovery(&mut self, epoch: u32, kept_index: Option<LogIndex>, command: Bytes) {
+    pub fn force_recovery(&mut self, epoch: u32, kept_index: Option<LogIndex>, commands: &[Bytes]) {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
         self.adopt_term(Term(u64::from(epoch) << EPOCH_SHIFT));
         self.update_hard_state(|hard_state| {
@@ -51,7 +51,9 @@ impl Replica {
         self.append_payload(Payload::Generations(Box::default()));
         let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
         self.append_payload(Payload::Membership(Box::new(membership)));
-        self.append_payload(Payload::Command(command));
+        for command in commands {
+            self.append_payload(Payload::Command(command.clone()));
+        }
     }
 
     /// Returns the last entry that is known to be committed.

@@ -31,7 +31,7 @@ pub(crate) struct ReadFailures {
 }
 
 /// Where a scrub continues. The default value starts a pass.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct ScrubCursor {
     group: GroupId,
     /// The first fragment row of `group` that is not yet verified.

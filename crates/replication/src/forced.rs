@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::{EpochCheck, LogEvidence, get_entry_bytes, get_epoch, is_member};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
-    Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload, RaftBody,
-    RaftMessage, SegmentId, StreamCommand, Term,
+    ClusterVersion, Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload,
+    RaftBody, RaftMessage, SegmentId, StreamCommand, StreamId, Term, Trust,
 };
 
 use crate::group::{Context, Group};
@@ -66,6 +66,8 @@ pub struct ReplicaReport {
     pub last: LogPosition,
     /// The replica's trust, and what it shows about the commit of entries.
     pub evidence: LogEvidence,
+    /// The trust that the replica has without the state of its directory.
+    pub saved_trust: Trust,
     /// What its log holds after its commit index.
     pub uncommitted: OperationCounts,
     /// The membership in effect.
@@ -76,6 +78,22 @@ pub struct ReplicaReport {
     pub is_corrupt: bool,
     /// The first segment that is in no object. Present if the replica leads and has applied an entry of its term.
     pub first_uncommitted_segment: Option<SegmentId>,
+}
+
+/// The arguments of [`Shard::force_recovery`].
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ForcedEpoch {
+    /// The epoch to start.
+    pub epoch: u32,
+    /// The epoch's stream IDs are greater than this one.
+    pub start_id: StreamId,
+    /// The log must still reach this entry.
+    pub expected_last: LogPosition,
+    /// If present, later entries are dropped. The log must then end at `expected_last`, because the caller has
+    /// saved it only that far.
+    pub kept_index: Option<LogIndex>,
+    /// Whether the epoch starts even if the replica is an established leader.
+    pub deposes_leader: bool,
 }
 
 impl Group {
@@ -122,6 +140,7 @@ impl Shard {
                 trust: group.get_effective_trust(&self.context),
                 ..group.replica.collect_log_evidence()
             },
+            saved_trust: group.replica.get_hard_state().trust,
             uncommitted: group.count_uncommitted_operations(),
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
@@ -152,33 +171,29 @@ impl Shard {
         Some(page)
     }
 
-    /// Makes this node the only voter of `id` and starts `epoch`, in one WAL batch.
-    ///
-    /// Does nothing unless the replica's log still reaches `expected_last` and the group has no leader here.
-    /// Given `kept_index`, later entries are dropped. The log must then end at `expected_last`, because
-    /// the caller has saved it only that far.
-    pub fn force_recovery(
-        &mut self,
-        id: GroupId,
-        epoch: u32,
-        expected_last: LogPosition,
-        kept_index: Option<LogIndex>,
-    ) {
+    /// Makes this node the only voter of `id` and starts an epoch, in one WAL batch, if the conditions in `forced` hold.
+    pub fn force_recovery(&mut self, id: GroupId, forced: ForcedEpoch) {
+        let ForcedEpoch { epoch, start_id, expected_last, kept_index, deposes_leader } = forced;
         if self.groups.get_mut(id).is_none() {
             self.open_group(RecoveredGroup::create_empty(id));
         }
         let group = self.groups.mark_ready(id).expect("the group is open");
         let (replica, context) = (&group.replica, &mut self.context);
         if group.is_frozen()
-            || replica.is_established_leader()
+            || (replica.is_established_leader() && !deposes_leader)
             || replica.get_log().get_last() < expected_last
             || (kept_index.is_some() && replica.get_log().get_last() != expected_last)
             || get_epoch(replica.get_term()) >= epoch
         {
             return;
         }
-        let record = LogRecord { time: GroupTime::default(), command: Command::StartEpoch { epoch } };
-        group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, record.encode()));
+        let commands = [
+            Command::ActivateVersion(ClusterVersion::FIRST_GATED),
+            Command::StartEpoch { epoch },
+            Command::ReserveStreamIds(start_id),
+        ]
+        .map(|command| LogRecord { time: GroupTime::default(), command }.encode());
+        group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, &commands));
         context.directory.groups.remove(&id);
         group.timers = crate::leadership::Timers::new(context.now);
     }

@@ -61,7 +61,7 @@ mod writes;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use directory::DependentCounts;
-pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
+pub use forced::{ForcedEpoch, OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
 pub use proposals::CommitTotals;

@@ -195,16 +195,19 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
 
 async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
     let result = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
-        Ok(ClaimRequest { accept_loss: false }) => server.node.claim_intact_bucket().await,
-        Ok(_) => server.node.claim_bucket().await,
+        Ok(ClaimRequest { accept_loss }) => server.node.claim_bucket(accept_loss).await,
         Err(error) => return build_problem(400, "invalid_confirmation", error),
     };
-    match result {
-        Ok(()) => AdminResponse { status: 202, ..build_json(&json!({})) },
-        Err(error @ BucketClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
-        Err(error @ BucketClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
-        Err(error @ BucketClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
-    }
+    let Err(error) = result else { return build_json(&json!({})) };
+    let (status, code) = match error {
+        BucketClaimError::Superseded => (409, "cluster_superseded"),
+        BucketClaimError::BucketInUse | BucketClaimError::StillRestricted(_) => (409, "bucket_in_use"),
+        BucketClaimError::MissingObjects { .. } => (409, "missing_objects"),
+        BucketClaimError::Unchecked(_) => (503, "storage_unavailable"),
+        BucketClaimError::Unavailable => (503, "metadata_unavailable"),
+        BucketClaimError::OutcomeUnknown => (504, "outcome_unknown"),
+    };
+    build_problem(status, code, error)
 }
 
 async fn change_members(

@@ -256,7 +256,8 @@ impl TieringContext {
         self.accepted_epoch.store(epoch, Ordering::Relaxed);
     }
 
-    pub(crate) fn get_accepted_epoch(&self) -> u32 {
+    /// Returns the value of [`Self::set_accepted_epoch`].
+    pub fn get_accepted_epoch(&self) -> u32 {
         self.accepted_epoch.load(Ordering::Relaxed)
     }
 

@@ -19,8 +19,6 @@ pub struct Evidence {
     pub is_stale_by_observer: bool,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
     pub is_resumed: bool,
-    /// Whether `cluster claim-bucket` has accepted the directories of a superseded cluster.
-    pub is_claimed: bool,
     /// Whether [`crate::Verdict::origin`] no longer applies, after a rejoin, a recovery or `cluster trust-disk`.
     pub is_origin_resolved: bool,
 }
@@ -84,8 +82,6 @@ pub struct PositionComparison {
     pub lacks_valid_position: bool,
     /// Whether the bucket also has a position of this directory, and no complete one of another.
     pub has_own_position: bool,
-    /// Whether `cluster claim-bucket` has succeeded in this run.
-    pub has_discarded_copies: bool,
     /// The highest generations that the lacked valid positions list, unless one list is unavailable.
     pub generations: Option<ReplicaGenerations>,
 }

@@ -96,7 +96,6 @@ pub fn decide_replica_trust(evidence: &Evidence) -> Verdict {
     let has_successor = state == DirectoryState::Outdated;
     let (state, restriction) = match origin {
         DirectoryOrigin::UnconfirmedMove => (DirectoryState::Outdated, VoteRestriction::All),
-        _ if evidence.is_claimed => (state, VoteRestriction::None),
         _ => (state, restriction),
     };
     Verdict { trust, is_lost_by_fingerprint, origin, has_successor, state, restriction }
@@ -139,11 +138,9 @@ fn evaluate_positions(
 ) -> (DirectoryState, VoteRestriction) {
     let own = &evidence.initial_generations;
     if !comparison.lacks_valid_position {
-        // The winner of a lost claim may have published nothing. Only `cluster claim-bucket` then discards it.
+        // The winner of a lost claim may have published nothing.
         // Like a run that an observer has heard, it has continued every generation of this directory.
-        let has_unpublished_successor = evidence.was_outdated
-            && !comparison.lacks_any_position
-            && (!comparison.has_discarded_copies || evidence.is_stale_by_observer);
+        let has_unpublished_successor = evidence.was_outdated && !comparison.lacks_any_position;
         return match has_unpublished_successor {
             true => (DirectoryState::Outdated, VoteRestriction::UpTo(own.clone().into())),
             false => (DirectoryState::Current, VoteRestriction::UpTo(Arc::default())),
@@ -154,7 +151,7 @@ fn evaluate_positions(
     };
     let restriction = match comparison.generations.clone() {
         None => VoteRestriction::All,
-        // A claim has cleared them.
+        // `cluster claim-bucket` of release 0.2 has cleared them.
         Some(published) if published.is_empty() => VoteRestriction::None,
         // A lost replica is omitted only beside the position of the directory that it replaces.
         Some(published) if comparison.has_own_position || is_own_later(&published) => {

@@ -33,6 +33,7 @@ pub enum Entry {
         start_us: u64,
         end_us: u64,
     },
+    Recovery(Recovery),
     /// A fault or phase, for diagnosis only.
     Note {
         time_us: u64,
@@ -46,6 +47,14 @@ pub enum Entry {
     End {
         time_us: u64,
     },
+}
+
+/// `cluster recover` has run in this interval. It may close the streams of earlier epochs, but must lose nothing.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Recovery {
+    pub epoch: u64,
+    pub start_us: u64,
+    pub end_us: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -294,7 +303,9 @@ pub fn print_stream_entries(path: &Path, stream: u64) -> anyhow::Result<()> {
         let entry = entry?;
         let time_us = match &entry {
             Entry::Operation(operation) if operation.stream == stream => operation.start_us,
-            Entry::Note { time_us, .. } | Entry::Unreachable { start_us: time_us, .. } => *time_us,
+            Entry::Note { time_us, .. }
+            | Entry::Unreachable { start_us: time_us, .. }
+            | Entry::Recovery(Recovery { start_us: time_us, .. }) => *time_us,
             Entry::Start { .. } => 0,
             _ => continue,
         };

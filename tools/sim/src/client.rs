@@ -102,7 +102,8 @@ impl Client {
         if let Ok(Outcome::Appended(_)) = result {
             // A crash would have to fall into a window of milliseconds to show this from the outside.
             let synced_count = self.cluster.count_synced_machines(start_time);
-            let is_durable = synced_count > self.cluster.settings.get_minority_size();
+            let is_durable = synced_count > self.cluster.settings.get_minority_size()
+                || (synced_count > 0 && self.cluster.is_recovering_since(&stream.name, start_time));
             verify!(
                 "sync before acknowledgement",
                 is_durable,

@@ -17,6 +17,7 @@ use crate::machine::Machine;
 use crate::model::Stream;
 use crate::process::Process;
 use crate::random::{draw_element, draw_option};
+use crate::recoveries::Recoveries;
 use crate::releases::Releases;
 use crate::run_state::verify;
 use crate::settings::Settings;
@@ -32,6 +33,7 @@ pub(crate) struct Cluster {
     pub bucket: Arc<Bucket>,
     pub invariants: Invariants,
     pub releases: Releases,
+    pub recoveries: Recoveries,
     pub streams: RefCell<Vec<Rc<Stream>>>,
     /// Raised when all faults must end.
     pub faults_ended: Flag,
@@ -71,6 +73,7 @@ impl Cluster {
             bucket,
             invariants,
             releases,
+            recoveries: Recoveries::default(),
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             surviving_nodes: RefCell::default(),

@@ -265,6 +265,10 @@ impl Host {
                 supported_versions: self.cluster.releases.get_supported_versions(id),
                 ..settings.node.tuning.clone()
             },
+            lifecycle: tailwater_tiering::LifecycleConfig {
+                accepted_epoch: self.cluster.recoveries.accepted_epoch.get(),
+                ..settings.node.lifecycle
+            },
             ..settings.node.clone()
         }
     }

@@ -20,6 +20,7 @@ mod machine;
 mod model;
 mod process;
 mod random;
+mod recoveries;
 mod releases;
 mod run_state;
 mod runner;

@@ -37,6 +37,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "old data directory started",
     "old sequence number retried",
     "operator claims the bucket",
+    "operator recovers the original of a copy",
     "power loss during recovery",
     "producer fenced",
     "refused: hot budget exhausted",

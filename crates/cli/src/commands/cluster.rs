@@ -1,6 +1,5 @@
 //! `tailwater cluster`: operations on a whole cluster.
 
-mod claim_bucket;
 mod members;
 mod recover;
 mod restore;
@@ -79,8 +78,8 @@ enum Operation {
         #[arg(long)]
         json: bool,
     },
-    /// Make this cluster the owner of its objects. Any other copy of it must be stopped. What only that copy has
-    /// acknowledged is lost, and its offsets get other bytes
+    /// Let this cluster merge and delete objects. Any other copy of it must be stopped, and what only that copy has
+    /// acknowledged is lost. A superseded cluster needs `recover` instead
     ClaimBucket {
         /// Do not check that the bucket has this cluster's objects. The bytes of missing ones are lost
         #[arg(long)]
@@ -113,7 +112,8 @@ enum Operation {
         #[arg(long)]
         skip_bucket_check: bool,
     },
-    /// Force a new quorum on groups that have permanently lost theirs. May lose acknowledged data
+    /// Accept a backup or a superseded cluster, or force a new quorum on groups that have permanently lost theirs.
+    /// Closes their open streams, and may lose acknowledged data
     Recover(recover::RecoverArgs),
 }
 
@@ -157,11 +157,19 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
-        Operation::ClaimBucket { accept_loss } => format_status(&client.claim_bucket(accept_loss)?),
+        Operation::ClaimBucket { accept_loss } => {
+            eprintln!("Checking the bucket, and that no other copy of the cluster is running.");
+            client.post_operation(
+                "claim-bucket",
+                json!({ "accept_loss": accept_loss }),
+                BULK_REQUEST_TIMEOUT,
+            )?;
+            format_status(&client.get_status()?)
+        }
         Operation::Resume => {
             // A slow store extends its checks.
             client.post_operation("resume", json!({}), BULK_REQUEST_TIMEOUT)?;
-            "Every group is available, even if its bucket could not be checked.".into()
+            "Every group is available, even if the bucket could not be checked.".into()
         }
         Operation::FinalizeUpgrade => client.finalize_upgrade()?,
         Operation::Drain(args) => {

@@ -1,5 +1,8 @@
 //! `tailwater cluster recover`.
 
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
@@ -9,7 +12,7 @@ use crate::support::{
     create_stream_per_group, run_tailwater, send_once, start_cluster, wait_until_tiered,
 };
 
-/// Recovers through node 0, once the metadata group and all stream groups have lost their quorum.
+/// Recovers through node 0, once more than `group_count` groups have lost their quorum.
 fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
     let url = format!("{}/v1/cluster/recover", cluster.get_node_url(0));
     let get_plan = || serde_json::from_slice::<Value>(&send_once("GET", &url, &[], &[]).body).unwrap();
@@ -155,4 +158,78 @@ fn report_erasure_that_cannot_reach_discarded_objects() {
     assert_eq!(count_overdue(), 0.0);
     run_tailwater(&["delete", "chat", "--endpoint", cluster.get_node_url(0)], &[]).expect_success();
     wait_until("the erasure counts as overdue", || count_overdue() > 0.0);
+}
+
+/// Returns the path of the backup.
+fn back_up_directory(directory: &Path) -> PathBuf {
+    let backup = directory.with_extension("backup");
+    assert!(Command::new("cp").arg("-R").args([directory, &backup]).status().unwrap().success());
+    backup
+}
+
+fn restore_directory(directory: &Path) {
+    std::fs::remove_dir_all(directory).unwrap();
+    std::fs::rename(directory.with_extension("backup"), directory).unwrap();
+}
+
+#[test]
+fn accept_outdated_snapshots_only_in_new_epoch() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 300);
+    cluster.kill_all_nodes();
+    for index in 0..3 {
+        // Without its fingerprint, a copy passes for the original, as a block-level snapshot does.
+        std::fs::remove_file(back_up_directory(&cluster.get_data_directory(index)).join("fingerprint"))
+            .unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+    RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
+    wait_until("a heartbeat is written", || !cluster.get_cluster_status(0)["bucket_ownership"].is_null());
+    cluster.kill_all_nodes();
+    for index in 0..3 {
+        cluster.remove_freshness_marker(index);
+        restore_directory(&cluster.get_data_directory(index));
+        cluster.restart_node(index);
+    }
+    wait_until("the cluster is superseded", || {
+        cluster.get_cluster_status(0)["bucket_ownership"] == "superseded"
+    });
+    for command in ["claim-bucket", "resume"] {
+        run_tailwater(&["cluster", command, "--endpoint", cluster.get_node_url(0)], &[])
+            .assert_failure(&["tailwater cluster recover"]);
+    }
+    recover_all_groups(&cluster, 6);
+    assert_streams_closed(&mut streams, 0);
+}
+
+#[test]
+fn recover_restored_backup_of_three_nodes_and_their_bucket() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 300);
+    let stop_cluster = |cluster: &mut TestCluster| {
+        (0..3).for_each(|index| cluster.terminate_node(index));
+        cluster.kill_store();
+    };
+    let restart_cluster = |cluster: &mut TestCluster| {
+        cluster.restart_store();
+        (0..3).for_each(|index| cluster.restart_node(index));
+    };
+    stop_cluster(&mut cluster);
+    let directories = (0..3).map(|index| cluster.get_data_directory(index));
+    let directories: Vec<_> = directories.chain([cluster.get_directory().join("object-store")]).collect();
+    directories.iter().for_each(|directory| drop(back_up_directory(directory)));
+    restart_cluster(&mut cluster);
+    RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
+    stop_cluster(&mut cluster);
+    directories.iter().for_each(|directory| restore_directory(directory));
+    (0..3).for_each(|index| cluster.remove_freshness_marker(index));
+    restart_cluster(&mut cluster);
+
+    // The metadata group elects a leader, since the nodes may only have moved.
+    wait_until("the cluster waits", || cluster.get_cluster_status(0)["bucket_ownership"] == "waiting");
+    recover_all_groups(&cluster, 5);
+    assert_streams_closed(&mut streams, 1);
+    RecordedStream::create(&cluster, 2, "lost").append_bytes(2, b"other");
 }

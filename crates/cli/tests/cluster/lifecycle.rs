@@ -260,16 +260,13 @@ fn delete_objects_after_all_directories_have_moved_only_once_the_bucket_is_claim
     wait_until_object_count(&cluster, 0);
 }
 
-/// A claim also discards a copy of one node, which does not change `bucket_ownership`.
 #[test]
 fn claim_bucket_that_the_cluster_already_owns() {
     let cluster = start_cluster(ClusterOptions { group_count: 1, ..ClusterOptions::default() });
     wait_until("the cluster is the owner", || cluster.get_cluster_status(0)["bucket_ownership"] == "owner");
-    let mut last_claim = cluster.get_cluster_status(0)["last_claim"].clone();
     for _ in 0..2 {
         run_tailwater(&["cluster", "claim-bucket", "--endpoint", cluster.get_node_url(0)], &[])
             .expect_success();
-        let claim = cluster.get_cluster_status(0)["last_claim"].clone();
-        assert_ne!(std::mem::replace(&mut last_claim, claim.clone()), claim);
+        assert_eq!(cluster.get_cluster_status(0)["bucket_ownership"], "owner");
     }
 }

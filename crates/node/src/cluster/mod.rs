@@ -33,9 +33,9 @@ use self::agent::get_silence_timeout;
 pub(crate) use self::coordinator::CoordinatorService;
 use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::{CachedMap, collect_zones, load_saved_map};
+pub use self::ownership::BucketClaimError;
 pub(crate) use self::ownership::{
-    BucketOwnership, ClaimChecks, ClaimResponse, DirectoryReport, OwnershipService, ServingPermit,
-    retry_request,
+    BucketOwnership, ClaimRequest, DirectoryReport, OwnershipService, ServingPermit, retry_request,
 };
 pub(crate) use self::report::{RejoinProgress, Reporter, ShardSummary, summarize_shard};
 use self::route_table::{Endpoint, RouteTable, RouteVersion};

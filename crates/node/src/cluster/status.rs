@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
-use tailwater_tiering::{OwnerHeartbeat, Ownership};
+use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
 use super::ownership::PENDING_PERMIT_REMEDY;
@@ -98,9 +98,6 @@ pub struct ClusterStatus {
     pub unknown_group_ids: Vec<u32>,
     /// The cluster's relation to its prefix in the bucket. Absent until a coordinator has checked it.
     pub bucket_ownership: Option<Ownership>,
-    /// Identifies the last `cluster claim-bucket` that has succeeded since the answering node started.
-    #[serde(default)]
-    pub last_claim: Option<String>,
     /// Committed objects that the bucket is known to lack. There may be more.
     #[serde(default)]
     pub missing_objects: usize,
@@ -412,6 +409,14 @@ impl StatusCollector {
                  have a longer one. Start, replace or remove them."
             ));
         }
+        if let Some(epoch) = self.ownership.fences.find_unaccepted_copy_epoch() {
+            let source = self.cluster.descriptor.restore_source;
+            remedies.push(format!(
+                "The cluster was recovered from copies, so no object is merged, erased or deleted. Once the original \
+                 directories are no longer needed, restart every node with tiering.accepted_epoch={}.",
+                source.map_or(0, |source| source.count_used_epochs()) + epoch
+            ));
+        }
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
         if missing_objects > 0 {
             remedies.push(format!(
@@ -448,7 +453,6 @@ impl StatusCollector {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
-            last_claim: self.ownership.get_last_claim().map(OwnerHeartbeat::format_name),
             remedies,
             nodes,
         }

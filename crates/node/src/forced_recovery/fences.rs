@@ -25,11 +25,23 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The last epoch of each recovered group.
 pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;
 
+#[derive(Default)]
+struct KnownEpochs {
+    /// The highest epoch that this run has heard of.
+    last: u32,
+    /// The `last_epoch` and `last_copy_epoch` of the record, when it was last read.
+    recorded: u32,
+    last_copy: u32,
+    /// The effective `tiering.accepted_epoch`.
+    accepted: u32,
+}
+
 /// What this run has learned about forced recoveries from their record, their commands, its replicas and its peers.
 pub(crate) struct RecoveryFences {
     node: Arc<LocalNode>,
     group_count: u32,
     group_epochs: Mutex<GroupEpochMap>,
+    epochs: Mutex<KnownEpochs>,
     is_record_applied: AtomicBool,
 }
 
@@ -39,6 +51,7 @@ impl RecoveryFences {
             node: node.clone(),
             group_count,
             group_epochs: Mutex::default(),
+            epochs: Mutex::default(),
             is_record_applied: AtomicBool::new(false),
         }
     }
@@ -52,12 +65,34 @@ impl RecoveryFences {
         self.is_record_applied.load(Ordering::Acquire)
     }
 
+    pub(super) fn record_epoch(&self, epoch: u32) {
+        let mut epochs = self.epochs.lock();
+        epochs.last = epochs.last.max(epoch);
+    }
+
+    fn has_unread_epoch(&self) -> bool {
+        let epochs = self.epochs.lock();
+        epochs.last > epochs.recorded
+    }
+
+    /// Returns the epoch of a recovery from copies that `tiering.accepted_epoch` does not cover.
+    pub(crate) fn find_unaccepted_copy_epoch(&self) -> Option<u32> {
+        let epochs = self.epochs.lock();
+        (epochs.last_copy > epochs.accepted).then_some(epochs.last_copy)
+    }
+
+    /// Returns whether the originals of recovered copies may exist, and refer to this cluster's objects.
+    pub(crate) fn may_share_objects(&self) -> bool {
+        self.has_unread_epoch() || self.find_unaccepted_copy_epoch().is_some()
+    }
+
     /// Fences each local replica whose epoch is below its group's in `group_epochs`.
     pub(crate) fn fence_replicas(&self, group_epochs: &GroupEpochMap) {
         let mut known_epochs = self.group_epochs.lock();
         for (&group, &epoch) in group_epochs.range(..=GroupId(self.group_count)) {
             if known_epochs.get(&group) < Some(&epoch) {
                 known_epochs.insert(group, epoch);
+                self.record_epoch(epoch);
                 self.node.workers.send_to_owner(group, WorkerRequest::FenceReplica { group, epoch });
             }
         }
@@ -79,7 +114,7 @@ impl ForcedRecovery {
         let mut needs_record = !self.ownership.fences.is_record_applied();
         loop {
             let has_coordinator = self.cluster.find_coordinator().is_some();
-            needs_record |= !has_coordinator;
+            needs_record |= !has_coordinator || self.ownership.fences.has_unread_epoch();
             if needs_record {
                 match self.apply_recovery_record().await {
                     Ok(()) => needs_record = !has_coordinator,
@@ -101,11 +136,17 @@ impl ForcedRecovery {
             tracing::warn!(%error, "cannot apply tiering.accepted_epoch");
             sleep(RETRY_INTERVAL).await;
         }
+        self.ownership.fences.epochs.lock().accepted = self.tiering.get_accepted_epoch();
     }
 
     async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
         let fences = &self.ownership.fences;
-        fences.fence_replicas(&self.recovery_records.load_recovery_record().await?.group_epochs);
+        let last_epoch = fences.epochs.lock().last;
+        let record = self.recovery_records.load_recovery_record().await?;
+        fences.fence_replicas(&record.group_epochs);
+        let mut epochs = fences.epochs.lock();
+        // A bucket that is rolled back can lack an epoch forever.
+        (epochs.recorded, epochs.last_copy) = (record.last_epoch.max(last_epoch), record.last_copy_epoch);
         fences.is_record_applied.store(true, Ordering::Release);
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! `cluster recover`: the explicit recovery of groups that have permanently lost their quorum.
+//! `cluster recover`: starts a new epoch in groups that have permanently lost their quorum or their latest state.
 //!
 //! The steps are: reserve an epoch in the bucket, save the unconfirmed operations there, force one
 //! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
@@ -8,6 +8,7 @@ mod fences;
 mod ownership_probe;
 mod plan;
 mod record;
+mod replica_check;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +19,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::MemberState;
 use tailwater_raft::{get_epoch, has_quorum};
-use tailwater_replication::ReplicaReport;
-use tailwater_streams::MAX_EPOCH;
+use tailwater_replication::{ForcedEpoch, ReplicaReport};
+use tailwater_streams::{MAX_EPOCH, choose_epoch_start_id};
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -32,11 +33,13 @@ use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::JoinedNode;
-use crate::cluster::{BucketOwnership, ClusterView};
+use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
 use crate::control::ControlRequest;
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
+use crate::repair::DiskMonitor;
+use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
 
@@ -49,8 +52,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// A running node cannot report its replicas yet. Retry.
-    #[error("node {0} is starting, or cannot reach the bucket to check its data directory")]
+    #[error(
+        "node {0} is starting, or cannot reach the bucket to check its data directory; repeat the command in a few seconds"
+    )]
     NodeStarting(NodeId),
+    /// The node runs, so its replicas may be serving. Nothing was done.
+    #[error("node {0} runs, but this node cannot connect to it: {1}")]
+    HandshakeFailed(NodeId, String),
     /// A plan would ignore the replicas of some nodes. Retry.
     #[error("node {0} knows members that this node does not know yet; send the command to it, or retry")]
     MapOutdated(NodeId),
@@ -78,6 +86,9 @@ pub enum RecoveryError {
          and run `tailwater cluster restore` on empty ones, or recover without node {0}"
     )]
     UnrestoredSurvivor(NodeId, GroupId),
+    /// Nothing was done. Retry.
+    #[error("node {0} stopped answering while it verified its files; repeat the command")]
+    Unscrubbed(NodeId),
     /// A survivor or the bucket did not answer. Retry.
     #[error("cannot check that the bucket has the survivors' objects: {0}")]
     Unchecked(String),
@@ -90,6 +101,9 @@ pub enum RecoveryError {
          restart it, and run the recovery again"
     )]
     UnpublishedSurvivor(NodeId),
+    /// The store has failed, or another copy has started. Retry.
+    #[error("the groups are recovered, but the cluster is still superseded; see `tailwater cluster status`")]
+    StillSuperseded,
     /// Stream IDs have no room for another epoch.
     #[error("the cluster has used all {MAX_EPOCH} epochs")]
     EpochsExhausted,
@@ -146,13 +160,14 @@ pub(crate) struct ForcedRecovery {
     ownership: Arc<BucketOwnership>,
     recovery_records: Arc<RecoveryRecords>,
     tiering: Arc<TieringContext>,
+    disk_monitor: DiskMonitor,
     directory_check: Arc<DirectoryCheck>,
 }
 
 impl ForcedRecovery {
     pub(crate) fn new(
         joined: &JoinedNode,
-        tiering: &Arc<TieringContext>,
+        shared: &Arc<Shared>,
         directory_check: &Arc<DirectoryCheck>,
     ) -> Self {
         Self {
@@ -160,13 +175,19 @@ impl ForcedRecovery {
             cluster: joined.cluster.clone(),
             ownership: joined.ownership.clone(),
             recovery_records: joined.recovery_records.clone(),
-            tiering: tiering.clone(),
+            tiering: shared.tiering.clone(),
+            disk_monitor: DiskMonitor::new(joined, shared),
             directory_check: directory_check.clone(),
         }
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let mut plan = self.compute_plan().await?;
+        let mut plan = self.compute_plan(&self.exchange_reports(0, &[]).await?);
+        if self.ownership.get_bucket_ownership().is_none() && !self.includes_metadata_group(&plan) {
+            // The first coordinator after a start may find the cluster superseded, which changes the plan.
+            self.ownership.wait_for_ownership().await;
+            plan = self.compute_plan(&self.exchange_reports(0, &[]).await?);
+        }
         // Nodes may have joined while this one was down. If one of them ran, it would send the later map.
         let nodes = retry_with_limit(|| self.recovery_records.list_published_nodes()).await?;
         let map = self.cluster.get_map();
@@ -177,9 +198,10 @@ impl ForcedRecovery {
         let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
         self.require_restored_survivors(&plan, &check).await?;
         let survivors = plan.groups.iter().map(|planned| (planned.group, vec![planned.survivor])).collect();
-        let missing_objects =
-            check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?;
-        Ok(RecoveryPlan { missing_objects, ..plan })
+        plan.set_missing_objects(
+            check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?,
+        );
+        Ok(plan)
     }
 
     /// A survivor with an unfinished restore continues it, and so needs its source.
@@ -207,38 +229,99 @@ impl ForcedRecovery {
     }
 
     /// Returns the plan without its `missing_objects`.
-    async fn compute_plan(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let reports = self.exchange_reports(0, &[]).await?;
-        Ok(RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id))
+    fn compute_plan(&self, reports: &Reports) -> RecoveryPlan {
+        RecoveryPlan::compute(
+            &self.cluster.get_map(),
+            reports,
+            self.node.config.node_id,
+            self.is_superseded(),
+        )
     }
 
-    /// See [`crate::Node::force_recovery`].
-    pub(crate) async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
-        let mut reports = self.exchange_reports(0, &[]).await?;
-        let mut plan = RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id);
-        if plan.plan_id != plan_id {
+    /// Returns the current plan without its `missing_objects`, if `plan_id` confirms it, and its input.
+    async fn confirm_plan(&self, plan_id: &str) -> Result<(RecoveryPlan, Reports), RecoveryError> {
+        let reports = self.exchange_reports(0, &[]).await?;
+        let plan = self.compute_plan(&reports);
+        if !plan_id.starts_with(&plan.plan_id) {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
         }
+        Ok((plan, reports))
+    }
+
+    fn includes_metadata_group(&self, plan: &RecoveryPlan) -> bool {
+        let metadata_group = self.cluster.get_map().get_metadata_group();
+        plan.groups.iter().any(|planned| planned.group == metadata_group)
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.ownership.get_serving_permit() == ServingPermit::Denied
+    }
+
+    /// See [`crate::Node::force_recovery`]. `has_outdated_directory` concerns all reachable nodes.
+    pub(crate) async fn force_recovery(
+        &self,
+        plan_id: &str,
+        has_outdated_directory: bool,
+    ) -> Result<u32, RecoveryError> {
+        let (mut plan, mut reports) = self.confirm_plan(plan_id).await?;
         let mut record = retry_with_limit(|| self.recovery_records.load_recovery_record()).await?;
         if !plan.groups.is_empty() {
-            self.probe_running_cluster(&plan).await?;
+            self.repair_replicas(&plan, &reports).await?;
+            self.exclude_other_copies(&plan, plan_id).await?;
+            // A group with a leader has extended its logs meanwhile.
+            (plan, reports) = self.confirm_plan(plan_id).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {
                 return Err(RecoveryError::EpochsExhausted);
             }
             record.last_epoch = last_epoch + 1;
+            if plan.is_superseded || has_outdated_directory {
+                record.last_copy_epoch = record.last_epoch;
+            }
             for GroupRecovery { group, last_entry, .. } in &plan.groups {
                 let parent_epoch = (last_entry.index > LogIndex::ZERO).then(|| get_epoch(last_entry.term));
                 record.parent_epochs.entry(*group).or_default().insert(record.last_epoch, parent_epoch);
             }
             self.recovery_records.reserve_epoch(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
-            reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
+        }
+        // Recovering the other groups lets a superseded cluster serve. These must be fenced by then, even if the
+        // command is interrupted.
+        let metadata_group = self.cluster.get_map().get_metadata_group();
+        let can_serve = |planned: &mut GroupRecovery| planned.has_quorum && planned.group != metadata_group;
+        let mut first_groups: Vec<_> = plan.groups.extract_if(.., can_serve).collect();
+        if !first_groups.is_empty() {
+            reports = self.recover_groups(&mut first_groups, &mut record, reports).await?;
+        }
+        reports = self.recover_groups(&mut plan.groups, &mut record, reports).await?;
+        if record.last_epoch == 0 {
+            return Ok(0);
+        }
+        let deadline = Instant::now() + PUBLICATION_TIMEOUT;
+        while self.is_superseded() {
+            if Instant::now() >= deadline {
+                return Err(RecoveryError::StillSuperseded);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        self.wait_for_publications(&plan.groups, &reports).await?;
+        Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
+    }
+
+    /// Forces `groups` into the last epoch of `record`, and records them with those of an interrupted run.
+    async fn recover_groups(
+        &self,
+        groups: &mut [GroupRecovery],
+        record: &mut RecoveryRecord,
+        mut reports: Reports,
+    ) -> Result<Reports, RecoveryError> {
+        if !groups.is_empty() {
+            reports = self.force_groups(record.last_epoch, groups, &reports).await?;
         }
         // An interrupted run may have forced groups that have yet to elect their survivor.
         let deadline = Instant::now() + ELECTION_TIMEOUT;
-        while count_unrecorded_groups(&record, &reports) > 0 && Instant::now() < deadline {
+        while count_unrecorded_groups(record, &reports) > 0 && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
             reports = self.exchange_reports(0, &[]).await?;
         }
@@ -255,25 +338,21 @@ impl ForcedRecovery {
                 }
             }
         }
-        if record != saved_record {
-            self.recovery_records.save_recovery_record(&mut record).await?;
+        if *record != saved_record {
+            self.recovery_records.save_recovery_record(record).await?;
             // The running nodes tell an old voter that returns during an outage of the store.
             self.ownership.fences.fence_replicas(&record.group_epochs);
             self.exchange_reports(0, &[]).await.ok();
         }
-        let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
-        match pending_count.max(count_unrecorded_groups(&record, &reports)) {
-            0 if record.last_epoch == 0 => Ok(0),
-            0 => {
-                self.wait_for_publications(&plan.groups, &reports).await?;
-                Ok(self.tiering.count_inherited_epochs() + record.last_epoch)
-            }
+        let pending_count = count_pending_groups(groups, record.last_epoch, &reports);
+        match pending_count.max(count_unrecorded_groups(record, &reports)) {
+            0 => Ok(reports),
             group_count => Err(RecoveryError::Incomplete(group_count)),
         }
     }
 
     /// A survivor on an outdated or empty directory is refused at its next start until it has replaced the later
-    /// positions. Those of an earlier command count while they are sole voters.
+    /// positions. Those of an earlier command count while they are sole voters. With one replica, every node can become one.
     async fn wait_for_publications(
         &self,
         groups: &[GroupRecovery],
@@ -285,7 +364,7 @@ impl ForcedRecovery {
                     && replica.is_available
                     && has_quorum(&replica.membership, |voter| voter == node)
             };
-            replicas.values().any(is_sole_survivor).then_some(node)
+            (!self.cluster.has_other_replicas() || replicas.values().any(is_sole_survivor)).then_some(node)
         });
         let survivors: BTreeSet<_> =
             groups.iter().map(|planned| planned.survivor).chain(sole_voters).collect();
@@ -347,10 +426,10 @@ impl ForcedRecovery {
                 group_epochs: self.ownership.fences.get_group_epochs(),
             };
             if node_id == own_node {
-                return Some((node_id, self.handle_recovery_request(request).await));
+                return Some((node_id, Ok(self.handle_recovery_request(request).await)));
             }
             let address = self.node.addresses.find_address(node_id)?;
-            Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
+            Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await))
         };
         let map = self.cluster.get_map();
         if map.members.get(&own_node).is_some_and(|member| member.state == MemberState::Removed) {
@@ -363,14 +442,17 @@ impl ForcedRecovery {
         let mut reports = Reports::new();
         for (node, response) in join_all(nodes.into_iter().map(call_node)).await.into_iter().flatten() {
             match response {
-                RecoveryResponse::WrongNode => {}
-                RecoveryResponse::Starting => return Err(RecoveryError::NodeStarting(node)),
-                RecoveryResponse::Replicas(_, members)
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    return Err(RecoveryError::HandshakeFailed(node, error.to_string()));
+                }
+                Err(_) | Ok(RecoveryResponse::WrongNode) => {}
+                Ok(RecoveryResponse::Starting) => return Err(RecoveryError::NodeStarting(node)),
+                Ok(RecoveryResponse::Replicas(_, members))
                     if members.iter().any(|id| !map.members.contains_key(id)) =>
                 {
                     return Err(RecoveryError::MapOutdated(node));
                 }
-                RecoveryResponse::Replicas(replicas, _) => {
+                Ok(RecoveryResponse::Replicas(replicas, _)) => {
                     reports
                         .insert(node, replicas.into_iter().map(|replica| (replica.group, replica)).collect());
                 }
@@ -386,9 +468,20 @@ impl ForcedRecovery {
         }
         let RecoveryRequest { epoch, forced_groups, group_epochs, .. } = request;
         self.ownership.fences.fence_replicas(&group_epochs);
+        self.ownership.fences.record_epoch(epoch);
         let group_count = self.cluster.descriptor.group_count;
         for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {
-            self.node.workers.send_to_owner(planned.group, WorkerRequest::ForceRecovery { planned, epoch });
+            let nonce = (self.node.environment.generate_nonce)();
+            let forced = ForcedEpoch {
+                epoch,
+                start_id: choose_epoch_start_id(self.tiering.count_inherited_epochs() + epoch, nonce),
+                expected_last: planned.last_entry,
+                kept_index: planned.committed_index,
+                deposes_leader: planned.has_quorum,
+            };
+            self.node
+                .workers
+                .send_to_owner(planned.group, WorkerRequest::ForceRecovery(planned.group, forced));
         }
         let mut replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
         if replicas.iter().any(|replica| replica.evidence.is_only_suspected()) {

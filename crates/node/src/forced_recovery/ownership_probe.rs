@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use tailwater_tiering::{
-    Arbiter, DISCARDING_OWNERSHIP_PROBE_DURATION, OWNERSHIP_PROBE_DURATION, OwnerRecords, OwnerSessionId,
-    Ownership, retry_with_limit,
+    Arbiter, DISCARDING_OWNERSHIP_PROBE_DURATION, OWNERSHIP_PROBE_DURATION, OwnerHeartbeat, OwnerRecords,
+    OwnerSessionId, Ownership, retry_with_limit,
 };
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, RecoveryError, RecoveryPlan};
+use super::{RecoveryError, RecoveryPlan};
 use crate::forced_recovery::ForcedRecovery;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
@@ -17,12 +17,41 @@ pub const RECOVERY_OWNERSHIP_PROBE_DURATION: Duration = DISCARDING_OWNERSHIP_PRO
 
 const _: () =
     assert!(RECOVERY_OWNERSHIP_PROBE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
-/// Covers the election of a coordinator, and its ownership probe.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ForcedRecovery {
-    /// Fails if the bucket shows that the cluster runs elsewhere, or if `plan` has become outdated meanwhile.
-    pub(super) async fn probe_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
+    /// Fails if the cluster runs elsewhere, or if the plan no longer has the ID `plan_id` afterwards.
+    pub(super) async fn exclude_other_copies(
+        &self,
+        plan: &RecoveryPlan,
+        plan_id: &str,
+    ) -> Result<(), RecoveryError> {
+        let earlier_heartbeats = self.list_heartbeats().await?;
+        if let Err(error) = self.probe_running_cluster(plan).await {
+            // A coordinator that these nodes have elected meanwhile also answers the probe.
+            let is_changed = self.compute_plan(&self.exchange_reports(0, &[]).await?).plan_id != plan.plan_id;
+            let is_own_answer = is_changed && self.ownership.get_uncontested_heartbeat().is_some();
+            return Err(if is_own_answer { RecoveryError::PlanChanged(plan_id.into()) } else { error });
+        }
+        // Until that probe, another copy of the cluster could merge objects that the plan has found.
+        if self.plan_recovery().await?.plan_id != plan_id {
+            return Err(RecoveryError::PlanChanged(plan_id.into()));
+        }
+        // Checking the objects has no time limit, so another copy may have started meanwhile.
+        let has_other_writer = if self.includes_metadata_group(plan) {
+            self.list_heartbeats().await?.iter().any(|heartbeat| !earlier_heartbeats.contains(heartbeat))
+        } else {
+            self.ownership.get_bucket_ownership() == Some(Ownership::Contested)
+        };
+        if has_other_writer { Err(RecoveryError::BucketInUse) } else { Ok(()) }
+    }
+
+    async fn list_heartbeats(&self) -> Result<Vec<OwnerHeartbeat>, RecoveryError> {
+        let records = OwnerRecords::new(&self.tiering);
+        Ok(retry_with_limit(|| records.list_records()).await.map_err(RecoveryError::from_store)?.heartbeats)
+    }
+
+    /// Fails if the bucket shows that the cluster runs elsewhere.
+    async fn probe_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let mut ownership = self.find_ownership(plan).await?;
         if ownership == Ownership::Unclaimed {
             let start_time = Instant::now();
@@ -33,27 +62,19 @@ impl ForcedRecovery {
             }
         }
         match ownership {
-            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed => {}
-            Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
+            Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed => Ok(()),
+            Ownership::Contested | Ownership::Superseded => Err(RecoveryError::BucketInUse),
             // The record of recoveries may lack an epoch that is in use.
             Ownership::RolledBack => {
-                return Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()));
+                Err(RecoveryError::from_store(ownership.describe_restriction().unwrap_or_default()))
             }
         }
-        if self.compute_plan().await?.plan_id != plan.plan_id {
-            return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
-        }
-        Ok(())
     }
 
     async fn find_ownership(&self, plan: &RecoveryPlan) -> Result<Ownership, RecoveryError> {
-        let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
-        // The coordinator of a cluster that only WAL positions supersede neither makes nor answers an ownership probe.
-        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group)
-            || (self.wait_for_ownership().await? == Ownership::Superseded
-                && !self.ownership.is_superseded_by_heartbeat())
-        {
+        // The coordinator of a superseded cluster neither makes nor answers an ownership probe.
+        let ownership = if self.includes_metadata_group(plan) {
             self.find_ownership_without_coordinator(session_id).await?
         } else {
             // The own coordinator would answer an ownership probe, and makes one itself.
@@ -90,14 +111,8 @@ impl ForcedRecovery {
     }
 
     async fn wait_for_ownership(&self) -> Result<Ownership, RecoveryError> {
-        let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
-        while Instant::now() < deadline {
-            match self.ownership.get_bucket_ownership() {
-                Some(ownership) => return Ok(ownership),
-                None => sleep(POLL_INTERVAL).await,
-            }
-        }
-        Err(RecoveryError::from_store("the coordinator has not announced who owns the bucket"))
+        (self.ownership.wait_for_ownership().await)
+            .ok_or_else(|| RecoveryError::from_store("the coordinator has not announced who owns the bucket"))
     }
 
     async fn require_no_legacy_writer(&self, session_id: OwnerSessionId) -> Result<(), RecoveryError> {

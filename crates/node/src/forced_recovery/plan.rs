@@ -1,4 +1,4 @@
-//! Decides which groups have lost their quorum, and which replica of each survives.
+//! Decides which groups need a new epoch, and which replica of each survives.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -19,7 +19,10 @@ pub struct RecoveryPlan {
     pub plan_id: String,
     /// The nodes that did not answer. Whatever only they hold of `groups` is discarded.
     pub unreachable_nodes: Vec<NodeId>,
-    /// The groups without a quorum.
+    /// Whether a later state of the whole cluster has existed, so that any group may lack acknowledged appends.
+    #[serde(default)]
+    pub is_superseded: bool,
+    /// The groups without a quorum, or all groups if `is_superseded`.
     pub groups: Vec<GroupRecovery>,
     /// The groups whose survivor refers to objects that the bucket lacks, each with the path of one.
     #[serde(default)]
@@ -42,6 +45,9 @@ pub struct GroupRecovery {
     pub unconfirmed: OperationCounts,
     /// The voters that are unreachable or have lost data.
     pub missing_voters: Vec<NodeId>,
+    /// Whether the reachable voters can elect a leader, which only a superseded cluster's plan includes.
+    #[serde(default)]
+    pub has_quorum: bool,
 }
 
 impl GroupRecovery {
@@ -65,68 +71,117 @@ impl RecoveryPlan {
     }
 
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
-    pub(super) fn compute(map: &ClusterMap, reports: &Reports, own_node: NodeId) -> Self {
+    pub(super) fn compute(
+        map: &ClusterMap,
+        reports: &Reports,
+        own_node: NodeId,
+        is_superseded: bool,
+    ) -> Self {
         let unreachable_nodes: Vec<_> =
             map.iter_members().map(|(node, _)| node).filter(|node| !reports.contains_key(node)).collect();
         let groups: Vec<_> = (map.iter_groups())
-            .filter_map(|(group, placement)| plan_group(group, &placement.voters, reports, own_node))
+            .map(|(group, placement)| {
+                plan_group(map, group, &placement.voters, reports, own_node, is_superseded)
+            })
+            .filter(|planned| is_superseded || !planned.has_quorum)
             .collect();
         let mut hasher = DefaultHasher::new();
         unreachable_nodes.hash(&mut hasher);
         // A leader that has lost its quorum may still extend its log, which does not change the plan.
-        for GroupRecovery { group, survivor, last_entry, missing_voters, .. } in &groups {
+        for GroupRecovery { group, survivor, last_entry, missing_voters, has_quorum, .. } in &groups {
+            // In a group with a leader, the most complete replica changes with each entry.
+            let survivor = (!has_quorum).then_some(survivor);
             (group, survivor, last_entry.index == LogIndex::ZERO, missing_voters).hash(&mut hasher);
         }
         Self {
             plan_id: format!("{:016x}", hasher.finish()),
             unreachable_nodes,
+            is_superseded,
             groups,
             missing_objects: BTreeMap::new(),
         }
     }
+
+    /// Appends the number of groups in `missing_objects` to `plan_id`, so that it confirms no further loss.
+    pub(super) fn set_missing_objects(&mut self, missing_objects: BTreeMap<GroupId, String>) {
+        if !missing_objects.is_empty() {
+            self.plan_id += &format!("-{}", missing_objects.len());
+        }
+        self.missing_objects = missing_objects;
+    }
 }
 
-/// Returns `None` if the reachable voters can elect a leader by themselves.
+/// Returns the most complete replica. A corrupt one is passed over if a quorum of others has every committed entry.
+fn choose_survivor<'a>(
+    replicas: impl Iterator<Item = (NodeId, &'a ReplicaReport)> + Clone,
+    is_superseded: bool,
+) -> Option<(NodeId, &'a ReplicaReport)> {
+    let replicas = replicas.filter(|(_, replica)| replica.last.index > LogIndex::ZERO);
+    let get_rank = |(_, replica): &(NodeId, &ReplicaReport)| {
+        (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.evidence.trust))
+    };
+    let most_complete @ (_, best) = replicas.clone().max_by_key(get_rank)?;
+    let intact_replicas = replicas.filter(|(_, ReplicaReport { is_corrupt, epoch, evidence, .. })| {
+        !is_corrupt
+            && *epoch == best.epoch
+            && evidence.last_counted.is_some()
+            && (is_superseded || !evidence.is_outdated)
+    });
+    if best.is_corrupt
+        && has_quorum(&best.membership, |node| intact_replicas.clone().any(|(id, _)| id == node))
+    {
+        return intact_replicas.max_by_key(get_rank);
+    }
+    Some(most_complete)
+}
+
 fn plan_group(
+    map: &ClusterMap,
     group: GroupId,
     placed_voters: &[NodeId],
     reports: &Reports,
     own_node: NodeId,
-) -> Option<GroupRecovery> {
+    is_superseded: bool,
+) -> GroupRecovery {
     let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
-    let best = (replicas.clone().filter(|(_, replica)| replica.last.index > LogIndex::ZERO)).max_by_key(
-        |(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.evidence.trust)),
-    );
-    let Some((survivor, best)) = best else {
+    let Some((survivor, best)) = choose_survivor(replicas.clone(), is_superseded) else {
         let survivor =
             placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);
         let missing_voters = placed_voters.to_vec();
-        return Some(GroupRecovery {
+        return GroupRecovery {
             group,
             survivor,
             last_entry: LogPosition::default(),
             committed_index: None,
             unconfirmed: OperationCounts::default(),
             missing_voters,
-        });
+            has_quorum: false,
+        };
     };
     // An unreachable node has no trust. A reachable one without a current replica has lost it.
-    let get_trust = |node| {
+    let find_trust = |node, get_field: fn(&ReplicaReport) -> Trust| {
         let replica = reports.get(&node)?.get(&group).filter(|replica| replica.epoch >= best.epoch);
-        Some(replica.map_or(Trust::Lost, |replica| replica.evidence.trust))
+        Some(replica.map_or(Trust::Lost, get_field))
     };
+    let get_trust = |node| find_trust(node, |replica| replica.evidence.trust);
     let membership = &best.membership;
-    if has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
+    let can_elect_on_any_directories =
+        can_elect_unanimously(membership, |node| find_trust(node, |replica| replica.saved_trust));
+    // No directory restricts a vote in the metadata group, unless it has a sole voter.
+    let has_sole_voter = membership.voters.iter().any(|&voter| has_quorum(membership, |node| node == voter));
+    let ignores_directories = group == map.get_metadata_group() && !has_sole_voter;
+    let has_quorum = has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
         || can_elect_unanimously(membership, get_trust)
-    {
-        return None;
-    }
+        || (ignores_directories && can_elect_on_any_directories);
     let is_missing =
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
     let logs = replicas.filter(|(_, replica)| replica.epoch == best.epoch);
     let logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
-    let committed_index = find_kept_index(membership, &logs);
+    // The operator discards the later directories of a superseded cluster. Without them, an election would keep the
+    // most complete log.
+    let keeps_whole_log = has_quorum || (is_superseded && can_elect_on_any_directories);
+    let committed_index = find_kept_index(membership, &logs).filter(|_| !keeps_whole_log);
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,
@@ -135,10 +190,11 @@ fn plan_group(
         committed_index,
         unconfirmed,
         missing_voters,
+        has_quorum,
     };
     if let Some(index) = committed_index {
         let logs = planned.list_distinct_logs(reports).into_iter().map(|(_, replica)| replica);
         planned.unconfirmed = logs.filter(|log| log.last.index > index).map(|log| log.uncommitted).sum();
     }
-    Some(planned)
+    planned
 }

@@ -21,8 +21,11 @@ use tokio::time::timeout;
 use super::RecoveryError;
 use crate::forced_recovery::RecoveryRecords;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 2, corruption_message: "it is damaged" };
-/// Has no `parent_epochs`.
+/// The format of [`tailwater_types::ClusterVersion::FIRST_GATED`], which a node adopts before it runs any command.
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "it is damaged" };
+/// Has no `last_copy_epoch`.
+const FORMAT_2: FileFormat = FileFormat { version: 2, ..FORMAT };
+/// Has no `parent_epochs` either.
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -38,14 +41,18 @@ pub(super) struct RecoveryRecord {
     pub epoch_starts: BTreeMap<GroupId, Vec<EpochStart>>,
     /// Each group's [`GroupEpochs::parent_epochs`]. Saved with `last_epoch`.
     pub parent_epochs: BTreeMap<GroupId, BTreeMap<u32, Option<u32>>>,
+    /// The last epoch that has started from copied or outdated directories, or zero. Saved with `last_epoch`.
+    pub last_copy_epoch: u32,
 }
 
 impl RecoveryRecord {
     fn decode(bytes: &[u8]) -> Result<Self, String> {
-        let Ok((version_count, last_epoch, group_epochs, epoch_starts)) = FORMAT_1.decode(bytes) else {
+        let earlier = FORMAT_1.decode(bytes).map(|fields| (fields, BTreeMap::new()));
+        let Ok((fields, parent_epochs)) = earlier.or_else(|_| FORMAT_2.decode(bytes)) else {
             return FORMAT.decode(bytes);
         };
-        Ok(Self { version_count, last_epoch, group_epochs, epoch_starts, parent_epochs: BTreeMap::new() })
+        let (version_count, last_epoch, group_epochs, epoch_starts) = fields;
+        Ok(Self { version_count, last_epoch, group_epochs, epoch_starts, parent_epochs, last_copy_epoch: 0 })
     }
 }
 
@@ -79,6 +86,7 @@ pub(crate) async fn find_group_epochs(
     let mut record = load_record_of(store, cluster_id).await?;
     Ok(GroupEpochs {
         last_epoch: record.group_epochs.remove(&group).unwrap_or(0),
+        last_copy_epoch: record.last_copy_epoch,
         starts: record.epoch_starts.remove(&group).unwrap_or_default(),
         parent_epochs: record.parent_epochs.remove(&group).unwrap_or_default(),
     })
@@ -166,6 +174,24 @@ mod tests {
     use tailwater_types::SegmentId;
 
     use super::*;
+
+    /// These bytes change only with a new cluster version.
+    #[test]
+    fn match_golden_encoding_of_first_gated_version() {
+        // As below, and epoch 1 has started from copies.
+        let fields = [2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5, 1, 7, 1, 1, 1, 0, 1];
+        let bytes = FileFormat { version: 3, ..FORMAT }.encode(&fields);
+        let record = RecoveryRecord::decode(&bytes).unwrap();
+        assert_eq!((record.last_copy_epoch, FORMAT.encode(&record)), (1, bytes));
+    }
+
+    #[test]
+    fn decode_version_2() {
+        // As below, and epoch 1 of group 7 continues epoch 0.
+        let fields = [2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5, 1, 7, 1, 1, 1, 0];
+        let record = RecoveryRecord::decode(&FORMAT_2.encode(&fields)).unwrap();
+        assert_eq!((record.parent_epochs[&GroupId(7)][&1], record.last_copy_epoch), (Some(0), 0));
+    }
 
     #[test]
     fn decode_version_1() {

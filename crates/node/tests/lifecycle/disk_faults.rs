@@ -19,7 +19,7 @@ use crate::{build_name, check_streams, create_streams};
 const STREAM_COUNT: usize = 40;
 
 /// Returns a cluster whose streams are checkpointed and in no object.
-async fn create_cluster_with_fragments(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+pub async fn create_cluster_with_fragments(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
     launcher.flush_interval = Duration::from_secs(3600);
     let (machines, processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
@@ -32,7 +32,7 @@ fn list_paths(machine: &Machine, directory: &str) -> Vec<String> {
 }
 
 /// Flips a bit in every fragment.
-fn corrupt_hot_files(machine: &Machine) {
+pub fn corrupt_hot_files(machine: &Machine) {
     for path in list_paths(machine, "hot") {
         let bit_count = 8 * machine.disk.open_file(&path).unwrap().get_length().unwrap();
         (0..bit_count).step_by(401).for_each(|bit_index| machine.disk.flip_bit(&path, bit_index).unwrap());

@@ -55,6 +55,12 @@ async fn lose_majority_after_uploads(
     (machines, survivor)
 }
 
+/// Confirms whatever the plan is.
+pub async fn try_recovery(process: &Process) -> Result<u32, RecoveryError> {
+    process.node.force_recovery(&process.node.plan_recovery().await?.plan_id).await
+}
+
+/// Recovers all groups.
 pub async fn recover_groups(process: &Process) -> u32 {
     let plan = process.node.plan_recovery().await.unwrap();
     assert_eq!(plan.groups.len(), GROUP_COUNT);
@@ -62,7 +68,7 @@ pub async fn recover_groups(process: &Process) -> u32 {
 }
 
 /// Checks that the streams at `indexes` hold only their names, and take no more bytes.
-async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
+pub async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
         let result = router.submit_write(name.clone(), build_append("other")).await;

@@ -12,8 +12,6 @@ use crate::cluster::{Launcher, run_test};
 use crate::forced_recovery::restore_cluster;
 use crate::{build_name, check_streams, create_streams};
 
-const VERSION_MESSAGE: &str = "it has format version 3; this release supports version 2";
-
 fn encode_version_3(magic: &[u8; 4]) -> Vec<u8> {
     FileFormat { magic: *magic, version: 3, corruption_message: "" }.encode(&"fields of version 3")
 }
@@ -73,9 +71,10 @@ fn refuse_unknown_version_of_catalog() {
 
 #[test]
 fn refuse_unknown_version_of_recovery_record() {
-    let content = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "" }.encode(&());
+    let content = FileFormat { magic: *b"TWRC", version: 4, corruption_message: "" }.encode(&());
+    let expected_cause = "it has format version 4; this release supports version 3";
     run_test(async |launcher| {
-        assert_restore_fails(launcher, "recoveries/0000000001", content, VERSION_MESSAGE).await
+        assert_restore_fails(launcher, "recoveries/0000000001", content, expected_cause).await
     });
 }
 

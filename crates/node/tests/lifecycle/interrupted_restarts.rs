@@ -8,6 +8,7 @@ use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, run_test, wait_until};
+use crate::forced_recovery::try_recovery;
 use crate::identity::{get_startup_trust, snapshot_to_new_machine};
 use crate::ownership::{snapshot_machines, wait_for_ownership};
 
@@ -181,8 +182,7 @@ fn lose_claim_to_rolled_back_successor() {
 
         let processes = launcher.start_nodes(&backups);
         wait_for_ownership(&processes, Ownership::Superseded).await;
-        processes[0].node.claim_bucket().await.unwrap();
-        wait_for_ownership(&processes, Ownership::Owner).await;
+        try_recovery(&processes[0]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         drop(processes);
         let process = launcher.start_node(2, &machines[1]).unwrap();

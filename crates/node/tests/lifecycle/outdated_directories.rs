@@ -12,6 +12,7 @@ use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::forced_recovery::{check_streams_closed, try_recovery};
 use crate::identity::{assert_no_quorum, snapshot_to_new_machine};
 use crate::membership::grow_cluster;
 use crate::ownership::{disconnect_store, snapshot_machines, wait_for_ownership};
@@ -75,12 +76,11 @@ async fn start_backups(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) 
 
 /// An election would give the backups new generations on the disk of node 3, and so supersede the current disks.
 #[test]
-fn elect_no_leader_in_superseded_cluster_until_claim() {
+fn elect_no_leader_in_superseded_cluster_until_recovery() {
     run_test(async |mut launcher| {
         let (_machines, processes) = start_backups(&mut launcher).await;
         assert_eq!(count_stream_leaders(&processes).await, 0);
-        processes[0].node.claim_bucket().await.unwrap();
-        wait_for_ownership(&processes, Ownership::Owner).await;
+        try_recovery(&processes[0]).await.unwrap();
         create_streams(&processes[0], 20..40).await;
     });
 }
@@ -360,9 +360,9 @@ fn serve_through_crashes_of_each_node_without_bucket() {
     });
 }
 
-/// The winners publish no position. If they were only a drill's, `cluster claim-bucket` discards them.
+/// The winners publish no position. They may have served clients all the same.
 #[test]
-fn elect_no_leader_with_majority_of_lost_claims_until_claim_of_bucket() {
+fn elect_no_leader_with_majority_of_lost_claims_until_recovery() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..20).await;
@@ -381,10 +381,14 @@ fn elect_no_leader_with_majority_of_lost_claims_until_claim_of_bucket() {
         sleep(Duration::from_secs(15)).await;
         assert_eq!(count_stream_leaders(&processes).await, 0);
         let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
-        assert!(remedies.contains("claim-bucket"), "{remedies}");
-        processes[0].node.claim_bucket().await.unwrap();
+        assert!(remedies.contains("cluster recover") && !remedies.contains("claim-bucket"), "{remedies}");
+        processes[0].node.claim_bucket(true).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(count_stream_leaders(&processes).await, 0);
+        try_recovery(&processes[0]).await.unwrap();
         wait_until(async || count_stream_leaders(&processes).await == 8).await;
         check_streams(&processes[0], 20).await;
+        check_streams_closed(&processes[0], 0..20).await;
     });
 }
 
@@ -487,24 +491,6 @@ fn elect_no_leader_with_omitted_replica_after_rejoin_of_another() {
 #[test]
 fn elect_no_leader_with_omitted_replica_beside_retained_position() {
     check_backup_of_replica_that_empty_disk_omits(true, false, true);
-}
-
-/// The claim's ownership probe is written, and its first heartbeat is not.
-#[test]
-fn complete_claim_after_failed_heartbeat() {
-    run_test(async |mut launcher| {
-        let store = crate::store_binding::connect_faulty_store(&mut launcher);
-        let (_machines, processes) = launcher.create_cluster().await;
-        wait_for_ownership(&processes, Ownership::Owner).await;
-        processes[0].node.claim_bucket().await.unwrap();
-        sleep(Duration::from_secs(2)).await;
-        store.state.lock().max_put_bytes = Some(0);
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(processes[0].node.get_cluster_status().await.last_claim, None);
-        store.state.lock().max_put_bytes = None;
-        sleep(Duration::from_secs(10)).await;
-        assert!(processes[0].node.get_cluster_status().await.last_claim.is_some());
-    });
 }
 
 /// The bucket still has the position of node 1's replaced disk when node 1 crashes beside the dead node 3.

@@ -1,5 +1,6 @@
 //! Copies of a whole cluster that use the original's bucket.
 
+mod claims;
 mod copies;
 mod memory_snapshots;
 mod missing_objects;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_node::RecoveryError;
+use tailwater_node::{BucketClaimError, RecoveryError};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::Disk;
 use tailwater_testkit::{FaultyStore, StoreState};
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::forced_recovery::{check_streams_closed, try_recovery};
 use crate::restore::{copy_objects, enable_frequent_erasure, erase_streams};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
@@ -88,7 +90,8 @@ fn refuse_requests_in_copy_of_running_cluster() {
             for copy in &copies {
                 assert!(copy.node.find_unready_cause().await.unwrap().contains("another copy"));
             }
-            copies[1].node.claim_bucket().await.unwrap();
+            assert_eq!(copies[1].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
+            assert!(matches!(try_recovery(&copies[1]).await, Err(RecoveryError::BucketInUse)));
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[1].node.get_bucket_ownership(), Some(Ownership::Superseded));
             assert_eq!(copy_objects(&launcher, 0).await, objects);
@@ -99,7 +102,7 @@ fn refuse_requests_in_copy_of_running_cluster() {
 }
 
 #[test]
-fn keep_objects_of_stopped_cluster_until_it_claims_them() {
+fn keep_objects_of_stopped_cluster_until_its_recovery_is_accepted() {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let snapshots = snapshot_machines(&machines);
@@ -112,10 +115,15 @@ fn keep_objects_of_stopped_cluster_until_it_claims_them() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        originals[2].node.claim_bucket().await.unwrap();
+        try_recovery(&originals[2]).await.unwrap();
+        originals[2].node.claim_bucket(false).await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
         wait_until(async || originals[0].node.find_unready_cause().await.is_none()).await;
         check_streams(&originals[0], STREAM_COUNT).await;
+        check_streams_closed(&originals[0], 0..STREAM_COUNT).await;
+        drop(originals);
+        launcher.lifecycle.accepted_epoch = 1;
+        let originals = launcher.start_nodes(&machines);
         // This also waits for the sweep of the copy's objects, which have later terms.
         erase_streams(&launcher, &originals[0], STREAM_COUNT, 0).await;
     });
@@ -146,7 +154,7 @@ fn delete_nothing_while_two_copies_run() {
         assert!(objects.iter().all(|(path, bytes)| remaining_objects.get(path) == Some(bytes)));
 
         drop(copies);
-        originals[0].node.claim_bucket().await.unwrap();
+        originals[0].node.claim_bucket(true).await.unwrap();
         wait_until(async || copy_objects(&launcher, 0).await.is_empty()).await;
     });
 }
@@ -431,7 +439,7 @@ fn wait_for_claim_on_copy_of_cluster_without_heartbeats() {
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
         }
-        copies[0].node.claim_bucket().await.unwrap();
+        copies[0].node.claim_bucket(true).await.unwrap();
         erase_streams(&launcher, &copies[0], STREAM_COUNT, 0).await;
     });
 }
@@ -490,12 +498,19 @@ fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
             let copies = launcher.start_nodes(&snapshot_machines(&machines));
             wait_for_ownership(&copies, initial_ownership).await;
             let path = put_legacy_object(&launcher, &copies[0]).await;
-            copies[0].node.claim_bucket().await.unwrap();
+            if initial_ownership == Ownership::Superseded {
+                assert_eq!(copies[0].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
+                continue;
+            }
+            assert_eq!(
+                copies[0].node.claim_bucket(true).await,
+                Err(BucketClaimError::StillRestricted(Ownership::Unclaimed))
+            );
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
 
             launcher.object_store.delete(&path).await.unwrap();
-            copies[0].node.claim_bucket().await.unwrap();
+            copies[0].node.claim_bucket(true).await.unwrap();
             wait_for_ownership(&copies, Ownership::Owner).await;
         }
     });
@@ -565,7 +580,7 @@ fn apply_claim_that_is_accepted_after_coordinator_crashes() {
         wait_for_ownership(&processes, Ownership::Waiting).await;
         let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
         processes.remove(coordinator as usize - 1);
-        wait_until(async || processes[0].node.claim_bucket().await.is_ok()).await;
+        wait_until(async || processes[0].node.claim_bucket(true).await.is_ok()).await;
         sleep(Duration::from_secs(15)).await;
         let ownership = processes[0].node.get_bucket_ownership();
         assert_eq!(ownership, Some(Ownership::Owner), "the accepted claim is lost");

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::forced_recovery::try_recovery;
 use crate::ownership::{
     STREAM_COUNT, create_tiered_cluster, snapshot_machines, start_copy_during_pause, wait_for_ownership,
 };
@@ -51,10 +52,15 @@ fn build_options(process: &Process, branch_id: Option<BranchId>) -> RestoreOptio
 }
 
 pub async fn run_restore(launcher: &mut Launcher, options: RestoreOptions) -> Result<Vec<Process>, String> {
+    let processes = start_restore(launcher, options).await?;
+    sleep(Duration::from_secs(10)).await;
+    Ok(processes)
+}
+
+async fn start_restore(launcher: &mut Launcher, options: RestoreOptions) -> Result<Vec<Process>, String> {
     launcher.switch_to_new_network();
     let processes = launcher.start_nodes(&Default::default());
     processes[0].node.restore_cluster(options, None).await.map_err(|error| error.to_string())?;
-    sleep(Duration::from_secs(10)).await;
     Ok(processes)
 }
 
@@ -99,7 +105,7 @@ fn wait_for_missing_run_records() {
 }
 
 #[test]
-fn restore_chosen_copy_before_claim_and_original_after_it() {
+fn restore_chosen_copy_before_recovery_and_original_after_it() {
     run_test(async |mut launcher| {
         let (machines, originals) = launcher.create_cluster().await;
         create_streams(&originals[0], 0..STREAM_COUNT).await;
@@ -128,15 +134,17 @@ fn restore_chosen_copy_before_claim_and_original_after_it() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        originals[0].node.claim_intact_bucket().await.unwrap();
+        try_recovery(&originals[0]).await.unwrap();
+        originals[0].node.claim_bucket(false).await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
-        append_and_upload(&originals[0], 0..4, "-original").await;
+        create_streams(&originals[0], STREAM_COUNT..STREAM_COUNT + 4).await;
+        append_and_upload(&originals[0], STREAM_COUNT..STREAM_COUNT + 4, "-original").await;
         drop(originals);
         // The sweep was interrupted.
         put_objects(&launcher, objects).await;
         let processes = run_restore(&mut launcher, default_options).await.unwrap();
-        check_suffixes(&processes[0], 0..4, "-original").await;
-        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
+        check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-original").await;
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
     });
 }
 
@@ -160,14 +168,17 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
 
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        copies[0].node.claim_bucket().await.unwrap();
+        try_recovery(&copies[0]).await.unwrap();
+        create_streams(&copies[0], STREAM_COUNT..STREAM_COUNT + 4).await;
+        let upload = append_and_upload(&copies[0], STREAM_COUNT..STREAM_COUNT + 4, "-copy");
+        tokio::join!(copies[0].node.claim_bucket(true), upload).0.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
-        append_and_upload(&copies[0], 0..4, "-copy").await;
         drop(copies);
         put_objects(&launcher, objects).await;
-        let processes = run_restore(&mut launcher, options).await.unwrap();
-        check_suffixes(&processes[0], 0..4, "-copy").await;
-        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
+        let processes = start_restore(&mut launcher, options).await.unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-copy").await;
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
     });
 }
 
@@ -211,18 +222,20 @@ pub async fn take_snapshots_before_merge(launcher: &mut Launcher) -> [Machine; 3
 }
 
 #[test]
-fn keep_merged_objects_of_original_after_claim_on_snapshots() {
+fn keep_merged_objects_of_original_after_recovery_on_snapshots() {
     run_test(async |mut launcher| {
         let snapshots = take_snapshots_before_merge(&mut launcher).await;
         let objects = copy_objects(&launcher, 0).await;
         let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Superseded).await;
-        let result = copies[0].node.claim_intact_bucket().await;
-        assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
+        assert!(!copies[0].node.plan_recovery().await.unwrap().missing_objects.is_empty());
         sleep(UPLOAD_DELAY).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
 
-        copies[0].node.claim_bucket().await.unwrap();
+        try_recovery(&copies[0]).await.unwrap();
+        let result = copies[0].node.claim_bucket(false).await;
+        assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
+        copies[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         sleep(2 * UPLOAD_DELAY).await;
         assert!(copy_objects(&launcher, 0).await.keys().eq(objects.keys()));

@@ -8,6 +8,7 @@ use tailwater_types::{CloseReason, NodeId, Outcome, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::forced_recovery::try_recovery;
 use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
 use crate::identity::{assert_no_quorum, get_startup_trust, snapshot_to_new_machine};
 use crate::ownership::{disconnect_store, snapshot_machines, wait_for_ownership};
@@ -142,7 +143,7 @@ fn resume_all_sole_voters_after_crash_without_bucket() {
 }
 
 #[test]
-fn ignore_positions_of_drill_after_claim() {
+fn ignore_positions_of_drill_after_recovery() {
     run_test(async |mut launcher| {
         let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
         drop(processes);
@@ -152,8 +153,7 @@ fn ignore_positions_of_drill_after_claim() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        originals[0].node.claim_bucket().await.unwrap();
-        wait_for_ownership(&originals, Ownership::Owner).await;
+        try_recovery(&originals[0]).await.unwrap();
         check_streams(&originals[0], STREAM_COUNT).await;
     });
 }
@@ -182,7 +182,7 @@ fn rejoin_with_old_directory_of_survivor() {
 }
 
 #[test]
-fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
+fn lead_after_recovery_has_discarded_winner_of_clean_stop() {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
         processes[index].node.record_clean_stop(launcher.store_url, None).await;
@@ -195,7 +195,7 @@ fn lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop() {
         launcher.network = network;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         assert_no_quorum(&[&processes[index]]).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        try_recovery(&processes[0]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -296,7 +296,7 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
         sleep(Duration::from_millis(200)).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         sleep(Duration::from_secs(3)).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         sleep(Duration::from_secs(15)).await;
         assert_no_quorum(&[&processes[index]]).await;
         let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
@@ -807,7 +807,7 @@ fn distrust_latest_directory_after_backup_has_rejoined_on_its_machine() {
 
 /// The drill has the node's latest directory, and the original only its backup.
 #[test]
-fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
+fn close_streams_on_backup_after_recovery_has_discarded_drill() {
     run_test(async |mut launcher| {
         let (mut machines, processes, index) = create_unreplicated_cluster(&mut launcher).await;
         let backup = snapshot_to_new_machine(&machines[index]);
@@ -821,9 +821,8 @@ fn lead_no_group_on_backup_after_claim_has_discarded_drill() {
         machines[index] = backup;
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        originals[0].node.claim_bucket().await.unwrap();
-        wait_for_ownership(&originals, Ownership::Owner).await;
-        assert_no_quorum(&[&originals[index]]).await;
+        try_recovery(&originals[0]).await.unwrap();
+        crate::forced_recovery::check_streams_closed(&originals[0], 0..STREAM_COUNT).await;
     });
 }
 

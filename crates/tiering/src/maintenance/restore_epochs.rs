@@ -15,6 +15,8 @@ use crate::history::GroupProgress;
 pub struct GroupEpochs {
     /// The last epoch in which a recovery has seen the group with a leader.
     pub last_epoch: u32,
+    /// The last epoch of the cluster that has started from copied or outdated directories, or zero.
+    pub last_copy_epoch: u32,
     /// Lacks the epochs that started empty, and those of interrupted recoveries.
     pub starts: Vec<EpochStart>,
     /// The epoch that each epoch continues, or `None` if it started empty. Version 1 of the record has no entries.
@@ -110,7 +112,7 @@ mod tests {
     #[test]
     fn report_unknown_parent_only_if_two_epochs_reach_the_start() {
         let starts = [(1, 2), (2, 5)].map(|(epoch, id)| EpochStart { epoch, first_segment: SegmentId(id) });
-        let epochs = GroupEpochs { last_epoch: 2, starts: starts.into(), parent_epochs: BTreeMap::new() };
+        let epochs = GroupEpochs { last_epoch: 2, starts: starts.into(), ..GroupEpochs::default() };
         for (last_segment, expected_epoch) in [(3, None), (4, Some(2))] {
             let objects = [(0, 0, last_segment), (1, 2, 4), (2, 5, 5)].map(|(epoch, first, last)| {
                 build_object(ObjectKey { epoch, ..ObjectKey::default() }, first, last)

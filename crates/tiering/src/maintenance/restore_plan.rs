@@ -153,6 +153,10 @@ pub(super) fn subtract_ranges(
     parts
 }
 
+pub(super) fn is_discarded(object: &ObjectDescriptor, start: &EpochStart) -> bool {
+    object.key.epoch < start.epoch && object.first_segment >= start.first_segment
+}
+
 /// Removes the objects of the histories that forced recoveries have discarded.
 ///
 /// The recovered log reuses their segment IDs, so a mix of both has gaps, which a restore takes for trims.
@@ -160,9 +164,7 @@ pub(super) fn subtract_ranges(
 fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[EpochStart]) {
     for start in starts {
         if objects.iter().any(|object| object.key.epoch >= start.epoch) {
-            objects.retain(|object| {
-                object.key.epoch >= start.epoch || object.first_segment < start.first_segment
-            });
+            objects.retain(|object| !is_discarded(object, start));
         }
     }
 }

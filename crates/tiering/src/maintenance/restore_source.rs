@@ -8,7 +8,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_segment::{Footer, SegmentIdentity};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, RestoreSource, SegmentId};
 
-use super::restore_plan::RestorePlan;
+use super::restore_plan::{RestorePlan, is_discarded};
 use super::{GroupEpochs, GroupTask, MaintenanceError, Result};
 use crate::bucket::{Bucket, RequestError, get_transfer_timeout, send_request};
 use crate::catalog::load_source_branch;
@@ -75,8 +75,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         entries.retain(|(_, byte_count)| *byte_count > 0);
         let objects = self.read_descriptors(bucket, entries).await?;
         let (starts, uncertain_epoch) = epochs.resolve_starts(&kept_epochs, &objects, progress);
+        // A history that a recovery from copies has discarded may be a drill's, so it never replaces the kept one.
+        let mut kept_objects = objects.clone();
+        for start in starts.iter().filter(|start| start.epoch <= epochs.last_copy_epoch) {
+            kept_objects.retain(|object| !is_discarded(object, start));
+        }
         let mut plan =
-            RestorePlan::compute(group, objects.clone(), &references, attribution, &starts, next_segment);
+            RestorePlan::compute(group, kept_objects, &references, attribution, &starts, next_segment);
 
         let mut cause = if let Some(epoch) = uncertain_epoch {
             format!(

@@ -173,13 +173,13 @@ impl Arbiter {
             && listing.heartbeats.iter().all(|heartbeat| heartbeat_chain.contains_heartbeat(heartbeat))
     }
 
-    /// Returns whether this term has written no heartbeat, and no claim or forced recovery has accepted the disks.
+    /// Returns whether this term has written no heartbeat, and no forced recovery has accepted the disks.
     pub fn may_continue_copy(&self, heartbeat_chain: &HeartbeatChain) -> bool {
         let last = heartbeat_chain.get_last_heartbeat();
-        last.session_id != self.session_id && last.epoch == self.epoch && self.claimed_heartbeats.is_none()
+        last.session_id != self.session_id && last.epoch == self.epoch
     }
 
-    /// Returns whether `listing` has a heartbeat that only a claim can discard.
+    /// Returns whether `listing` has a heartbeat that only a claim or a forced recovery can discard.
     pub fn has_conflict(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) -> bool {
         (listing.heartbeats.iter())
             .any(|heartbeat| heartbeat.epoch >= self.epoch && !heartbeat_chain.contains_heartbeat(heartbeat))
@@ -190,14 +190,13 @@ impl Arbiter {
         self.claimed_heartbeats.is_some()
     }
 
-    /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
-    pub fn start_claim(&mut self, listing: &OwnerListing) {
-        if self.claimed_heartbeats.is_none() {
-            (self.claimed_heartbeats, self.ownership_probe_age) = (Some(listing.heartbeats.clone()), None);
-        }
+    /// Makes this cluster the owner without a delay, unless it is superseded, or another copy has written a heartbeat
+    /// that is not in `heartbeats`.
+    pub fn start_claim(&mut self, heartbeats: Vec<OwnerHeartbeat>) {
+        (self.claimed_heartbeats, self.ownership_probe_age) = (Some(heartbeats), None);
     }
 
-    /// Records that the PUT of an [`OwnershipAction::Heartbeat`] has succeeded. Otherwise a claim repeats its ownership probe.
+    /// Ends a claim that has expired, or whose heartbeat is in the bucket. Until then, it repeats its ownership probe.
     pub fn finish_claim(&mut self) {
         self.claimed_heartbeats = None;
     }
@@ -232,8 +231,9 @@ impl Arbiter {
         let is_replaced = conflicting.iter().any(|heartbeat| heartbeat.epoch > self.epoch);
         // A copy of this process's memory is ahead. Both would upload under the same keys.
         let is_duplicated = conflicting.iter().any(|heartbeat| heartbeat.session_id == self.session_id);
-        if has_conflict && (!is_running || is_replaced || is_duplicated) {
-            self.ownership_probe_age = None;
+        // The other copy may have acknowledged appends that these disks lack, so only a new epoch accepts them.
+        if !conflicting.is_empty() && (!is_running || is_replaced || is_duplicated) {
+            (self.claimed_heartbeats, self.ownership_probe_age) = (None, None);
             return OwnershipAction::Announce(Ownership::Superseded);
         }
         if is_claimed || continuity == Continuity::Unknown {

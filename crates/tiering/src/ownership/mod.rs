@@ -76,8 +76,9 @@ impl Ownership {
             ),
             Self::Superseded => Some(
                 "another copy of this cluster has used its bucket since these disks were written, so reads \
-                 and writes are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`; \
-                 if that copy is lost, `tailwater cluster restore` on empty nodes keeps all that it has uploaded",
+                 and writes are refused; start the nodes on their latest data; if that is lost or unwanted, stop that \
+                 copy and run `tailwater cluster recover`, which closes all open streams, or run `tailwater cluster \
+                 restore` on empty nodes, which keeps all that it has uploaded",
             ),
             Self::RolledBack => Some(
                 "the bucket has returned to an earlier state, so nothing is uploaded or deleted, and after a restart \

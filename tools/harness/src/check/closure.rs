@@ -1,19 +1,29 @@
-//! Checks of closures, by request and by the writer timeout.
+//! Checks of closures, by request, by the writer timeout and by a forced recovery.
 
 use super::model::{Incarnation, Observation, StreamModel};
 use super::report::{Promise, Report};
-use crate::history::{Operation, Request};
+use crate::history::{Operation, Recovery, Request};
 
 /// How far the nodes' correct clocks may differ. A timeout can start on one and end on another.
 const MAX_CLOCK_SKEW_US: u64 = 500_000;
+/// The number of an incarnation is its stream ID, which shows the epoch of its creation.
+pub const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 
-/// A stream is closed only on request or by its writer timeout, and then no response shows a later byte.
-pub fn check_closure(model: &StreamModel, incarnation: &Incarnation, report: &mut Report) {
+/// A stream is closed only on request, by its writer timeout or by a recovery, and then no response shows a later byte.
+pub fn check_closure(
+    model: &StreamModel,
+    incarnation: &Incarnation,
+    recoveries: &[Recovery],
+    report: &mut Report,
+) {
     let Some(last) = incarnation.observations.iter().max_by_key(|item| item.offset.position) else { return };
     let (first_request, writer_timeout) =
         (find_first_close(model.operations), find_writer_timeout(model, incarnation));
     for closure in incarnation.observations.iter().filter(|observation| observation.is_closed) {
         match writer_timeout {
+            _ if is_closed_by_recovery(closure, recoveries) => {
+                report.count_event("closures after a recovery")
+            }
             Some(writer_timeout) => check_writer_timeout(closure, writer_timeout, report),
             None => {
                 let is_requested = first_request.is_some_and(|request| request.start_us <= closure.time_us);
@@ -26,6 +36,14 @@ pub fn check_closure(model: &StreamModel, incarnation: &Incarnation, report: &mu
             ("a byte follows the closure".into(), vec![closure.operation, last.operation])
         });
     }
+}
+
+fn is_closed_by_recovery(closure: &Observation, recoveries: &[Recovery]) -> bool {
+    has_reason(closure, "failed")
+        && recoveries.iter().any(|recovery| {
+            recovery.start_us <= closure.time_us
+                && closure.offset.incarnation <= recovery.epoch * STREAM_IDS_PER_EPOCH
+        })
 }
 
 /// Returns the first request that may have closed the stream.

@@ -3,11 +3,16 @@
 use super::closure::find_first_close;
 use super::model::{StreamModel, list_observations};
 use super::report::{Promise, Report};
-use crate::history::{Cursor, Offset, Operation, Request};
+use crate::history::{Cursor, Offset, Operation, Recovery, Request};
 
 /// A fork is refused only after a request to delete its source, or as a repeated `PUT` after a request
-/// to close the fork, which the protocol answers with 409. Returns the bytes that it must inherit.
-pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], report: &mut Report) -> Vec<u8> {
+/// or recovery has closed the fork, which the protocol answers with 409. Returns the bytes that it must inherit.
+pub fn check_fork_creation(
+    source: &StreamModel,
+    operations: &[Operation],
+    recoveries: &[Recovery],
+    report: &mut Report,
+) -> Vec<u8> {
     let mut inherited_bytes = None;
     for operation in operations {
         let Request::Fork { offset } = operation.request else { continue };
@@ -16,7 +21,7 @@ pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], repor
             source.list_removal_attempts().any(|attempt| attempt.start_us <= operation.end_us);
         let may_be_closed = operation.response.status == 409
             && operation.response.code == "configuration_mismatch"
-            && may_be_closed_at(operations, operation.end_us);
+            && may_be_closed_at(operations, recoveries, operation.end_us);
         report.check(Promise::Forks, !is_refused || may_be_deleted || may_be_closed, || {
             ("the fork of an existing stream was refused".into(), vec![operation])
         });
@@ -30,9 +35,12 @@ pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], repor
 }
 
 /// A close with an unknown outcome has had no effect by `time_us` if a later request finds the fork open.
-fn may_be_closed_at(operations: &[Operation], time_us: u64) -> bool {
+fn may_be_closed_at(operations: &[Operation], recoveries: &[Recovery], time_us: u64) -> bool {
     let later_operations = operations.iter().filter(|operation| operation.start_us > time_us);
-    find_first_close(operations).is_some_and(|close| close.start_us <= time_us)
+    let covers_fork =
+        |recovery: &Recovery| operations[0].start_us <= recovery.end_us && recovery.start_us <= time_us;
+    (find_first_close(operations).is_some_and(|close| close.start_us <= time_us)
+        || recoveries.iter().any(covers_fork))
         && !later_operations.flat_map(list_observations).any(|item| item.is_tail && !item.is_closed)
 }
 

@@ -26,7 +26,8 @@ use anyhow::{bail, ensure};
 use self::model::StreamModel;
 use self::report::{Promise, Report};
 use crate::history::{
-    Entry, FORK_NUMBER_BASE, HISTORY_VERSION, HistoryWriter, Operation, ReadMode, Request, read_entries,
+    Entry, FORK_NUMBER_BASE, HISTORY_VERSION, HistoryWriter, Operation, ReadMode, Recovery, Request,
+    read_entries,
 };
 
 /// A history is split by stream into partitions of about this compressed size, which bounds memory.
@@ -38,6 +39,7 @@ struct RunFacts {
     run_id: u64,
     unreachable_times: HashMap<usize, Vec<Range<u64>>>,
     unfinished_streams: Vec<u64>,
+    recoveries: Vec<Recovery>,
 }
 
 impl RunFacts {
@@ -76,6 +78,7 @@ fn build_report(path: &Path, partition_bytes: u64) -> anyhow::Result<Report> {
                 facts.unreachable_times.entry(node).or_default().push(start_us..end_us);
             }
             Entry::Unfinished { stream } => facts.unfinished_streams.push(stream),
+            Entry::Recovery(recovery) => facts.recoveries.push(recovery),
             Entry::End { .. } => has_end = true,
             Entry::Start { .. } | Entry::Note { .. } => {}
         }
@@ -117,7 +120,7 @@ fn check_family(
     let Some(mut operations) = fork_operations else { return };
     operations.sort_by_key(|operation| operation.start_us);
     report.current_stream = FORK_NUMBER_BASE + stream;
-    let inherited_bytes = forks::check_fork_creation(&source, &operations, report);
+    let inherited_bytes = forks::check_fork_creation(&source, &operations, &facts.recoveries, report);
     forks::merge_incarnations(&mut operations, inherited_bytes.len() as u64);
     let fork = StreamModel::new(facts.run_id, report.current_stream, &operations, inherited_bytes);
     check_stream(facts, &fork, report);
@@ -142,7 +145,7 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
         producers::check_producer_order(model, incarnation, report);
         order::check_read_after_acknowledgement(incarnation, report);
         order::check_append_order(model, incarnation, report);
-        closure::check_closure(model, incarnation, report);
+        closure::check_closure(model, incarnation, &facts.recoveries, report);
         sequences::check_stream_sequences(model, incarnation, report);
         trims::check_trims(model, number, report);
         responses::check_tail_progress(incarnation, facts, report);

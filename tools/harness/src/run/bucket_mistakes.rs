@@ -4,13 +4,15 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::ensure;
-use tailwater_testkit::fetch_text;
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+use tailwater_testkit::{fetch_json, fetch_text};
 
 use super::cluster::Cluster;
 use super::disk::snapshot_directory;
 
 const OTHER_PREFIX: &str = "mistyped";
+const ACCEPTED_EPOCH_PREFIX: &str = "tiering.accepted_epoch=";
 
 impl Cluster {
     /// Restarts `node` with a mistyped prefix, and kills it after `duration`.
@@ -53,8 +55,37 @@ impl Cluster {
             fs::remove_file(Self::get_marker_path(directory)?).ok();
             fs::remove_dir_all(directory)?;
         }
-        self.heal_faults()?;
-        self.repeat_cluster_command(&["claim-bucket"])
+        self.heal_faults()
+    }
+
+    /// Runs the commands that the status advises after [`Self::run_cluster_copy`]. Returns the epoch of the recovery,
+    /// or zero if the copy has not superseded the cluster.
+    pub fn recover_from_cluster_copy(&mut self) -> anyhow::Result<u64> {
+        let mut result = Ok(());
+        let wait_result = self.wait_until("`cluster recover` succeeds", |cluster| {
+            let plan = fetch_json::<Value>(&cluster.get_url(0), "/v1/cluster/recover");
+            let Some(plan) = plan.filter(|plan| plan["unreachable_nodes"] == json!([])) else { return false };
+            let plan_id = plan["plan_id"].as_str().unwrap_or_default();
+            result = cluster.run_cluster_command(0, &["recover", "--confirm", plan_id]);
+            result.is_ok()
+        });
+        wait_result.with_context(|| format!("the last result is {result:?}"))?;
+        self.wait_until_replicated()?;
+        let remedies = self.get_status(0).context("node 0 does not report")?["remedies"].to_string();
+        let epoch = match remedies.split_once(ACCEPTED_EPOCH_PREFIX) {
+            Some((_, text)) => text.split('.').next().unwrap_or_default().parse()?,
+            None => 0,
+        };
+        if epoch > 0 {
+            self.config.node_settings.retain(|(_, setting)| !setting.starts_with(ACCEPTED_EPOCH_PREFIX));
+            for node in 0..self.nodes.len() {
+                self.config.node_settings.push((node, format!("{ACCEPTED_EPOCH_PREFIX}{epoch}")));
+                self.kill_node(node);
+            }
+            self.heal_faults()?;
+        }
+        self.repeat_cluster_command(&["claim-bucket"])?;
+        Ok(epoch)
     }
 
     fn start_node_with_settings(&mut self, node: usize, settings: &[String]) -> anyhow::Result<()> {

@@ -16,7 +16,7 @@ use tailwater_testkit::send_request;
 use super::cluster::Cluster;
 use super::disk::{copy_directory, corrupt_random_file, snapshot_directory};
 use super::network::{Host, LinkFault};
-use crate::history::HistoryWriter;
+use crate::history::{Entry, HistoryWriter, Recovery};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
@@ -251,7 +251,11 @@ impl<'a> FaultInjector<'a> {
                 self.cluster.run_with_other_prefix(node, Duration::from_secs(self.rng.random_range(4..8)))?
             }
             Fault::ClusterCopy => {
-                self.cluster.run_cluster_copy(Duration::from_secs(self.rng.random_range(10..16)))?
+                self.cluster.run_cluster_copy(Duration::from_secs(self.rng.random_range(10..16)))?;
+                let start_us = self.history.get_time_us();
+                let epoch = self.cluster.recover_from_cluster_copy()?;
+                let recovery = Recovery { epoch, start_us, end_us: self.history.get_time_us() };
+                self.history.write_entry(&Entry::Recovery(recovery));
             }
             Fault::StoreKill => self.cluster.object_store = None,
             Fault::Drain => self.toggle_drain(node)?,

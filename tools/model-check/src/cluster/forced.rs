@@ -39,7 +39,7 @@ impl Cluster {
         let must_keep_all = epoch == 1 && !has_undetected_old_copy && has_quorum(membership, is_intact);
 
         let replica = &mut self.get_node_mut(survivor).replica;
-        replica.force_recovery(epoch, kept_index, "start of an epoch".into());
+        replica.force_recovery(epoch, kept_index, &["start of an epoch".into()]);
         let replica = replica.clone();
         self.history.start_epoch(&replica, term, must_keep_all);
         self.call_replica(survivor, |_, _| ())

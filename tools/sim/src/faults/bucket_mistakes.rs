@@ -7,13 +7,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use tailwater_node::RecoveryError;
 use tailwater_replication::GroupStatus;
 use tailwater_tiering::Ownership;
-use tailwater_types::{Operation, Trust};
+use tailwater_types::{Expiry, Operation, Trust};
 use tokio::time::{Instant, sleep};
 
 use super::{draw_victim, hold_fault};
 use crate::cluster::Cluster;
+use crate::machine::Machine;
 use crate::process::Process;
 use crate::random::{draw_chance, draw_duration};
 use crate::run_state::{count_path, verify};
@@ -64,16 +66,16 @@ pub(super) async fn start_cluster_copy(cluster: Rc<Cluster>) {
         machine.kill_process();
     }
     drop(holds);
-    claim_bucket_after_conflicts(&cluster).await;
+    resolve_conflicts(&cluster).await;
 }
 
 /// A removed node, which leads nothing, keeps its last announcement.
-fn has_conflict(process: &Process) -> bool {
-    matches!(process.get_node().get_bucket_ownership(), Some(Ownership::Contested | Ownership::Superseded))
+fn has_ownership(process: &Process, ownership: Ownership) -> bool {
+    process.get_node().get_bucket_ownership() == Some(ownership)
         && process.get_sample().is_some_and(|sample| sample.groups.iter().any(|group| group.is_available))
 }
 
-/// An intact disk counts as lost if the copy has claimed its clean stop. Status then advises the same command.
+/// An intact disk counts as lost if the copy has claimed its clean stop. Status then advises `cluster recover`.
 async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
     let is_refused = |group: &GroupStatus| group.trust == Trust::Lost && !group.has_live_leader;
     let node = process.get_node().clone();
@@ -83,24 +85,78 @@ async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
             .is_some_and(|status| status.remedies.concat().contains("has claimed its clean stop"))
 }
 
-async fn claim_bucket(process: &Rc<Process>) {
+/// The copy has served no client, so the recovery may close streams but must lose nothing.
+async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
     let node = process.get_node().clone();
-    process.run(async move { node.claim_bucket().await.is_ok() }).await;
+    let Some(Ok(plan)) = process.run(async move { node.plan_recovery().await }).await else { return };
+    // As the command demands, the operator waits for nodes that will return, and for those with a second disk.
+    let machines = cluster.list_machines();
+    let must_wait = |machine: &Rc<Machine>| {
+        plan.unreachable_nodes.contains(&machine.id)
+            || (machine.move_count.get() > 0 && cluster.are_faults_active())
+    };
+    if machines.iter().any(must_wait) {
+        return;
+    }
+    let recoveries = &cluster.recoveries;
+    let Some(previous_groups) = recoveries.begin_command(plan.groups.iter().map(|planned| planned.group))
+    else {
+        return;
+    };
+    update_stream_epochs(cluster);
+    let (node, plan_id) = (process.get_node().clone(), plan.plan_id.clone());
+    let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
+    tracing::info!(?result, ?plan, "cluster recover");
+    let is_refused = matches!(
+        result,
+        Some(Err(RecoveryError::PlanChanged(_)
+            | RecoveryError::Unchecked(_)
+            | RecoveryError::Unscrubbed(_)
+            | RecoveryError::BucketInUse))
+    );
+    if !is_refused {
+        recoveries.is_unfinished.set(!matches!(result, Some(Ok(_))));
+    }
+    recoveries.finish_command(is_refused.then_some(previous_groups));
+    update_stream_epochs(cluster);
+    if let Some(Ok(epoch)) = result
+        && recoveries.accepted_epoch.replace(epoch) != epoch
+    {
+        count_path("operator recovers the original of a copy");
+        machines.iter().for_each(|machine| machine.kill_process());
+        // The clients need open streams again.
+        let stream_count = cluster.streams.borrow().len().min(cluster.settings.stream_count);
+        (0..stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
+    }
 }
 
-async fn claim_bucket_after_conflicts(cluster: &Cluster) {
+fn update_stream_epochs(cluster: &Cluster) {
+    for stream in cluster.streams.borrow().iter() {
+        stream.model.borrow_mut().max_epoch = cluster.get_max_epoch(&stream.name);
+    }
+}
+
+/// Runs the commands that the status advises.
+async fn resolve_conflicts(cluster: &Cluster) {
     let mut conflict_time = Instant::now();
     while conflict_time.elapsed() < CONFLICT_FREE_DURATION {
         sleep(POLL_INTERVAL).await;
-        for process in cluster.list_serving_processes().iter().filter(|process| has_conflict(process)) {
-            count_path("operator claims the bucket");
-            claim_bucket(process).await;
-            conflict_time = Instant::now();
-        }
         for process in cluster.list_serving_processes() {
-            if has_lost_claim(cluster, &process).await {
+            let is_recovered = cluster.recoveries.accepted_epoch.get() > 0;
+            if has_ownership(&process, Ownership::Contested)
+                || (is_recovered && has_ownership(&process, Ownership::Waiting))
+            {
+                count_path("operator claims the bucket");
+                let node = process.get_node().clone();
+                process.run(async move { node.claim_bucket(true).await.is_ok() }).await;
+                conflict_time = Instant::now();
+            } else if has_ownership(&process, Ownership::Superseded) || cluster.recoveries.is_unfinished.get()
+            {
+                recover_cluster(cluster, &process).await;
+                conflict_time = Instant::now();
+            } else if has_lost_claim(cluster, &process).await {
                 count_path("operator discards the claimant of a clean stop");
-                claim_bucket(&process).await;
+                recover_cluster(cluster, &process).await;
             }
         }
         if cluster.are_faults_active() {

@@ -15,7 +15,9 @@ use crate::run_state::count_path;
 pub(super) fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
     let other_count = machines.iter().filter(|other| other.may_lack_data() && other.id != machine.id).count();
-    cluster.are_faults_active() && other_count < cluster.settings.get_minority_size()
+    cluster.are_faults_active()
+        && other_count < cluster.settings.get_minority_size()
+        && !cluster.recoveries.has_under_replicated_group()
 }
 
 pub(super) async fn wipe_disk(cluster: Rc<Cluster>) {

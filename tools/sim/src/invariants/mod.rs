@@ -75,6 +75,7 @@ impl Invariants {
 
     pub fn check_sample(&self, cluster: &Cluster, process: &Process, sample: &Sample) {
         crate::model::record_availability(cluster, sample);
+        cluster.recoveries.record_replication(process, sample, cluster.settings.replica_count as usize);
         self.0.borrow_mut().iter_mut().for_each(|invariant| invariant.check_sample(cluster, process, sample));
     }
 

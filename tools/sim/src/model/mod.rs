@@ -26,6 +26,7 @@ use self::records::Record;
 use self::ttl::TtlHistory;
 use crate::cluster::Cluster;
 use crate::host::get_true_time;
+use crate::recoveries::is_before_epoch;
 use crate::run_state::{count_path, verify};
 
 pub(crate) const DURABILITY: &str = "promise 1: acknowledged bytes read back";
@@ -128,12 +129,18 @@ pub(crate) struct StreamModel {
     open_delete_count: u32,
     last_delete_event: u64,
     is_close_sent: bool,
+    /// A forced recovery may have closed the incarnations from before this epoch.
+    pub max_epoch: u32,
 }
 
 impl StreamModel {
     pub fn begin_request(&mut self) -> Invocation {
         self.last_event += 1;
         Invocation { floor: self.floor, event: self.last_event, time: get_true_time() }
+    }
+
+    fn may_be_closed(&self, stream_id: StreamId) -> bool {
+        self.is_close_sent || (self.max_epoch > 0 && is_before_epoch(stream_id, self.max_epoch))
     }
 
     /// Checks that `version` is not older than the floor of `invocation`.
@@ -155,7 +162,7 @@ impl StreamModel {
         }
         verify!(
             PROTOCOL,
-            self.is_close_sent || !version.is_closed,
+            self.may_be_closed(version.stream_id) || !version.is_closed,
             "{}: closed, but no client closed it",
             self.name
         );

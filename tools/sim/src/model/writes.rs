@@ -145,7 +145,8 @@ impl StreamModel {
                 self.check_version(invocation, version, FRESHNESS);
                 self.raise_floor(invocation, version);
             }
-            (Operation::Create(_), StreamError::ConfigurationMismatch) if self.is_close_sent => {}
+            (Operation::Create(_), StreamError::ConfigurationMismatch)
+                if self.may_be_closed(invocation.floor.version.stream_id) => {}
             // The producer workload knows its own sequence numbers, and checks these.
             (
                 Operation::Append(Append { producer: Some(_), .. }),

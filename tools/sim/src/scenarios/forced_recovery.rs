@@ -24,11 +24,11 @@ use crate::faults::{inject_matching_faults, move_and_return};
 use crate::machine::Machine;
 use crate::model::DURABILITY;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_range, draw_seed};
+use crate::recoveries::STREAM_IDS_PER_EPOCH;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
 
 const CHECK: &str = "forced recovery";
-const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 const APPENDS_PER_STREAM: usize = 12;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Extends the faults before and after the recovery, so that a moved survivor publishes a position during them.

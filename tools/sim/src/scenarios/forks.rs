@@ -235,7 +235,11 @@ impl ForkClient {
         let expected = entry.content.get(start.offset.0 as usize..).unwrap_or_default();
         verify!(CHECK, expected.starts_with(&page.data), "{name} has wrong bytes after {}", start.offset);
         // A single replica has no quorum of clocks.
-        if page.info.close_reason.is_some() && self.client.cluster.settings.replica_count > 1 {
+        let cluster = &self.client.cluster;
+        if page.info.close_reason.is_some()
+            && cluster.settings.replica_count > 1
+            && !cluster.has_recovery_closed(name, &page.info)
+        {
             let age = entry.first_request_time.elapsed();
             let is_due = entry.writer_timeout_seconds.is_some_and(|seconds| age.as_secs() >= seconds.into());
             verify!(CHECK, is_due, "{name} was closed within {age:?}");
@@ -269,6 +273,7 @@ impl ForkClient {
             let is_settled = match report.visibility {
                 Visibility::Visible => {
                     report.info.writer_timeout_seconds.is_some() == report.info.close_reason.is_some()
+                        || self.client.cluster.has_recovery_closed(name, &report.info)
                 }
                 Visibility::Copying => false,
                 Visibility::SoftDeleted => {

@@ -84,7 +84,8 @@ impl Producer<'_> {
                 Some(outcome) => {
                     verify!(
                         BARRIER,
-                        !self.stream.is_permanent,
+                        !self.stream.is_permanent
+                            || self.client.cluster.is_closed_by_recovery(&self.stream.name, &outcome),
                         "{}: a running producer got {outcome:?}",
                         self.stream.name
                     );

@@ -107,12 +107,36 @@ impl Tree {
         Branch { name, content, next_sequence: 0 }
     }
 
+    /// A repeated creation is refused if a recovery has closed the stream since the first attempt at `start_time`.
+    fn is_closed_since_creation(&self, name: &StreamName, start_time: Instant, error: &StreamError) -> bool {
+        *error == StreamError::ConfigurationMismatch
+            && self.client.cluster.is_recovering_since(name, start_time)
+    }
+
+    /// Repeats `request`, which was first sent at `start_time`. Returns `None` if a recovery has closed the fork meanwhile.
+    async fn complete_fork(
+        &self,
+        request: &ForkRequest,
+        start_time: Instant,
+    ) -> Option<Result<Outcome, ProcedureError>> {
+        match self.retry_request(|router| send_fork(router, request.clone())).await {
+            Err(ProcedureError::Rejected(error))
+                if self.is_closed_since_creation(&request.name, start_time, &error) =>
+            {
+                None
+            }
+            result => Some(result),
+        }
+    }
+
     async fn create_root(&mut self) {
         let root = self.allocate_branch(Vec::new());
+        let start_time = Instant::now();
         let outcome = self.write_stream(&root.name, build_create(Expiry::Retention, Bytes::new())).await;
         verify!(
             CHECK,
-            matches!(outcome, Outcome::Created(_) | Outcome::Exists(_)),
+            matches!(outcome, Outcome::Created(_) | Outcome::Exists(_))
+                || matches!(&outcome, Outcome::Rejected(error) if self.is_closed_since_creation(&root.name, start_time, error)),
             "{}: {outcome:?}",
             root.name
         );
@@ -127,6 +151,10 @@ impl Tree {
         let outcome =
             self.write_stream(&branch.name, build_append(data.clone().into(), Some(producer), None)).await;
         let branch = &mut self.live_branches[index];
+        if self.client.cluster.is_closed_by_recovery(&branch.name, &outcome) {
+            // `verify_content` checks that the branch has kept its length.
+            return;
+        }
         branch.content.extend(data);
         branch.next_sequence += 1;
         let length = branch.content.len() as u64;
@@ -147,7 +175,9 @@ impl Tree {
             self.abandon_fork(&request, Duration::from_millis(draw_range(1..200))).await;
             return self.abandoned_branches.push(branch);
         }
-        let result = self.retry_request(|router| send_fork(router, request.clone())).await;
+        let Some(result) = self.complete_fork(&request, Instant::now()).await else {
+            return self.live_branches.push(branch);
+        };
         let is_expected = matches!(&result, Ok(Outcome::Created(info) | Outcome::Exists(info)) if info.tail_offset == StreamOffset(length as u64));
         verify!(CHECK, is_expected, "{request:?} gave {result:?}");
         count_path("fork created");
@@ -172,9 +202,11 @@ impl Tree {
             copy_timeout_seconds: COPY_TIMEOUT_SECONDS,
             ..ForkRequest::new(branch.name.clone(), source)
         };
+        let start_time = Instant::now();
         self.abandon_fork(&request, draw_duration(1, 400)).await;
         self.append_bytes(source_index).await;
-        let result = self.retry_request(|router| send_fork(router, request.clone())).await;
+        // A closed fork can have either length.
+        let Some(result) = self.complete_fork(&request, start_time).await else { return };
         branch.content = self.live_branches[source_index].content.clone();
         if matches!(&result, Ok(Outcome::Exists(info)) if info.tail_offset == StreamOffset(first_length as u64))
         {

@@ -98,7 +98,9 @@ impl Producer {
                 }
                 Ok(outcome) => {
                     let (name, producer) = (&self.stream.name, append.get_producer());
-                    verify!(IDEMPOTENCE, !self.stream.is_permanent, "{name}: {producer:?} gave {outcome:?}");
+                    let is_expected = !self.stream.is_permanent
+                        || self.client.cluster.is_closed_by_recovery(name, &outcome);
+                    verify!(IDEMPOTENCE, is_expected, "{name}: {producer:?} gave {outcome:?}");
                     return false;
                 }
                 Err(_) => {}

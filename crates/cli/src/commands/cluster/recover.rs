@@ -37,15 +37,8 @@ impl ClusterClient {
             confirm_plan(&plan.plan_id, args.confirm.as_deref())?;
         }
         // An empty plan still finishes an interrupted recovery.
-        let request = self
-            .agent
-            .post(&url)
-            .config()
-            .timeout_global(Some(BULK_REQUEST_TIMEOUT))
-            .build()
-            .content_type("application/json");
-        let body = read_body(request.send(json!({ "plan_id": plan.plan_id }).to_string()));
-        let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
+        let result =
+            self.post_operation("recover", json!({ "plan_id": plan.plan_id }), BULK_REQUEST_TIMEOUT)?;
         Ok(match plan.groups.len() {
             0 if result["epoch"] == 0 => NOTHING_TO_RECOVER.into(),
             0 => format!("{NOTHING_TO_RECOVER} The last recovery has epoch {}.", result["epoch"]),
@@ -116,8 +109,13 @@ fn format_plan(plan: &RecoveryPlan) -> String {
     let format_row = |[groups, survivor, missing, loss]: [&str; 4]| {
         format!("{groups:>6}  {survivor:<8}  {missing:<14}  {loss}")
     };
+    let cause = if plan.is_superseded {
+        "may be outdated, because the cluster is superseded"
+    } else {
+        "have no quorum"
+    };
     let mut lines = vec![
-        format!("Plan {}: {} groups have no quorum.", plan.plan_id, plan.groups.len()),
+        format!("Plan {}: {} groups {cause}.", plan.plan_id, plan.groups.len()),
         format!("Unreachable nodes: {}\n", format_nodes(&plan.unreachable_nodes)),
         format_row(["GROUPS", "SURVIVOR", "MISSING VOTERS", "MAY BE LOST"]),
     ];
@@ -150,8 +148,10 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\
          their open streams will be closed. Stop the unreachable nodes first. If they return, they erase\n\
          their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n\n\
-         A survivor becomes a quorum by itself, so never run it on a copy of its data directory, now or later.\n\
-         Offsets can get other bytes if it runs twice, if the copy has the last WAL position that the node\n\
+         If a node runs on a copied or outdated directory, no object is merged, erased or deleted afterwards\n\
+         until you set tiering.accepted_epoch.\n\n\
+         A survivor becomes a quorum by itself, so never run it on a block-level snapshot of its data directory.\n\
+         Offsets can get other bytes if it runs twice, if the snapshot has the last WAL position that the node\n\
          published in the bucket, or if its old machine starts without a reboot and without the bucket.\n"
             .into(),
     );

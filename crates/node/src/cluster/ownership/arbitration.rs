@@ -9,12 +9,13 @@ use tailwater_streams::Command;
 use tailwater_tiering::{
     Arbiter, CatalogError, Continuity, HeartbeatChain, OWNERSHIP_PROBE_DURATION, OwnerHeartbeat,
     OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, ProposalResult, RequestError,
-    WriteAccess, get_answer_delay, get_transfer_timeout, retry_with_limit,
+    WriteAccess, get_answer_delay, get_transfer_timeout,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
 
-use super::{CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
+use super::claim::ClaimState;
+use super::{BucketClaimError, CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
 use crate::cluster::agent::get_interval;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 2, corruption_message: "it is damaged" };
@@ -25,8 +26,6 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer in the session withholds its permit for up to a second after it has heard this node's previous run.
 const MAX_QUERY_COUNT: usize = 4;
-/// An older claim is ignored, because its command is about to fail.
-const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
 /// A node repeats its report after each announcement.
 const MISSING_HEARTBEAT_LIFETIME: Duration = Duration::from_secs(15);
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
@@ -40,15 +39,11 @@ enum CheckError {
     Heartbeat(#[from] CatalogError),
     #[error("the heartbeat chain was not committed")]
     Uncommitted,
-    #[error("cannot replace the WAL positions: {0}")]
-    Positions(String),
     #[error("the catalog was not read")]
     CatalogUnverified,
 }
 
-pub(super) fn decode_heartbeat_chain(
-    content: &[u8],
-) -> Result<(HeartbeatChain, Option<OwnerHeartbeat>), String> {
+fn decode_heartbeat_chain(content: &[u8]) -> Result<(HeartbeatChain, Option<OwnerHeartbeat>), String> {
     if content.is_empty() {
         return Ok(Default::default());
     }
@@ -74,6 +69,8 @@ struct Arbitration<'a> {
     /// See [`CheckResult::allows_deletion`].
     allows_deletion: bool,
     announcement: Option<(CheckResult, OwnerHeartbeat, Instant)>,
+    /// The last claim that `arbiter` has started.
+    claim_id: Option<u64>,
 }
 
 impl OwnershipService {
@@ -98,6 +95,7 @@ impl OwnershipService {
                 first_heartbeat_time: None,
                 allows_deletion: false,
                 announcement: None,
+                claim_id: None,
             };
             arbitration.run_checks().await;
         }
@@ -207,13 +205,15 @@ impl Arbitration<'_> {
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        self.start_requested_claim(&heartbeat_chain, &listing);
+        self.update_claim(&heartbeat_chain);
         let answer_timeout = OWNERSHIP_PROBE_DURATION + get_answer_delay(listing_duration);
         self.allows_deletion |=
             self.first_heartbeat_time.is_some_and(|time| listing_time >= time + answer_timeout);
         let (has_foreign_heartbeat, allows_deletion) =
             (self.arbiter.has_conflict(&heartbeat_chain, &listing), self.allows_deletion);
-        let build_result = |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion };
+        let is_unclaimed = heartbeat_chain.is_unclaimed();
+        let build_result =
+            |ownership| CheckResult { ownership, has_foreign_heartbeat, allows_deletion, is_unclaimed };
         // A heartbeat would hide the rollback, and uploads would be lost when the bucket's latest state returns.
         if !self.arbiter.is_claiming() && listing.heartbeats.iter().copied().max() < self.stored_heartbeat {
             return self.confirm_and_announce(build_result(Ownership::RolledBack), &heartbeat_chain).await;
@@ -256,6 +256,11 @@ impl Arbitration<'_> {
             }
             None => OwnershipAction::Wait,
         };
+        if action == OwnershipAction::Announce(Ownership::Superseded) {
+            self.finish_claim(Err(BucketClaimError::Superseded));
+        } else if !self.arbiter.is_claiming() {
+            self.finish_claim(Err(BucketClaimError::BucketInUse));
+        }
         match action {
             OwnershipAction::Wait => {}
             OwnershipAction::OwnershipProbe(session_id) => {
@@ -275,33 +280,29 @@ impl Arbitration<'_> {
             }
             OwnershipAction::Heartbeat(mut next_heartbeat_chain, ownership) => {
                 let is_claiming = self.arbiter.is_claiming();
-                if is_claiming
-                    && service.ownership.get_serving_permit() == ServingPermit::Denied
-                    && service.cluster.has_other_replicas()
-                {
-                    retry_with_limit(|| service.position_records.clear_published_generations())
-                        .await
-                        .map_err(CheckError::Positions)?;
-                }
                 let heartbeat = next_heartbeat_chain.get_last_heartbeat();
-                // A claim can discard a later epoch.
-                self.stored_heartbeat.take_if(|stored| *stored > heartbeat);
                 next_heartbeat_chain.history = service
                     .build_next_history(heartbeat_chain, &listing, heartbeat, continuity, ownership)
                     .await?;
                 let heartbeat_chain = next_heartbeat_chain;
+                if is_claiming && !service.ownership.advance_claim(self.claim_id, ClaimState::Committing) {
+                    return Ok(());
+                }
                 self.commit_heartbeat_chain(&heartbeat_chain).await?;
                 service.ownership.join_session(heartbeat_chain.get_last_heartbeat().session_id);
                 service.ownership.broadcast_ownership_message(OwnershipMessage::Running(
                     heartbeat_chain.get_last_heartbeat().session_id,
                 ));
                 self.records.put_heartbeat(&heartbeat_chain).await?;
-                self.arbiter.finish_claim();
                 self.heartbeat_time = Instant::now();
                 self.first_heartbeat_time.get_or_insert(self.heartbeat_time);
                 self.announce_ownership(build_result(ownership), &heartbeat_chain);
-                if is_claiming && ownership != Ownership::Contested {
-                    service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed(heartbeat));
+                if let Some((CheckResult { ownership, .. }, ..)) = self.announcement.filter(|_| is_claiming) {
+                    service.ownership.broadcast_ownership_message(OwnershipMessage::Claimed);
+                    self.finish_claim(match ownership {
+                        Ownership::Owner => Ok(()),
+                        _ => Err(BucketClaimError::StillRestricted(ownership)),
+                    });
                 }
                 if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&heartbeat_chain, &self.records.list_records().await?);
@@ -312,14 +313,20 @@ impl Arbitration<'_> {
         Ok(())
     }
 
-    fn start_requested_claim(&mut self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) {
-        let claim = self.service.ownership.knowledge.lock().queued_claim.take();
-        if let Some(claim) = claim.filter(|claim| claim.arrival_time.elapsed() < MAX_CLAIM_AGE) {
-            let may_have_legacy_writer = claim.checks.has_legacy_writer != Some(false);
-            let heartbeats = claim.checks.earlier_heartbeats.unwrap_or_else(|| listing.heartbeats.clone());
-            self.arbiter.set_legacy_writer(heartbeat_chain.is_unclaimed() && may_have_legacy_writer);
-            self.arbiter.start_claim(&OwnerListing { heartbeats, ..OwnerListing::default() });
+    /// Passes a new claim to the arbiter, or ends one that has expired.
+    fn update_claim(&mut self, heartbeat_chain: &HeartbeatChain) {
+        let Some(claim) = self.service.ownership.find_active_claim() else {
+            return self.arbiter.finish_claim();
+        };
+        if self.claim_id.replace(claim.claim_id) != Some(claim.claim_id) {
+            self.arbiter.set_legacy_writer(heartbeat_chain.is_unclaimed() && claim.may_have_legacy_writer);
+            self.arbiter.start_claim(claim.earlier_heartbeats);
         }
+    }
+
+    fn finish_claim(&mut self, result: Result<(), BucketClaimError>) {
+        self.arbiter.finish_claim();
+        self.service.ownership.advance_claim(self.claim_id, ClaimState::Finished(result));
     }
 
     fn issue_permits(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) {

@@ -1,106 +1,247 @@
-//! Delivers `cluster claim-bucket` to the coordinator.
+//! `cluster claim-bucket`: lets a cluster that is not superseded delete objects, or accept a rollback of its bucket.
+//!
+//! The node that gets the command checks the bucket, and then polls the coordinator. The coordinator commits a claim
+//! only before its deadline, so a failure is final unless a commit has begun.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{
-    DISCARDING_OWNERSHIP_PROBE_DURATION, OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId,
-};
-use tokio::time::Instant;
+use tailwater_tiering::{OwnerHeartbeat, OwnerRecords, OwnerSessionId, Ownership, retry_with_limit};
+use tailwater_types::NodeId;
+use tokio::time::{Instant, sleep};
 
-use super::OwnershipService;
-use super::arbitration::decode_heartbeat_chain;
-use crate::BucketClaimError;
+use super::permit::RETRY_INTERVAL;
+use super::{BucketOwnership, OwnershipService};
 use crate::control::ControlRequest;
+use crate::manifest_check::ManifestCheck;
 
-pub(super) struct QueuedClaim {
-    pub arrival_time: Instant,
-    pub checks: ClaimChecks,
+/// Covers the ownership probe of another copy, which a slow store extends.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// The command waits this much longer for the outcome.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Why `cluster claim-bucket` has failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BucketClaimError {
+    /// The disks may lack acknowledged appends.
+    #[error("nothing was changed: {}", Ownership::Superseded.describe_restriction().unwrap_or_default())]
+    Superseded,
+    /// Another copy of the cluster has written a heartbeat during the claim.
+    #[error("nothing was changed: another copy of the cluster is running on the bucket; stop it first")]
+    BucketInUse,
+    /// The claim would leave bytes unreadable.
+    #[error(
+        "nothing was changed: {group_count} groups refer to objects that the bucket lacks, such as {path}. If \
+         another copy of the cluster has merged or erased them, start that copy, or stop these nodes and run \
+         `tailwater cluster restore` on empty ones. --accept-loss claims the bucket and loses their bytes"
+    )]
+    MissingObjects {
+        /// The groups with a missing object.
+        group_count: usize,
+        /// One of the objects.
+        path: String,
+    },
+    /// A group or the bucket did not answer. Retry.
+    #[error("nothing was changed: cannot check the bucket: {0}")]
+    Unchecked(String),
+    /// The claim has not been committed in time, and never will be. Retry.
+    #[error("nothing was changed: the object store or the metadata group is unavailable")]
+    Unavailable,
+    /// A commit of the claim may have begun. Retry.
+    #[error(
+        "the object store or the coordinator failed during the claim, which may still take effect; check \
+         `tailwater cluster status`, or repeat the command"
+    )]
+    OutcomeUnknown,
+    /// The claim has taken effect, but the cluster is in this state instead of [`Ownership::Owner`].
+    #[error(
+        "the other copies are discarded, but release 0.1 has uploaded in the last 10 flush intervals, or the nodes \
+         use different buckets: {}",
+        .0.describe_restriction().unwrap_or_default()
+    )]
+    StillRestricted(Ownership),
 }
 
-/// The results of the checks that have preceded a claim.
+impl BucketClaimError {
+    fn from_cause(cause: impl ToString) -> Self {
+        Self::Unchecked(cause.to_string())
+    }
+}
+
+/// Answered with an `Option<ClaimState>`, which is absent if the receiver has not taken the claim.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct ClaimChecks {
-    /// Whether a search has found a recent upload of release 0.1. Absent without a search.
-    pub has_legacy_writer: Option<bool>,
-    /// Listed before the first check, if any. Any other heartbeat of another copy fails the claim.
-    pub earlier_heartbeats: Option<Vec<OwnerHeartbeat>>,
+pub(crate) struct ClaimRequest {
+    pub(super) claim_id: u64,
+    remaining_time: Duration,
+    /// Whether release 0.1 may have uploaded recently.
+    pub(super) may_have_legacy_writer: bool,
+    /// Listed before the checks. Any other heartbeat of another copy fails the claim.
+    pub(super) earlier_heartbeats: Vec<OwnerHeartbeat>,
 }
 
-/// The answer to [`ControlRequest::ClaimBucket`].
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ClaimResponse {
-    Queued,
-    /// The heartbeat chain is unclaimed, and the request lacks `has_legacy_writer`.
-    SearchRequired,
-    NotCoordinator,
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ClaimState {
+    Probing,
+    Committing,
+    Finished(Result<(), BucketClaimError>),
+}
+
+pub(super) struct Claim {
+    request: ClaimRequest,
+    deadline: Instant,
+    state: ClaimState,
+}
+
+impl Claim {
+    fn set_state(&mut self, state: ClaimState) {
+        use ClaimState::{Committing, Finished};
+        self.state = match (&self.state, state) {
+            (Finished(_), _) => return,
+            (Committing, Finished(Err(error))) if !matches!(error, BucketClaimError::StillRestricted(_)) => {
+                Finished(Err(BucketClaimError::OutcomeUnknown))
+            }
+            (_, state) => state,
+        };
+    }
+
+    /// Fails the claim if its deadline has passed. Returns whether it is still in progress.
+    fn check_deadline(&mut self) -> bool {
+        if Instant::now() >= self.deadline {
+            self.set_state(ClaimState::Finished(Err(BucketClaimError::Unavailable)));
+        }
+        !matches!(self.state, ClaimState::Finished(_))
+    }
+}
+
+impl BucketOwnership {
+    pub(super) fn find_active_claim(&self) -> Option<ClaimRequest> {
+        let mut knowledge = self.knowledge.lock();
+        let claim = knowledge.claim.as_mut()?;
+        claim.check_deadline().then(|| claim.request.clone())
+    }
+
+    /// Returns false, and changes nothing, if the claim `claim_id` has finished or expired.
+    pub(super) fn advance_claim(&self, claim_id: Option<u64>, state: ClaimState) -> bool {
+        let mut knowledge = self.knowledge.lock();
+        let claim = knowledge.claim.as_mut().filter(|claim| Some(claim.request.claim_id) == claim_id);
+        claim.is_some_and(|claim| {
+            let is_active = claim.check_deadline();
+            claim.set_state(state);
+            is_active
+        })
+    }
 }
 
 impl OwnershipService {
-    /// Succeeds once the coordinator has queued the claim. The search for uploads of release 0.1 runs here, because
-    /// it has no time limit, and the coordinator's checks must keep answering ownership probes.
-    pub(crate) async fn claim_bucket(
-        &self,
-        earlier_heartbeats: Option<Vec<OwnerHeartbeat>>,
-    ) -> Result<(), BucketClaimError> {
-        let mut checks = ClaimChecks { has_legacy_writer: None, earlier_heartbeats };
-        let mut response = self.send_claim(checks.clone()).await;
-        if response == Some(ClaimResponse::SearchRequired) {
-            if !self.binding.is_catalog_verified() {
-                return Err(BucketClaimError::Unchecked("this node has not read cluster.json".into()));
+    /// Answers [`ControlRequest::ClaimBucket`]. A coordinator takes one claim at a time.
+    pub(crate) fn poll_claim(&self, request: ClaimRequest) -> Option<ClaimState> {
+        let is_coordinator = self.cluster.coordination.lock().is_some();
+        let mut knowledge = self.ownership.knowledge.lock();
+        let is_busy = knowledge.claim.as_mut().is_some_and(Claim::check_deadline);
+        match knowledge.claim.as_mut().filter(|claim| claim.request.claim_id == request.claim_id) {
+            Some(claim) if !is_coordinator && claim.state == ClaimState::Probing => knowledge.claim = None,
+            Some(claim) if !is_coordinator => {
+                claim.set_state(ClaimState::Finished(Err(BucketClaimError::OutcomeUnknown)))
             }
-            if checks.earlier_heartbeats.is_none() {
-                checks.earlier_heartbeats = Some(self.list_heartbeats().await?);
+            Some(_) => {}
+            None if is_busy || !is_coordinator => return None,
+            None => {
+                let deadline = Instant::now() + request.remaining_time;
+                knowledge.claim = Some(Claim { request, deadline, state: ClaimState::Probing });
+            }
+        }
+        knowledge.claim.as_ref().map(|claim| claim.state.clone())
+    }
+
+    /// See [`crate::Node::claim_bucket`]. The checks run here, because they have no time limit, and the coordinator
+    /// must keep answering ownership probes.
+    pub(crate) async fn claim_bucket(&self, accepts_loss: bool) -> Result<(), BucketClaimError> {
+        // Until its first announcement, the cluster may be a copy whose original merges objects during the checks.
+        let ownership = self.ownership.wait_for_ownership().await.ok_or(BucketClaimError::Unavailable)?;
+        if ownership == Ownership::Superseded {
+            return Err(BucketClaimError::Superseded);
+        }
+        let (descriptor, records) = (&self.cluster.descriptor, OwnerRecords::new(&self.tiering));
+        let listing = retry_with_limit(|| records.list_records()).await;
+        let earlier_heartbeats = listing.map_err(BucketClaimError::from_cause)?.heartbeats;
+        if !accepts_loss {
+            self.require_objects().await?;
+        }
+        let mut may_have_legacy_writer = true;
+        if self.ownership.knowledge.lock().announcement.is_some_and(|(result, _)| result.is_unclaimed) {
+            if !self.binding.is_catalog_verified() {
+                return Err(BucketClaimError::from_cause("this node has not read cluster.json"));
             }
             let session_id = OwnerSessionId(self.node.generate_random_number());
-            let (group_count, flush_interval) =
-                (self.cluster.descriptor.group_count, self.node.config.flush_interval);
-            let search = self.tiering.find_recent_legacy_upload(group_count, flush_interval, session_id);
-            checks.has_legacy_writer =
-                Some(search.await.map_err(|error| BucketClaimError::Unchecked(error.to_string()))?);
-            response = self.send_claim(checks).await;
+            let flush_interval = self.node.config.flush_interval;
+            let search =
+                self.tiering.find_recent_legacy_upload(descriptor.group_count, flush_interval, session_id);
+            may_have_legacy_writer = search.await.map_err(BucketClaimError::from_cause)?;
         }
-        (response == Some(ClaimResponse::Queued)).then_some(()).ok_or(BucketClaimError::NoCoordinator)
-    }
-
-    pub(crate) async fn list_heartbeats(&self) -> Result<Vec<OwnerHeartbeat>, BucketClaimError> {
-        let listing = OwnerRecords::new(&self.tiering).list_records().await;
-        Ok(listing.map_err(|error| BucketClaimError::Unchecked(error.to_string()))?.heartbeats)
-    }
-
-    /// Makes a running copy write a heartbeat that `earlier_heartbeats` lacks. Returns when it has, or has stayed silent.
-    pub(crate) async fn probe_owner(
-        &self,
-        earlier_heartbeats: &[OwnerHeartbeat],
-    ) -> Result<(), BucketClaimError> {
-        let earlier = OwnerListing { heartbeats: earlier_heartbeats.to_vec(), ..OwnerListing::default() };
-        let (records, session_id) =
-            (OwnerRecords::new(&self.tiering), OwnerSessionId(self.node.generate_random_number()));
-        let result =
-            records.run_ownership_probe(session_id, &earlier, DISCARDING_OWNERSHIP_PROBE_DURATION).await;
-        result.map(drop).map_err(|error| BucketClaimError::Unchecked(error.to_string()))
-    }
-
-    async fn send_claim(&self, checks: ClaimChecks) -> Option<ClaimResponse> {
-        let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.cluster.find_coordinator()?);
-        if node == self.node.config.node_id {
-            return Some(self.queue_claim(checks).await);
-        }
-        let request = ControlRequest::ClaimBucket { cluster_id, node, checks };
-        self.node.call_node(&self.node.addresses.find_address(node)?, &request).await.ok()
-    }
-
-    /// Answers [`ControlRequest::ClaimBucket`].
-    pub(crate) async fn queue_claim(&self, checks: ClaimChecks) -> ClaimResponse {
-        let Some((_, metadata)) = self.cluster.find_metadata_leadership().await else {
-            return ClaimResponse::NotCoordinator;
+        let request = ClaimRequest {
+            claim_id: 0,
+            remaining_time: CLAIM_TIMEOUT,
+            may_have_legacy_writer,
+            earlier_heartbeats,
         };
-        if checks.has_legacy_writer.is_none()
-            && decode_heartbeat_chain(&metadata.heartbeat_chain)
-                .is_ok_and(|(heartbeat_chain, _)| heartbeat_chain.is_unclaimed())
-        {
-            return ClaimResponse::SearchRequired;
+        self.submit_claim(request).await
+    }
+
+    async fn require_objects(&self) -> Result<(), BucketClaimError> {
+        let (cluster_id, map) = (self.cluster.descriptor.cluster_id, self.cluster.get_map());
+        let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
+        let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
+        let paths = check.find_missing_objects(groups).await.map_err(BucketClaimError::Unchecked)?;
+        let group_count = paths.len();
+        paths
+            .into_values()
+            .next()
+            .map_or(Ok(()), |path| Err(BucketClaimError::MissingObjects { group_count, path }))
+    }
+
+    /// Sends `request` to one coordinator after another, each time with a new `claim_id`, until one decides it.
+    async fn submit_claim(&self, mut request: ClaimRequest) -> Result<(), BucketClaimError> {
+        let (deadline, mut may_be_committed) = (Instant::now() + request.remaining_time, false);
+        let error = loop {
+            if Instant::now() >= deadline {
+                break BucketClaimError::Unavailable;
+            }
+            request.claim_id = self.node.generate_random_number();
+            match self.wait_for_outcome(request.clone(), deadline).await {
+                Err(BucketClaimError::Unavailable) => {}
+                Err(BucketClaimError::OutcomeUnknown) => may_be_committed = true,
+                result @ (Ok(()) | Err(BucketClaimError::StillRestricted(_))) => return result,
+                Err(error) => break error,
+            }
+            sleep(RETRY_INTERVAL).await;
+        };
+        Err(if may_be_committed { BucketClaimError::OutcomeUnknown } else { error })
+    }
+
+    async fn wait_for_outcome(
+        &self,
+        mut request: ClaimRequest,
+        deadline: Instant,
+    ) -> Result<(), BucketClaimError> {
+        let coordinator = self.cluster.find_coordinator().ok_or(BucketClaimError::Unavailable)?;
+        while Instant::now() < deadline + OUTCOME_TIMEOUT {
+            request.remaining_time = deadline.saturating_duration_since(Instant::now());
+            match self.send_claim(coordinator, request.clone()).await {
+                Ok(Some(ClaimState::Finished(result))) => return result,
+                Ok(None) => return Err(BucketClaimError::Unavailable),
+                Ok(Some(_)) => sleep(RETRY_INTERVAL).await,
+                Err(_) => break,
+            }
         }
-        self.ownership.knowledge.lock().queued_claim =
-            Some(QueuedClaim { arrival_time: Instant::now(), checks });
-        ClaimResponse::Queued
+        Err(BucketClaimError::OutcomeUnknown)
+    }
+
+    async fn send_claim(&self, node: NodeId, request: ClaimRequest) -> std::io::Result<Option<ClaimState>> {
+        if node == self.node.config.node_id {
+            return Ok(self.poll_claim(request));
+        }
+        let request =
+            ControlRequest::ClaimBucket { cluster_id: self.cluster.descriptor.cluster_id, node, request };
+        self.node.call_node(&self.node.addresses.find_address(node).unwrap_or_default(), &request).await
     }
 }

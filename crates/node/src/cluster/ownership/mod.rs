@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
 use tailwater_types::{NodeId, RunId};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-pub(crate) use self::claim::{ClaimChecks, ClaimResponse};
+pub use self::claim::BucketClaimError;
+pub(crate) use self::claim::ClaimRequest;
 pub(crate) use self::outdated_copy::DirectoryReport;
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};
@@ -32,7 +33,6 @@ use crate::directory_check::DirectoryCheck;
 use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
-use crate::run_history::PositionRecords;
 use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 
@@ -41,6 +41,8 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// A leader waits this long for the first announcement. Then it uploads, which destroys nothing, so that appends
 /// do not depend on the metadata group.
 const FIRST_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A command waits this long for it, which covers the election of a coordinator and its ownership probe.
+const COMMAND_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SESSION_COUNT: usize = 16;
 /// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
 const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
@@ -54,6 +56,8 @@ pub(super) struct CheckResult {
     /// Whether a running original has had time to answer the coordinator's first heartbeat. Until then, the
     /// coordinator may be that of a copy which has learned the session from the original's nodes.
     allows_deletion: bool,
+    /// Whether release 0.1 may still run on the originals of these disks.
+    is_unclaimed: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -67,8 +71,8 @@ pub(super) enum OwnershipMessage {
     Query(OwnerSessionId, RunId),
     /// The sender is part of the session. The coordinator also sends it after a commit.
     Running(OwnerSessionId),
-    /// From the coordinator, after `cluster claim-bucket` has succeeded with this heartbeat.
-    Claimed(OwnerHeartbeat),
+    /// From the coordinator, after `cluster claim-bucket` has succeeded.
+    Claimed,
     /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
     PermitRequest(RunId),
     /// With the sender's [`RecoveryFences`]. An answer applies only to the run that has asked, not to a copy of it.
@@ -97,10 +101,8 @@ struct OwnershipKnowledge {
     running_sessions: VecDeque<OwnerSessionId>,
     local: LocalSessions,
     permit: ServingPermit,
-    /// The claim that the next check handles.
-    queued_claim: Option<claim::QueuedClaim>,
-    /// The heartbeat of the last claim that has succeeded during this run.
-    last_claim: Option<OwnerHeartbeat>,
+    /// The last claim that this node has received as coordinator.
+    claim: Option<claim::Claim>,
     /// Until when another copy of the cluster was known to use the bucket.
     conflict_time: Option<Instant>,
     /// Absent until this run has had a permit, or an answer of the bucket.
@@ -158,7 +160,16 @@ impl BucketOwnership {
         Some(self.knowledge.lock().announcement?.0.ownership)
     }
 
-    /// Returns whether the cluster is superseded by another copy's heartbeat, which only a claim discards.
+    /// Like [`Self::get_bucket_ownership`], but briefly waits for the first announcement.
+    pub(crate) async fn wait_for_ownership(&self) -> Option<Ownership> {
+        let deadline = Instant::now() + COMMAND_ANNOUNCEMENT_TIMEOUT;
+        while self.get_bucket_ownership().is_none() && Instant::now() < deadline {
+            sleep(permit::RETRY_INTERVAL).await;
+        }
+        self.get_bucket_ownership()
+    }
+
+    /// Returns whether the cluster is superseded by another copy's heartbeat.
     pub(crate) fn is_superseded_by_heartbeat(&self) -> bool {
         let announcement = self.knowledge.lock().announcement;
         announcement.is_some_and(|(result, _)| {
@@ -183,16 +194,6 @@ impl BucketOwnership {
             Ownership::Owner | Ownership::Waiting | Ownership::Unclaimed
         );
         self.get_announced_heartbeat().filter(|_| is_uncontested)
-    }
-
-    /// Returns whether `cluster claim-bucket` has succeeded during this run.
-    pub(crate) fn has_discarded_copies(&self) -> bool {
-        self.get_last_claim().is_some()
-    }
-
-    /// Returns the heartbeat with which it has last succeeded.
-    pub(crate) fn get_last_claim(&self) -> Option<OwnerHeartbeat> {
-        self.knowledge.lock().last_claim
     }
 
     /// Returns whether this node's bucket has the coordinator's heartbeat, and no node has reported another bucket.
@@ -230,7 +231,8 @@ impl BucketOwnership {
             }
             _ if knowledge.is_bucket_rolled_back => WriteAccess::None,
             Some(false) => WriteAccess::None,
-            Some(true) if knowledge.has_shared_bucket() && !has_recent_conflict => WriteAccess::Delete,
+            Some(true) if has_recent_conflict || self.fences.may_share_objects() => WriteAccess::Upload,
+            Some(true) if knowledge.has_shared_bucket() => WriteAccess::Delete,
             Some(true) => WriteAccess::Upload,
             None => default_access,
         };
@@ -285,7 +287,6 @@ pub(crate) struct OwnershipService {
     ownership: Arc<BucketOwnership>,
     health: Arc<HealthMonitor>,
     directory_check: Arc<DirectoryCheck>,
-    position_records: Arc<PositionRecords>,
     tiering: Arc<TieringContext>,
     shared: Arc<Shared>,
 }
@@ -304,7 +305,6 @@ impl OwnershipService {
             ownership: joined.ownership.clone(),
             health: health.clone(),
             directory_check: directory_check.clone(),
-            position_records: joined.position_records.clone(),
             tiering: shared.tiering.clone(),
             shared: shared.clone(),
         }
@@ -347,11 +347,8 @@ impl OwnershipService {
                 }
             }
             OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
-            OwnershipMessage::Claimed(heartbeat) => {
-                knowledge.lock().last_claim = Some(heartbeat);
-                // This node may have missed the announcement of a rollback.
-                self.tiering.record_rollback();
-            }
+            // This node may have missed the announcement of a rollback.
+            OwnershipMessage::Claimed => self.tiering.record_rollback(),
             OwnershipMessage::PermitRequest(run_id) => self.share_permit(source, run_id),
             OwnershipMessage::Permit(group_epochs, run_id) => {
                 self.ownership.fences.fence_replicas(&group_epochs);

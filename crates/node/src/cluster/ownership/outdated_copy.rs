@@ -22,6 +22,7 @@ use crate::forced_recovery::GroupEpochMap;
 pub(crate) struct DirectoryReport {
     /// Whether the directory lacks a position, and this run has had no permit or a replica still depends on it.
     pub(super) is_outdated: bool,
+    is_copy: bool,
     /// Absent while a replica depends on an answer that the bucket has not given yet.
     suspected_replicas: Option<SuspectedReplicas>,
     pub(super) group_epochs: GroupEpochMap,
@@ -36,6 +37,7 @@ impl OwnershipService {
             is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
                 || self.directory_check.is_outdated()
                 || self.directory_check.is_stale_without_bucket(),
+            is_copy: self.directory_check.is_copy(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
             group_epochs: self.ownership.fences.get_group_epochs(),
             node_id: self.node.config.node_id,
@@ -45,6 +47,15 @@ impl OwnershipService {
     pub(super) async fn check_own_positions(&self) {
         let is_outdated = self.directory_check.find_outdated().await;
         self.ownership.knowledge.lock().is_directory_outdated.get_or_insert(is_outdated);
+    }
+
+    /// Returns whether a reachable member runs on a copied or outdated directory.
+    pub(crate) async fn has_outdated_directory(&self) -> bool {
+        self.collect_directory_reports()
+            .await
+            .values()
+            .flatten()
+            .any(|report| report.is_outdated || report.is_copy)
     }
 
     /// Returns whether the bucket has answered the directory checks of all running members within `max_duration`.

@@ -56,7 +56,7 @@ impl OwnershipService {
         self.ownership.knowledge.lock().announcement.is_some_and(|(_, time)| time.elapsed() < silence_timeout)
     }
 
-    /// An announcement takes precedence, because a claim can discard a later heartbeat.
+    /// An announcement takes precedence, because the saved heartbeat may be of a discarded copy.
     fn get_own_heartbeat(&self) -> Option<OwnerHeartbeat> {
         self.ownership.get_announced_heartbeat().or_else(|| self.binding.get_saved_heartbeat())
     }

@@ -92,9 +92,9 @@ fn refuse_backups_of_metadata_voters_beside_running_node() {
     }
 }
 
-/// The claim discards the lost disk's heartbeat, and the recovery its position.
+/// The recovery discards the lost disk's heartbeat and position.
 #[test]
-fn recover_backup_of_sole_coordinator_after_claim() {
+fn recover_backup_of_sole_coordinator_with_later_heartbeat() {
     run_test(async |mut launcher| {
         let (voters, mut processes) = create_cluster(&mut launcher, 1).await;
         let backups = snapshot_machines(&voters);
@@ -103,8 +103,7 @@ fn recover_backup_of_sole_coordinator_after_claim() {
         restart_nodes(&mut launcher, &mut processes, &backups);
         sleep(Duration::from_secs(5)).await;
         let node = &processes[&1].node;
-        node.claim_bucket().await.unwrap();
-        wait_until(async || node.get_bucket_ownership() == Some(Ownership::Owner)).await;
+        assert_eq!(node.get_bucket_ownership(), Some(Ownership::Superseded));
         node.force_recovery(&node.plan_recovery().await.unwrap().plan_id).await.unwrap();
         check_streams(&processes[&1], 40).await;
     });

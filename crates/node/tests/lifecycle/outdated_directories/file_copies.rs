@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
-use tailwater_node::TrustDiskError;
+use tailwater_node::{RecoveryError, TrustDiskError};
 use tailwater_types::{NodeId, Outcome, StreamError, Trust};
 use tokio::time::sleep;
 
@@ -158,6 +158,32 @@ fn keep_streams_open_after_change_of_owner() {
             .await;
         assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
     });
+}
+
+/// The metadata group elects a leader meanwhile, whose first check may find the cluster superseded.
+#[test]
+fn recover_restored_backup_at_any_time_after_start() {
+    for (delay_ms, restores_bucket) in
+        (0..6000).step_by(750).flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)])
+    {
+        run_with_both_sizes(async |launcher, machines, processes| {
+            stop_all(launcher, processes).await;
+            let (backups, bucket_backup) = (copy_all(&machines), back_up_bucket(launcher).await);
+            assert_append_succeeds(&start_all(launcher, &machines)[0]).await;
+            if restores_bucket {
+                launcher.object_store = bucket_backup;
+            }
+            let processes = start_all(launcher, &backups);
+            sleep(Duration::from_millis(delay_ms)).await;
+            let is_starting = async || {
+                matches!(processes[0].node.plan_recovery().await, Err(RecoveryError::NodeStarting(_)))
+            };
+            if delay_ms == 0 && is_starting().await {
+                sleep(Duration::from_millis(100)).await;
+            }
+            recover_and_check_streams(&processes[0], STREAM_COUNT).await;
+        });
+    }
 }
 
 #[test]

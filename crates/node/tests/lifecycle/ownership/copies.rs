@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
-use tailwater_node::RecoveryError;
+use tailwater_node::{BucketClaimError, RecoveryError};
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::{Ownership, format_object_path};
 use tailwater_types::{GroupId, ObjectKey, Term};
 use tokio::time::sleep;
 
 use super::{
-    STREAM_COUNT, assert_no_answer, create_groups_without_heartbeats, disconnect_store,
-    put_legacy_object_in_group, snapshot_machines, wait_for_ownership,
+    STREAM_COUNT, assert_no_answer, create_groups_without_heartbeats, create_tiered_cluster,
+    disconnect_store, put_legacy_object_in_group, snapshot_machines, wait_for_ownership,
 };
-use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::forced_recovery::{check_streams_closed, try_recovery};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 use crate::{check_streams, create_streams};
 
@@ -35,7 +36,7 @@ async fn outdate_snapshots(launcher: &mut Launcher) -> (Vec<Process>, Arc<Faulty
 const LIST_LATENCIES: [(u64, u64); 2] = [(6, 0), (9, 9)];
 
 #[test]
-fn refuse_claim_beside_running_cluster_with_slow_listings() {
+fn refuse_recovery_of_superseded_copy_beside_running_cluster_with_slow_listings() {
     for (original_seconds, copy_seconds) in LIST_LATENCIES {
         run_test(async |mut launcher| {
             let (_originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
@@ -44,8 +45,8 @@ fn refuse_claim_beside_running_cluster_with_slow_listings() {
             wait_for_ownership(&copies, Ownership::Superseded).await;
             store.state.lock().list_latency = Duration::from_secs(original_seconds);
             copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
-            copies[0].node.claim_bucket().await.unwrap();
-            sleep(Duration::from_secs(70)).await;
+            let (result, ()) = tokio::join!(try_recovery(&copies[0]), sleep(Duration::from_secs(70)));
+            assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
             assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
         });
     }
@@ -73,11 +74,22 @@ fn refuse_recovery_beside_running_cluster_with_slow_or_stalled_listings() {
 fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
     run_test(async |mut launcher| {
         launcher.lifecycle.gc_interval = Duration::from_secs(1);
-        let (originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
-        let copies = launcher.start_nodes(&snapshots);
-        wait_for_ownership(&copies, Ownership::Superseded).await;
+        let store = connect_faulty_store(&mut launcher);
+        let (machines, originals) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
         store.state.lock().is_down = true;
-        copies[0].node.claim_bucket().await.unwrap();
+        let snapshots = snapshot_machines(&machines);
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        launcher.switch_to_new_network();
+        connect_faulty_store(&mut launcher);
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Waiting).await;
+        sleep(Duration::from_secs(1)).await;
+        store.state.lock().is_down = false;
+        wait_until_trimmed(&originals).await;
+        wait_for_ownership(&copies, Ownership::Contested).await;
+        store.state.lock().is_down = true;
+        copies[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&copies, Ownership::Owner).await;
         create_streams(&copies[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
@@ -103,7 +115,7 @@ fn refuse_resume_through_node_that_later_copy_did_not_use() {
 }
 
 #[test]
-fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
+fn wait_for_recovery_on_snapshots_that_only_wal_positions_show_as_outdated() {
     run_test(async |mut launcher| {
         // No upload causes a heartbeat.
         launcher.flush_interval = Duration::from_secs(3600);
@@ -127,8 +139,9 @@ fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
         copies.push(launcher.start_node(3, &snapshots[2]).unwrap());
         sleep(Duration::from_secs(5)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
-        copies[0].node.claim_intact_bucket().await.unwrap();
-        wait_for_ownership(&copies, Ownership::Owner).await;
+        assert_eq!(copies[0].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
+        try_recovery(&copies[0]).await.unwrap();
+        check_streams_closed(&copies[0], 0..STREAM_COUNT).await;
         check_streams(&copies[0], STREAM_COUNT).await;
     });
 }
@@ -164,7 +177,10 @@ fn notice_upload_of_release_0_1_behind_a_million_objects() {
                 .unwrap();
         }
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(127)).await;
-        copies[0].node.claim_bucket().await.unwrap();
+        assert_eq!(
+            copies[0].node.claim_bucket(true).await,
+            Err(BucketClaimError::StillRestricted(Ownership::Unclaimed))
+        );
         sleep(Duration::from_secs(10)).await;
         assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
@@ -238,7 +254,7 @@ async fn create_cluster_with_slow_listing(launcher: &mut Launcher) -> ([Machine;
 fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
     run_test(async |mut launcher| {
         let (_machines, processes) = create_cluster_with_slow_listing(&mut launcher).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         sleep(Duration::from_secs(15)).await;
         assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Owner));
     });
@@ -248,7 +264,7 @@ fn own_bucket_soon_after_claim_with_slow_listing_is_accepted() {
 fn answer_ownership_probe_of_copy_during_search_for_uploads_of_release_0_1() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
-        let claim = async { originals[0].node.claim_bucket().await.unwrap() };
+        let claim = async { originals[0].node.claim_bucket(true).await.unwrap() };
         tokio::join!(claim, async {
             sleep(Duration::from_secs(5)).await;
             launcher.switch_to_new_network();
@@ -277,21 +293,50 @@ fn refuse_recovery_of_copy_if_original_starts_during_search_for_uploads_of_relea
     });
 }
 
+/// Runs `cluster claim-bucket` or, on a superseded cluster, `cluster recover`. `stop_original` runs beside the command,
+/// which must fail and change nothing.
+async fn assert_bucket_in_use(copy: &Process, accepts_loss: bool, stop_original: impl Future<Output = ()>) {
+    let ownership = copy.node.get_bucket_ownership();
+    if ownership == Some(Ownership::Superseded) {
+        assert_eq!(copy.node.claim_bucket(accepts_loss).await, Err(BucketClaimError::Superseded));
+        let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+        let (result, ()) = tokio::join!(copy.node.force_recovery(&plan_id), stop_original);
+        assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+    } else {
+        let (result, ()) = tokio::join!(copy.node.claim_bucket(accepts_loss), stop_original);
+        assert_eq!(result, Err(BucketClaimError::BucketInUse));
+    }
+    sleep(Duration::from_secs(25)).await;
+    assert_eq!(copy.node.get_bucket_ownership(), ownership);
+}
+
+/// Starts snapshots of `machines` beside their running nodes, and waits until they have `ownership`.
+async fn start_copy(launcher: &mut Launcher, machines: &[Machine; 3], ownership: Ownership) -> Vec<Process> {
+    let is_contested = ownership == Ownership::Contested;
+    launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3].into_iter().filter(|_| is_contested)));
+    let original_network = launcher.switch_to_new_network();
+    let copies = launcher.start_nodes(&snapshot_machines(machines));
+    wait_until(async || copies[0].node.get_bucket_ownership().is_some()).await;
+    launcher.network = original_network;
+    launcher.clear_faults();
+    wait_for_ownership(&copies, ownership).await;
+    copies
+}
+
 #[test]
 fn refuse_claim_of_copy_whose_original_answers_only_during_search() {
-    run_test(async |mut launcher| {
-        let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
-        launcher.switch_to_new_network();
-        let copies = launcher.start_nodes(&snapshot_machines(&machines));
-        wait_for_ownership(&copies, Ownership::Superseded).await;
-        let claim = async { copies[0].node.claim_bucket().await.unwrap() };
-        tokio::join!(claim, async {
-            sleep(Duration::from_secs(10)).await;
-            drop(originals);
+    for ownership in [Ownership::Superseded, Ownership::Contested] {
+        run_test(async |mut launcher| {
+            let (machines, originals) = create_cluster_with_slow_listing(&mut launcher).await;
+            let copies = start_copy(&mut launcher, &machines, ownership).await;
+            assert_bucket_in_use(&copies[0], true, async {
+                create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+                sleep(Duration::from_secs(10)).await;
+                drop(originals);
+            })
+            .await;
         });
-        sleep(Duration::from_secs(25)).await;
-        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
-    });
+    }
 }
 
 #[test]
@@ -307,7 +352,10 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
         sleep(Duration::from_secs(15)).await;
         put_legacy_object_in_group(&launcher, &copies[0], GroupId(5)).await;
-        node.claim_bucket().await.unwrap();
+        assert_eq!(
+            node.claim_bucket(true).await,
+            Err(BucketClaimError::StillRestricted(Ownership::Unclaimed))
+        );
         sleep(Duration::from_secs(20)).await;
         assert_eq!(node.get_bucket_ownership(), Some(Ownership::Unclaimed));
     });
@@ -315,48 +363,55 @@ fn notice_upload_of_release_0_1_after_recovery_of_copy() {
 
 #[test]
 fn refuse_claim_of_copy_whose_original_writes_only_during_manifest_check() {
-    run_test(async |mut launcher| {
-        let (machines, originals) = launcher.create_cluster().await;
-        create_streams(&originals[0], 0..STREAM_COUNT).await;
-        wait_until_trimmed(&originals).await;
-        launcher.switch_to_new_network();
-        let store = connect_faulty_store(&mut launcher);
-        let copies = launcher.start_nodes(&snapshot_machines(&machines));
-        wait_for_ownership(&copies, Ownership::Superseded).await;
-        store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
-        let claim = async { copies[0].node.claim_intact_bucket().await.unwrap() };
-        tokio::join!(claim, async {
-            create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
-            sleep(Duration::from_secs(10)).await;
-            drop(originals);
+    for ownership in [Ownership::Superseded, Ownership::Contested] {
+        run_test(async |mut launcher| {
+            let (machines, originals) = create_tiered_cluster(&mut launcher).await;
+            let store = connect_faulty_store(&mut launcher);
+            let copies = start_copy(&mut launcher, &machines, ownership).await;
+            store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
+            assert_bucket_in_use(&copies[0], false, async {
+                create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+                sleep(Duration::from_secs(10)).await;
+                drop(originals);
+            })
+            .await;
         });
-        sleep(Duration::from_secs(25)).await;
-        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
-    });
+    }
 }
 
 /// An original can merge and delete objects without writing a heartbeat.
 #[test]
-fn refuse_claim_of_copy_whose_idle_original_stops_during_manifest_check() {
+fn refuse_recovery_of_copy_whose_idle_original_stops_during_command() {
     run_test(async |mut launcher| {
-        let (machines, originals) = launcher.create_cluster().await;
-        create_streams(&originals[0], 0..STREAM_COUNT).await;
-        wait_until_trimmed(&originals).await;
-        launcher.switch_to_new_network();
+        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
         let store = connect_faulty_store(&mut launcher);
-        let copies = launcher.start_nodes(&snapshot_machines(&machines));
-        wait_for_ownership(&copies, Ownership::Superseded).await;
+        let copies = start_copy(&mut launcher, &machines, Ownership::Superseded).await;
         // The original finishes answering the copy's ownership probe.
         sleep(Duration::from_secs(5)).await;
         store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(15)));
-        let claim_bucket = async || copies[0].node.claim_intact_bucket().await.unwrap();
-        tokio::join!(claim_bucket(), async {
+        assert_bucket_in_use(&copies[0], false, async {
             sleep(Duration::from_secs(5)).await;
             drop(originals);
-        });
-        sleep(Duration::from_secs(25)).await;
-        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
-        claim_bucket().await;
-        wait_for_ownership(&copies, Ownership::Owner).await;
+        })
+        .await;
+        store.state.lock().slow_list_path = None;
+        try_recovery(&copies[0]).await.unwrap();
+        check_streams(&copies[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn refuse_recovery_of_copy_whose_original_runs_only_during_last_manifest_check() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
+        let store = connect_faulty_store(&mut launcher);
+        let copies = start_copy(&mut launcher, &machines, Ownership::Superseded).await;
+        drop(originals);
+        store.state.lock().slow_list_path = Some(("/0/0", Duration::from_secs(9)));
+        assert_bucket_in_use(&copies[0], false, async {
+            sleep(tailwater_node::RECOVERY_OWNERSHIP_PROBE_DURATION + Duration::from_secs(1)).await;
+            wait_for_ownership(&launcher.start_nodes(&machines), Ownership::Owner).await;
+        })
+        .await;
     });
 }

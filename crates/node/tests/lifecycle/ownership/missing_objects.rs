@@ -73,7 +73,7 @@ fn repair_missing_object_before_takeover_delay_has_passed() {
             wait_for_ownership(&processes, Ownership::Waiting).await;
             sleep(REPAIR_DELAY).await;
             assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 0, "{is_merged}");
-            processes[0].node.claim_bucket().await.unwrap();
+            processes[0].node.claim_bucket(true).await.unwrap();
             wait_for_ownership(&processes, Ownership::Owner).await;
             drop(processes);
             let restored = run_restore(&mut launcher, Default::default()).await.unwrap();
@@ -99,7 +99,7 @@ fn repair_missing_object_after_all_replicas_have_moved_during_rollback() {
         wait_until(async || count_members().await == 3).await;
         drop(old_processes);
         sleep(Duration::from_secs(3)).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(copy_objects(&launcher, 0).await.len(), 2);
@@ -185,7 +185,7 @@ fn report_cold_object_that_an_accepted_rollback_has_removed() {
         sleep(Duration::from_secs(6)).await;
         replace_bucket(&launcher, &earlier_state).await;
         wait_for_ownership(&processes, Ownership::RolledBack).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 1);
@@ -341,7 +341,7 @@ fn claim_intact_bucket_whose_objects_are_merged_during_the_check() {
         process.wait_for_router().await;
         sleep(Duration::from_secs(5)).await;
         slow_store.state.lock().is_paused = true;
-        let (result, ()) = tokio::join!(process.node.claim_intact_bucket(), async {
+        let (result, ()) = tokio::join!(process.node.claim_bucket(false), async {
             append_and_upload(&processes[0], 0..2, "more").await;
             wait_until(async || {
                 copy_objects(&launcher, 0).await.keys().all(|path| !earlier_objects.contains_key(path))
@@ -384,7 +384,7 @@ fn report_object_that_rollback_has_lost_after_listings_fail() {
         replace_bucket(&launcher, &earlier_state).await;
         wait_for_ownership(&processes, Ownership::RolledBack).await;
         store.state.lock().failed_list_path = Some("/0/0");
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         store.state.lock().failed_list_path = None;
@@ -433,11 +433,11 @@ fn repair_object_after_catch_ups_above_twice_the_hot_budget_in_unclaimed_cluster
         let mut processes = launcher.start_nodes(&machines);
         append_random_megabytes(&processes[0], 3).await;
         replace_all_disks(&mut launcher, &mut processes, Duration::from_secs(12)).await;
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         check_suffixes(&processes[0], 0..1, "more").await;
-        processes[0].node.claim_intact_bucket().await.unwrap();
+        processes[0].node.claim_bucket(false).await.unwrap();
     });
 }
 
@@ -458,7 +458,7 @@ fn report_lost_objects_of_other_groups_while_one_listing_hangs() {
         replace_bucket(&launcher, &earlier_state).await;
         wait_for_ownership(&processes, Ownership::RolledBack).await;
         store.state.lock().slow_list_path = Some(("/0/7", Duration::from_secs(600)));
-        processes[0].node.claim_bucket().await.unwrap();
+        processes[0].node.claim_bucket(true).await.unwrap();
         wait_for_ownership(&processes, Ownership::Owner).await;
         sleep(REPAIR_DELAY).await;
         assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, expected.len());

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::{STREAM_COUNT, assert_no_answer, disconnect_store, snapshot_machines, wait_for_ownership};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::forced_recovery::try_recovery;
 use crate::identity::snapshot_to_new_machine;
 use crate::membership::grow_cluster;
 use crate::store_binding::{connect_faulty_store, copy_bucket};
@@ -63,14 +64,13 @@ fn stay_superseded_while_one_voter_restarts() {
 }
 
 #[test]
-fn elect_leaders_after_restart_right_after_claim() {
+fn elect_leaders_after_restart_right_after_recovery() {
     for restarted_ids in [&[][..], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
         run_test(async |mut launcher| {
             let (_, snapshots) = outdate_two_snapshots(&mut launcher).await;
             let mut copies = launcher.start_nodes(&snapshots);
             assert_superseded(&copies[0]).await;
-            copies[0].node.claim_intact_bucket().await.unwrap();
-            wait_for_ownership(&copies, Ownership::Owner).await;
+            try_recovery(&copies[0]).await.unwrap();
             copies.retain(|copy| !restarted_ids.contains(&copy.node.get_config().node_id.0));
             for &id in restarted_ids {
                 copies.push(launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
@@ -80,7 +80,7 @@ fn elect_leaders_after_restart_right_after_claim() {
     }
 }
 
-/// Unlike a claim, a recovery closes the streams, and so reuses no offset.
+/// A recovery closes the streams, and so reuses no offset.
 #[test]
 fn recover_cluster_that_only_positions_supersede() {
     run_test(async |mut launcher| {
@@ -90,7 +90,7 @@ fn recover_cluster_that_only_positions_supersede() {
         let remedies = copies[0].node.get_cluster_status().await.remedies.concat();
         assert!(remedies.contains("on their latest data"), "{remedies}");
         let plan = copies[0].node.plan_recovery().await.unwrap();
-        assert_eq!(plan.groups.len(), 8);
+        assert_eq!(plan.groups.len(), 9);
         copies[0].node.force_recovery(&plan.plan_id).await.unwrap();
         wait_for_ownership(&copies, Ownership::Waiting).await;
         check_streams(&copies[0], STREAM_COUNT).await;
@@ -164,7 +164,7 @@ fn own_bucket_after_power_loss_if_outdated_voters_have_rejoined() {
 }
 
 #[test]
-fn route_requests_on_node_that_was_removed_before_claim() {
+fn route_requests_on_node_that_was_removed_before_recovery() {
     run_test(async |mut launcher| {
         let (machines, processes) = grow_cluster(&mut launcher, 4).await;
         drop(processes);
@@ -177,8 +177,7 @@ fn route_requests_on_node_that_was_removed_before_claim() {
         wait_for_ownership(&processes, Ownership::Superseded).await;
         processes[0].node.change_members(MemberChange::Remove(vec![NodeId(4)])).await.unwrap();
         wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 3).await;
-        processes[0].node.claim_bucket().await.unwrap();
-        wait_for_ownership(&processes[..3], Ownership::Owner).await;
+        try_recovery(&processes[0]).await.unwrap();
         sleep(Duration::from_secs(2)).await;
         check_streams(&processes[3], 40).await;
     });

@@ -196,9 +196,9 @@ fn upload_to_rolled_back_bucket_after_operator_accepts_loss() {
             sleep(Duration::from_secs(5)).await;
             let restriction = processes[0].node.get_bucket_ownership().unwrap().describe_restriction();
             assert!(restriction.is_some_and(|text| text.contains("--accept-loss")), "{restriction:?}");
-            let result = processes[0].node.claim_intact_bucket().await;
+            let result = processes[0].node.claim_bucket(false).await;
             assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
-            processes[0].node.claim_bucket().await.unwrap();
+            processes[0].node.claim_bucket(true).await.unwrap();
             wait_for_ownership(&processes, Ownership::Owner).await;
             create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
             wait_until_trimmed(&processes).await;
@@ -215,7 +215,7 @@ async fn accept_rollback(
 ) {
     replace_bucket(launcher, earlier_state).await;
     wait_for_ownership(processes, Ownership::RolledBack).await;
-    processes[0].node.claim_bucket().await.unwrap();
+    processes[0].node.claim_bucket(true).await.unwrap();
     wait_for_ownership(processes, Ownership::Owner).await;
     create_streams(&processes[0], indexes).await;
     sleep(2 * UPLOAD_DELAY).await;

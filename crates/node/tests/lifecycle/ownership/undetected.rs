@@ -116,7 +116,7 @@ fn refuse_claim_beside_idle_release_0_1() {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
         let copies = launcher.start_nodes(&snapshot_machines(&machines));
         wait_for_ownership(&copies, Ownership::Unclaimed).await;
-        copies[0].node.claim_intact_bucket().await.unwrap();
+        copies[0].node.claim_bucket(false).await.unwrap();
         sleep(Duration::from_secs(30)).await;
         assert_ne!(copies[0].node.get_bucket_ownership(), Some(Ownership::Owner), "the copy owns the bucket");
     });

@@ -424,3 +424,22 @@ fn check_history_file_in_partitions() {
     assert_eq!((report.stream_count, report.list_violated_promises()), (3, vec![Promise::ExactReads]));
     assert!(check_history(&path).is_err());
 }
+
+#[test]
+fn allow_closure_only_after_recovery_of_earlier_incarnation() {
+    let close_as_failed =
+        |history: History, ids| history.add_read(ReadMode::ReadBack, ids).mark_last_closed("failed");
+    let list_violations = |history: &History, start_us| {
+        let recoveries = vec![Recovery { epoch: 1, start_us, end_us: start_us + 1 }];
+        history.build_report(&RunFacts { recoveries, ..RunFacts::default() }).list_violated_promises()
+    };
+    let history = close_as_failed(History::create_with_two_appends(), &[0, 1]);
+    assert_eq!(list_violations(&history, 0), []);
+    assert_eq!(list_violations(&history, 1_000), [Promise::Closure]);
+    let shortened_history = close_as_failed(History::create_with_two_appends(), &[0]);
+    assert!(list_violations(&shortened_history, 0).contains(&Promise::Durability));
+    let incarnation = closure::STREAM_IDS_PER_EPOCH;
+    let later_history =
+        History { operations: Vec::new(), incarnation, ..History::create(None) }.add_create(None);
+    assert_eq!(list_violations(&close_as_failed(later_history, &[]), 0), [Promise::Closure]);
+}

@@ -1,0 +1,57 @@
+//! Keeps a replica with undetected corruption from becoming a survivor, after which the intact replicas erase themselves.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tailwater_replica_store::ScrubCursor;
+use tailwater_types::{LogIndex, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::plan::Reports;
+use super::{ForcedRecovery, GroupRecovery, POLL_INTERVAL, RecoveryError, RecoveryPlan};
+use crate::control::ControlRequest;
+
+/// A corrupt replica gets this long to fetch a snapshot from an intact one.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn has_repairable_replica(planned: &GroupRecovery, reports: &Reports) -> bool {
+    let replicas = reports.values().filter_map(|replicas| replicas.get(&planned.group));
+    let mut replicas = replicas.filter(|replica| replica.last.index > LogIndex::ZERO);
+    replicas.clone().any(|replica| replica.is_corrupt) && replicas.any(|replica| !replica.is_corrupt)
+}
+
+impl ForcedRecovery {
+    /// Verifies the untiered bytes of all nodes in `reports`, and waits for the repair of the replicas in `plan`.
+    pub(super) async fn repair_replicas(
+        &self,
+        plan: &RecoveryPlan,
+        reports: &Reports,
+    ) -> Result<(), RecoveryError> {
+        try_join_all(reports.keys().map(|&node| self.scrub_node(node))).await?;
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        while Instant::now() < deadline {
+            let reports = self.exchange_reports(0, &[]).await?;
+            if !plan.groups.iter().any(|planned| has_repairable_replica(planned, &reports)) {
+                break;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn scrub_node(&self, node: NodeId) -> Result<(), RecoveryError> {
+        let (cluster_id, mut next_cursor) =
+            (self.cluster.descriptor.cluster_id, Some(ScrubCursor::default()));
+        while let Some(cursor) = next_cursor {
+            next_cursor = if node == self.node.config.node_id {
+                self.disk_monitor.scrub_for_recovery(cursor).await
+            } else {
+                let address = self.node.addresses.find_address(node).unwrap_or_default();
+                let request = ControlRequest::ScrubFragments { cluster_id, node, cursor };
+                let response: std::io::Result<Option<_>> = self.node.call_node(&address, &request).await;
+                response.ok().flatten().ok_or(RecoveryError::Unscrubbed(node))?
+            };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! The forced recoveries that the operator has started in a run, and the exceptions that they justify.
+//!
+//! A recovery closes the streams that its groups have created in earlier epochs, and leaves each of those groups with
+//! one voter until others are added. It justifies nothing for other groups or later streams, and never a lost byte.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use tailwater_raft::get_epoch;
+use tailwater_types::{CloseReason, GroupId, Outcome, StreamError, StreamId, StreamInfo, StreamName};
+use tokio::time::Instant;
+
+use crate::cluster::Cluster;
+use crate::process::{Process, Sample};
+
+pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct RecoveredGroup {
+    /// The highest epoch that a command may have started in the group.
+    max_epoch: u32,
+    /// When a leader first had all its voters again after the last command.
+    replication_time: Option<Instant>,
+}
+
+pub(crate) type RecoveredGroups = BTreeMap<GroupId, RecoveredGroup>;
+
+#[derive(Default)]
+pub(crate) struct Recoveries {
+    groups: RefCell<RecoveredGroups>,
+    /// When the last command has ended. Absent while one runs, and before the first.
+    end_time: Cell<Option<Instant>>,
+    is_command_running: Cell<bool>,
+    /// Whether the last command has failed after it may have changed a group, so that it must be repeated.
+    pub is_unfinished: Cell<bool>,
+    /// `tiering.accepted_epoch` of the processes that start from now on.
+    pub accepted_epoch: Cell<u32>,
+}
+
+/// Returns whether the stream `stream_id` was created before `epoch`.
+pub(crate) fn is_before_epoch(stream_id: StreamId, epoch: u32) -> bool {
+    stream_id.0 <= u64::from(epoch) * STREAM_IDS_PER_EPOCH
+}
+
+impl Recoveries {
+    /// Records the start of a command on `planned_groups`. Returns the previous state, or `None` if a command runs.
+    pub fn begin_command(&self, planned_groups: impl Iterator<Item = GroupId>) -> Option<RecoveredGroups> {
+        if self.is_command_running.replace(true) {
+            return None;
+        }
+        self.end_time.set(None);
+        let previous_groups = self.groups.borrow().clone();
+        let max_epoch = previous_groups.values().map(|group| group.max_epoch).max().unwrap_or(0) + 1;
+        let recovered_group = RecoveredGroup { max_epoch, replication_time: None };
+        self.groups.borrow_mut().extend(planned_groups.map(|group| (group, recovered_group)));
+        Some(previous_groups)
+    }
+
+    /// `unchanged_groups` is the result of [`Self::begin_command`] if the command has changed nothing.
+    pub fn finish_command(&self, unchanged_groups: Option<RecoveredGroups>) {
+        self.is_command_running.set(false);
+        self.end_time.set(Some(Instant::now()));
+        if let Some(groups) = unchanged_groups {
+            self.groups.replace(groups);
+        }
+    }
+
+    /// Ends the exception of each group whose leader in `sample` has `replica_count` committed voters.
+    pub fn record_replication(&self, process: &Process, sample: &Sample, replica_count: usize) {
+        if self.end_time.get().is_none_or(|end_time| sample.time <= end_time) {
+            return;
+        }
+        let source = process.get_node().get_descriptor().and_then(|descriptor| descriptor.restore_source);
+        let inherited_count = source.map_or(0, |source| source.count_used_epochs());
+        for status in &sample.groups {
+            if let Some(group) = self.groups.borrow_mut().get_mut(&status.group)
+                && inherited_count + get_epoch(status.term) >= self.accepted_epoch.get()
+                && status.is_available
+                && status.is_membership_committed
+                && status.membership.outgoing_voters.is_empty()
+                && status.membership.voters.len() >= replica_count
+            {
+                group.replication_time.get_or_insert(sample.time);
+            }
+        }
+    }
+
+    /// Returns whether a recovered group may lack voters now, so that one lost disk may be its majority.
+    pub fn has_under_replicated_group(&self) -> bool {
+        self.groups.borrow().values().any(|group| group.replication_time.is_none())
+    }
+}
+
+impl Cluster {
+    fn find_recovered_group(&self, name: &StreamName) -> Option<RecoveredGroup> {
+        self.recoveries.groups.borrow().get(&name.get_group(self.settings.group_count)).copied()
+    }
+
+    /// Returns the highest epoch that the group of `name` may have.
+    pub fn get_max_epoch(&self, name: &StreamName) -> u32 {
+        self.find_recovered_group(name).map_or(0, |group| group.max_epoch)
+    }
+
+    /// Returns whether the group of `name` was being recovered, or regaining its voters, at any time since `time`.
+    pub fn is_recovering_since(&self, name: &StreamName, time: Instant) -> bool {
+        self.find_recovered_group(name).is_some_and(|group| {
+            group.replication_time.is_none_or(|replication_time| time <= replication_time)
+        })
+    }
+
+    /// Returns whether a recovery explains the closure in `info`, which is of `name`.
+    pub fn has_recovery_closed(&self, name: &StreamName, info: &StreamInfo) -> bool {
+        info.close_reason == Some(CloseReason::Failed)
+            && is_before_epoch(info.stream_id, self.get_max_epoch(name))
+    }
+
+    /// Returns whether `outcome` of an append to `name` is a closure that a recovery explains.
+    pub fn is_closed_by_recovery(&self, name: &StreamName, outcome: &Outcome) -> bool {
+        matches!(outcome, Outcome::Rejected(StreamError::Closed { end, reason: CloseReason::Failed })
+            if is_before_epoch(end.stream_id, self.get_max_epoch(name)))
+    }
+}
