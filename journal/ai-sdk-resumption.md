@@ -56,3 +56,30 @@ cancellation, lost answers, routes without a header, and the comparison of files
 - **A new ID for every edit** would have made the hashes of files unnecessary, but silently breaks unchanged routes that store messages by ID.
   Only `extendChat` does it, so the hashes stay.
 - **A cache of chats by ID** was planned so that a chat outlives its component. Shared responses make it unnecessary.
+
+## Remounts with outdated messages (e023b128)
+
+An independent tester (a model) ran three-turn chats in rendered React, with `streamText` and a real cluster. 20 of 100 chats with remounts
+or reloads differed from an unbroken connection. The differential test had missed that: its new chat always got the messages of the last
+request, and its route named a finished response until the page had read it. There were four causes.
+
+| Cause | Remedy |
+|---|---|
+| The new chat had a partial message, and its predecessor had read the end, so the response counted as read | A new chat takes its predecessor's messages and read position if its own messages are an earlier state of them |
+| The rendered messages lacked the last question, edit or step | The same, with the order of the questions that the page has had |
+| A reloaded page had only the question, and the route answered 204 | The tab completes the response that its `sessionStorage` names |
+| The script took a regenerated tool call for one that a reload had repeated | It counts calls for each turn |
+
+- **Counting complete parts** was the first fix. It covered only the first cause, and missed approvals, data parts and metadata.
+- **Replaying whenever the messages differ** calls `onFinish` again, and an application that navigates in `onFinish` would loop. Copying calls nothing.
+- **A missing question counted as outdated only while its response was unfinished.** One chat of some hundreds still failed, because React created
+  the new chat 347 ms after the snapshot, when the response had ended. Those inputs equal those of a deliberate deletion, and only time separates
+  them. The limit is now 2 s after the end. Always restoring the question would show deleted messages again, and send them to the model.
+- **A tab forgot a response once it had read the end.** But the old page goes on reading while the new one loads, and three chats failed that way.
+  The end is now compared with `performance.timeOrigin`.
+
+Afterwards, 0 of 1,035 chats differed in the tester's script, with a `sessionStorage` added to it. Its workload is now `test/ai-sdk/stress.js`,
+where 13 of 40 chats differed before the change. `AI_SDK_STRESS_SEED_COUNT` lengthens it.
+
+The same commit restores two behaviors of release 0.2 that the controller had dropped. A resumption during a read follows a later response once
+the read has ended, and `cancelResponse` also closes a response that a resumption has found.

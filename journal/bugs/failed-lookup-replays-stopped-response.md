@@ -13,3 +13,6 @@
 **Cost.** After that error, a 204 does not complete the message: the application must load it.
 
 **Test.** "a stopped read is not continued after a failed lookup" in `clients/typescript/test/ai-sdk-races.test.js` fails without the fix.
+
+**Since d4eba46b**, a resumption after `stop` completes the message without erasing text or repeating a tool. The test, now in `test/ai-sdk/races.js`,
+checks that the failed lookup continues nothing, and that the next resumption completes the text.
