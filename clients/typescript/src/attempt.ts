@@ -1,5 +1,6 @@
+import { encodeContents } from "./encoding.js";
 import type { HttpResponse } from "./http.js";
-import { Abortable, MAX_TIMER_DELAY_MS } from "./signals.js";
+import { Abortable, getAbortReason, MAX_TIMER_DELAY_MS } from "./signals.js";
 
 export class IdleTimeoutError extends Error {
   override name = "IdleTimeoutError";
@@ -7,7 +8,7 @@ export class IdleTimeoutError extends Error {
 
 /** One HTTP exchange. It is aborted if a single wait exceeds `idleTimeoutMs`. */
 export class Attempt extends Abortable {
-  readonly #forwardAbort = () => this.abort(this.parentSignal?.reason);
+  readonly #forwardAbort = () => this.abort(getAbortReason(this.parentSignal));
   #rejectWait: ((reason: unknown) => void) | undefined;
   /** Whether the response body has been read to its end, so that there is nothing to abort. */
   #isComplete = false;
@@ -46,6 +47,13 @@ export class Attempt extends Abortable {
     const bytes = await this.waitFor(response.readBytes());
     this.#isComplete = bytes === undefined;
     return bytes;
+  }
+
+  async readBody(response: HttpResponse): Promise<Uint8Array> {
+    const parts: Uint8Array[] = [];
+    for (let part = await this.readBytes(response); part; part = await this.readBytes(response))
+      parts.push(part);
+    return encodeContents(parts);
   }
 
   async readText(response: HttpResponse): Promise<string> {

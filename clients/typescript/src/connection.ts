@@ -1,4 +1,5 @@
 import { Attempt } from "./attempt.js";
+import type { HttpResponse } from "./http.js";
 import type { Incarnation } from "./incarnation.js";
 import type { ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
@@ -52,9 +53,20 @@ export class Connection implements RoutedStream {
   }
 
   /** Repeats an idempotent `request` until it succeeds, and returns the result of `parseResponse`. */
-  async sendRequest<T>(
+  sendRequest<T>(
     request: RetriedRequest,
     parseResponse: (headers: ResultHeaders, body: string) => T,
+    retryState?: RetryState,
+  ): Promise<T> {
+    const readResponse = async (response: HttpResponse, attempt: Attempt) =>
+      parseResponse(response.headers, await attempt.readText(response));
+    return this.runRequest(request, readResponse, retryState);
+  }
+
+  /** Like `sendRequest`, but `readResponse` reads the body. */
+  async runRequest<T>(
+    request: RetriedRequest,
+    readResponse: (response: HttpResponse, attempt: Attempt) => Promise<T>,
     retryState = new RetryState(this, request.signal),
   ): Promise<T> {
     const { transport } = this;
@@ -72,7 +84,7 @@ export class Connection implements RoutedStream {
               throw new Error(
                 `the response has status ${response.status} instead of ${request.expectedStatus}`,
               );
-            return parseResponse(response.headers, await attempt.readText(response));
+            return await readResponse(response, attempt);
           } finally {
             attempt.release();
           }

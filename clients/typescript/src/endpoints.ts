@@ -1,6 +1,7 @@
 /** The destinations of requests, with their health and their limits of concurrent requests. */
 
 import { CAN_SHARE_WORK } from "./runtime.js";
+import { getAbortReason, throwIfAborted } from "./signals.js";
 
 /** The limits are separate, so that a burst of creations does not delay appends. */
 const MAX_APPEND_REQUEST_COUNT = CAN_SHARE_WORK ? 32 : Number.POSITIVE_INFINITY;
@@ -16,14 +17,14 @@ export class Semaphore {
 
   acquirePermit(signal?: AbortSignal): Promise<void> {
     return new Promise((resolve, reject) => {
-      signal?.throwIfAborted();
+      throwIfAborted(signal);
       if (this.availableCount > 0) {
         this.availableCount--;
         return resolve();
       }
       const cancelWait = () => {
         this.#waiters.delete(grantPermit);
-        reject(signal?.reason);
+        reject(getAbortReason(signal));
       };
       const grantPermit = () => {
         signal?.removeEventListener("abort", cancelWait);

@@ -37,7 +37,10 @@ export async function sendWithFetch(
   signal: AbortSignal,
 ): Promise<HttpResponse> {
   // A followed redirect can turn an append into a successful GET. Cloudflare's runtime refuses the mode `error`.
-  const { status, headers, body } = await sendFetch(url, { ...options, signal, redirect: "manual" });
+  const response = await sendFetch(url, { ...options, signal, redirect: "manual" });
+  const { status, headers, body } = response;
+  // The `fetch` of React Native has no `body`, and has received the whole response.
+  const wholeBody = body === undefined ? [new Uint8Array(await response.arrayBuffer())] : [];
   const reader = body?.getReader();
   // The `fetch` of Node.js 20 can ignore `signal` for the body after a garbage collection.
   const cancelBody = () => void reader?.cancel().catch(() => {});
@@ -47,6 +50,6 @@ export async function sendWithFetch(
     status,
     headers,
     getAllHeaders: () => headers,
-    readBytes: async () => (await reader?.read())?.value,
+    readBytes: async () => (reader ? (await reader.read()).value : wholeBody.pop()),
   };
 }

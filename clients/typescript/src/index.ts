@@ -7,7 +7,8 @@ export {
   TailwaterError,
 } from "./errors.js";
 export type { ListOptions, StreamMetadata } from "./metadata.js";
-export type { ClientOptions, ConnectionState, TokenProvider } from "./options.js";
+export type { ClientOptions, ConnectionState, LiveReadMode, TokenProvider } from "./options.js";
+export type { Page, PageOptions } from "./pages.js";
 export { Producer, type ProducerOptions } from "./producer.js";
 export type { CloseReason, Closure } from "./protocol.js";
 export type { Chunk, ReadOptions } from "./reader.js";

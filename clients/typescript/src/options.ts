@@ -12,6 +12,13 @@ export type TokenProvider = (streamName: string, signal: AbortSignal) => string 
  */
 export type ConnectionState = "connecting" | "connected" | "reconnecting" | "disconnected";
 
+/**
+ * - `sse`: each live reader has a response with server-sent events.
+ * - `shared`: the live readers with the same token share one such response.
+ * - `long-poll`: each live reader sends a request for each chunk.
+ */
+export type LiveReadMode = "sse" | "shared" | "long-poll";
+
 export interface ClientOptions {
   /** Base URLs of nodes or load balancers, such as `http://127.0.0.1:4437`. */
   endpoints: readonly string[];
@@ -25,6 +32,11 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** Upper limit of the time without received bytes after which a connection is replaced. Default: 30 s. */
   idleTimeoutMs?: number;
+  /**
+   * Default: `shared` in a browser, `long-poll` if `fetch` cannot stream a response, and otherwise `sse`. The client
+   * also falls back to `long-poll` behind a proxy that withholds events.
+   */
+  liveReadMode?: LiveReadMode;
   /** Called after each failed attempt that will be retried. */
   onRetry?: (error: unknown) => void;
   /** Called when `Client.connectionState` changes. */

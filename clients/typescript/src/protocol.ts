@@ -50,6 +50,16 @@ function getOffsetHeader(headers: ResultHeaders, headerName: string): string {
 
 export const parseOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-next-offset");
 export const parseStartOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-start-offset");
+export const parseFirstOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-first-offset");
+
+/** Returns the byte position in the token `offset`. */
+export function parsePosition(offset: string): number {
+  return Number(offset.slice(-OFFSET_DIGIT_COUNT));
+}
+
+export function isJsonType(contentType: string): boolean {
+  return /^application\/json\s*(;|$)/i.test(contentType);
+}
 
 /** An offset token consists of a stream's incarnation and a byte position, each with this many digits. */
 export const OFFSET_DIGIT_COUNT = 16;

@@ -1,24 +1,44 @@
 /**
- * Reads over SSE. A data event is delivered only with its control event, which gives the offset after it,
- * so a connection can end at any byte without a loss or a repetition.
+ * Readers. Content is delivered only together with the offset after it, so a connection can end at any byte without
+ * a loss or a repetition, and the next request can be of another kind.
  */
 
-import type { Attempt } from "./attempt.js";
+import { type Attempt, IdleTimeoutError } from "./attempt.js";
 import { completeBarriers } from "./barriers.js";
 import type { Connection } from "./connection.js";
-import { encodeContents } from "./encoding.js";
-import { TailwaterError } from "./errors.js";
-import type { HttpResponse } from "./http.js";
-import { buildStreamPath, type CloseReason, type ResultHeaders, rewindOffset } from "./protocol.js";
+import type { Endpoint } from "./endpoints.js";
+import { hasErrorCode } from "./errors.js";
+import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
+import { fetchMetadata } from "./metadata.js";
+import { DEFAULT_IDLE_TIMEOUT_MS, type LiveReadMode } from "./options.js";
+import { readRawChunk } from "./pages.js";
+import {
+  decodeBase64,
+  decodeBytes,
+  decodeMessages,
+  decodeText,
+  type Payload,
+  type RawChunk,
+} from "./payloads.js";
+import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
+import { SharingRefusedError } from "./shared-reads.js";
+import { sleep, throwIfAborted } from "./signals.js";
 
-const HEARTBEAT_INTERVAL_SECONDS = 2;
+/** A page is lost with its connection, so its size follows the speed and the failures of the link. */
+const PAGE_BYTES = { min: 1024, initial: 256 * 1024, max: 8 * 1024 * 1024 };
+const FAST_PAGE_DURATION_MS = 500;
+const CREATION_POLL_INTERVAL_MS = { min: 50, max: 1000 };
+/** Another offset could make a node refuse the request of all readers. */
+const VALID_OFFSET = /^(-1|now|(\d{16}_)?\d{1,16})$/;
 
 export interface ReadOptions {
   /** A saved `Chunk.offset`, a byte position, `"-1"` for the start (default) or `"now"` for the tail. */
   offset?: string | number | undefined;
   /** Whether to follow appends until the stream is closed (default), or to end at the current tail. */
   live?: boolean;
+  /** Whether to wait for the stream if it does not exist yet. The offset `"now"` then means its start. */
+  waitForCreation?: boolean;
   signal?: AbortSignal | undefined;
 }
 
@@ -38,143 +58,181 @@ interface ControlEvent {
   closeReason?: CloseReason;
 }
 
-/** Yields the payloads of the data events before each control event, with that event. */
-async function* parseEvents(
-  response: HttpResponse,
-  attempt: Attempt,
-): AsyncGenerator<[string[], ControlEvent]> {
-  if (!response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
-    throw new Error("the response is not an event stream");
-  }
-  const readLines = attempt.createLineReader(response);
-  let eventType = "";
-  let dataLines: string[] = [];
-  const payloads: string[] = [];
-  for (let lines = await readLines(); lines; lines = await readLines()) {
-    for (const line of lines) {
-      if (line.startsWith("event:")) eventType = line.slice("event:".length).trim();
-      if (line.startsWith("data:")) dataLines.push(line.slice("data:".length));
-      if (line !== "") continue;
-      if (eventType === "data") payloads.push(dataLines.join("\n"));
-      if (eventType === "control") yield [payloads.splice(0), JSON.parse(dataLines.join("\n"))];
-      eventType = "";
-      dataLines = [];
-    }
-  }
-}
+type RequestKind = LiveReadMode | "catch-up";
 
-/** Yields undecoded event payloads, and reconnects until the read is complete. */
-async function* readPayloads(
-  connection: Connection,
-  { offset = "-1", live = true, signal }: ReadOptions,
-  encodingQuery: Record<string, string>,
-): AsyncGenerator<Chunk<string[]>> {
-  const { transport } = connection;
-  const query = {
-    live: "sse",
-    offset: `${offset}`,
-    heartbeat: `${HEARTBEAT_INTERVAL_SECONDS}`,
-    ...encodingQuery,
-  };
-  const request = { method: "GET", path: buildStreamPath(connection.name), query };
-  await completeBarriers(connection, signal);
-  let retryState = new RetryState(connection, signal);
-  // A tail that has connected once outlasts any outage.
-  const resetRetryState = () => {
-    retryState = new RetryState(connection, signal, undefined, live ? Number.POSITIVE_INFINITY : undefined);
-  };
-  for (;;) {
-    const endpoint = retryState.selectEndpoint();
-    let attempt: Attempt | undefined;
-    let hasProgress = false;
-    try {
-      await connection.loadToken(signal);
-      attempt = transport.startAttempt(retryState.timeoutCount, 0, signal);
-      const response = await transport.fetchResponse(endpoint, request, connection.token, attempt);
-      const heartbeatTimeoutMs = Math.max(attempt.idleTimeoutMs, getHeartbeatTimeoutMs(response.headers));
-      attempt.idleTimeoutMs = Math.min(heartbeatTimeoutMs, transport.maxIdleTimeoutMs);
-      for await (const [data, control] of parseEvents(response, attempt)) {
-        if (!hasProgress) retryState.reportSuccess();
-        hasProgress = true;
-        query.offset = control.streamNextOffset;
-        const closeReason = control.streamClosed ? (control.closeReason ?? "completed") : undefined;
-        signal?.throwIfAborted();
-        yield { data, offset: query.offset, closeReason };
-        if (closeReason || (!live && control.upToDate)) return;
+class Reader {
+  #offset: string;
+  #retryState: RetryState;
+  #hasChunk = false;
+  /** Whether the last request has succeeded and reached the tail. */
+  #isAtTail = false;
+  #pageBytes = PAGE_BYTES.initial;
+  #canShare: boolean;
+  /** Whether a request for events has timed out, and no catch-up read has yet shown that the node is reachable. */
+  #areEventsMissing = false;
+  #blockedCount = 0;
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly options: ReadOptions,
+    private readonly isJson: boolean,
+  ) {
+    this.#offset = `${options.offset ?? "-1"}`;
+    this.#canShare = VALID_OFFSET.test(this.#offset);
+    this.#retryState = new RetryState(connection, options.signal);
+  }
+
+  /** Reconnects until the read is complete. */
+  async *readChunks(): AsyncGenerator<RawChunk> {
+    const [{ connection }, { live = true, signal }] = [this, this.options];
+    await completeBarriers(connection, signal);
+    for (;;) {
+      const endpoint = this.#retryState.selectEndpoint();
+      let kind: RequestKind | undefined;
+      let hasProgress = false;
+      try {
+        await connection.loadToken(signal);
+        kind = this.#selectKind(live);
+        for await (const chunk of this.#sendRequest(kind, endpoint)) {
+          if (!hasProgress) this.#recordSuccess(kind);
+          hasProgress = true;
+          const isNew = !this.#hasChunk || chunk.offset !== this.#offset || chunk.closeReason;
+          [this.#offset, this.#isAtTail, this.#hasChunk] = [chunk.offset, chunk.isUpToDate, true];
+          throwIfAborted(signal);
+          if (isNew) yield chunk;
+          if (chunk.closeReason || (!live && chunk.isUpToDate)) return;
+        }
+        if (!hasProgress) throw new Error("the event stream ended before its first control event");
+        this.#resetRetryState(live);
+      } catch (error) {
+        this.#isAtTail = false;
+        if (kind === "sse" || kind === "shared")
+          this.#areEventsMissing = !hasProgress && error instanceof IdleTimeoutError;
+        if (hasProgress) this.#resetRetryState(live);
+        await this.#prepareRetry(error, endpoint);
       }
-      if (!hasProgress) throw new Error("the event stream ended before its first control event");
-      resetRetryState();
-    } catch (error) {
-      if (attempt) transport.recordError(endpoint, error, signal);
-      attempt?.release();
-      if (hasProgress) resetRetryState();
-      await retryState.prepareRetry(error, endpoint);
-    } finally {
-      attempt?.release();
     }
   }
-}
 
-/** Allows for one lost heartbeat. A server that does not confirm the interval uses a longer one. */
-function getHeartbeatTimeoutMs(headers: ResultHeaders): number {
-  const intervalSeconds = Number(headers.get("Stream-Heartbeat-Interval")) || Number.POSITIVE_INFINITY;
-  return (2 * intervalSeconds + 1) * 1000;
-}
+  /** A long-poll follows a catch-up read, whose prompt answer shows that the connection works. */
+  #selectKind(live: boolean): RequestKind {
+    const mode = this.connection.transport.liveModes.selectMode();
+    if (!live || this.#areEventsMissing || (mode === "long-poll" && !this.#isAtTail)) return "catch-up";
+    return mode === "shared" && !this.#canShare ? "sse" : mode;
+  }
 
-function decodeBase64(payload: string): Uint8Array {
-  const characters = atob(payload);
-  const bytes = new Uint8Array(characters.length);
-  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
-  return bytes;
+  #recordSuccess(kind: RequestKind): void {
+    const { liveModes } = this.connection.transport;
+    this.#retryState.reportSuccess();
+    if (this.#areEventsMissing) liveModes.reportBlockedEvents(++this.#blockedCount);
+    this.#areEventsMissing = false;
+    if (kind !== "sse" && kind !== "shared") return;
+    this.#blockedCount = 0;
+    liveModes.reportEvent();
+  }
+
+  /** A tail that has connected once outlasts any outage. */
+  #resetRetryState(live: boolean): void {
+    const timeoutMs = live ? Number.POSITIVE_INFINITY : undefined;
+    this.#retryState = new RetryState(this.connection, this.options.signal, undefined, timeoutMs);
+  }
+
+  async #prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
+    const [{ connection }, { waitForCreation, signal }] = [this, this.options];
+    if (error instanceof SharingRefusedError) {
+      this.#canShare = false;
+    } else if (waitForCreation && !this.#hasChunk && hasErrorCode(error, "stream_not_found")) {
+      this.#retryState.reportSuccess();
+      let delayMs = CREATION_POLL_INTERVAL_MS.min;
+      do {
+        await sleep(delayMs, signal);
+        delayMs = Math.min(1.5 * delayMs, CREATION_POLL_INTERVAL_MS.max);
+      } while (!(await fetchMetadata(connection, signal)));
+      if (this.#offset === "now") this.#offset = "-1";
+      this.#retryState = new RetryState(connection, signal);
+    } else {
+      await this.#retryState.prepareRetry(error, endpoint);
+    }
+  }
+
+  async *#sendRequest(kind: RequestKind, endpoint: Endpoint): AsyncGenerator<RawChunk> {
+    const [{ transport }, { signal }, { timeoutCount }] = [this.connection, this.options, this.#retryState];
+    if (kind === "shared")
+      return yield* transport.sharedReads.followStream(this.connection, this.#offset, timeoutCount, signal);
+    const attempt = transport.startAttempt(timeoutCount, 0, signal);
+    try {
+      if (kind === "sse") yield* this.#fetchEvents(endpoint, attempt);
+      else yield await this.#fetchPage(endpoint, attempt, kind === "long-poll");
+    } catch (error) {
+      transport.recordError(endpoint, error, signal);
+      throw error;
+    } finally {
+      attempt.release();
+    }
+  }
+
+  #fetchResponse(endpoint: Endpoint, attempt: Attempt, query: Record<string, string>) {
+    const { name, token, transport } = this.connection;
+    const request = { method: "GET", path: buildStreamPath(name), query: { ...query, offset: this.#offset } };
+    return transport.fetchResponse(endpoint, request, token, attempt);
+  }
+
+  async *#fetchEvents(endpoint: Endpoint, attempt: Attempt): AsyncGenerator<RawChunk> {
+    // Text events would turn CR into LF.
+    const query = { ...EVENT_STREAM_QUERY, ...(!this.isJson && { encoding: "base64" }) };
+    const response = await this.#fetchResponse(endpoint, attempt, query);
+    const payloads: Payload[] = [];
+    for await (const events of readEvents(response, attempt, this.connection.transport.maxIdleTimeoutMs)) {
+      for (const { type, data } of events) {
+        if (type === "data") payloads.push(this.isJson ? data : decodeBase64(data));
+        if (type !== "control") continue;
+        const control: ControlEvent = JSON.parse(data);
+        yield {
+          payloads: payloads.splice(0),
+          offset: control.streamNextOffset,
+          closeReason: control.streamClosed ? (control.closeReason ?? "completed") : undefined,
+          isUpToDate: control.upToDate === true,
+        };
+      }
+    }
+  }
+
+  async #fetchPage(endpoint: Endpoint, attempt: Attempt, isLongPoll: boolean): Promise<RawChunk> {
+    const [pageBytes, startTime] = [this.#pageBytes, performance.now()];
+    const query = { max_bytes: `${pageBytes}`, ...(isLongPoll && { live: "long-poll" }) };
+    // A node answers a long-poll after 20 s by default.
+    if (isLongPoll)
+      attempt.idleTimeoutMs = Math.max(DEFAULT_IDLE_TIMEOUT_MS, this.connection.transport.maxIdleTimeoutMs);
+    this.#pageBytes = Math.max(PAGE_BYTES.min, Math.floor(pageBytes / 4));
+    const chunk = await readRawChunk(await this.#fetchResponse(endpoint, attempt, query), attempt);
+    const mayGrow =
+      !chunk.isUpToDate &&
+      (performance.now() - startTime < FAST_PAGE_DURATION_MS || pageBytes < PAGE_BYTES.initial);
+    this.#pageBytes = Math.min(PAGE_BYTES.max, mayGrow ? 2 * pageBytes : pageBytes);
+    return chunk;
+  }
 }
 
 export async function* readBytes(
   connection: Connection,
   options: ReadOptions,
 ): AsyncGenerator<Chunk<Uint8Array>> {
-  // Text events would turn CR into LF.
-  for await (const chunk of readPayloads(connection, options, { encoding: "base64" })) {
-    yield { ...chunk, data: encodeContents(chunk.data.map(decodeBase64)) };
-  }
-}
-
-/** Returns the number of bytes at the end of `bytes` that start a UTF-8 character without completing it. */
-function countIncompleteBytes(bytes: Uint8Array): number {
-  for (let byteCount = 1; byteCount <= 3; byteCount++) {
-    const byte = bytes.at(-byteCount) ?? 0;
-    const leadingOneCount = Math.clz32(~(byte << 24));
-    if (leadingOneCount !== 1) return leadingOneCount > byteCount ? byteCount : 0;
-  }
-  return 0;
+  for await (const { payloads, offset, closeReason } of new Reader(connection, options, false).readChunks())
+    yield { data: decodeBytes(payloads), offset, closeReason };
 }
 
 export async function* readText(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<string>> {
-  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-  let incompleteBytes = new Uint8Array();
-  for await (const { data, offset, closeReason } of readBytes(connection, options)) {
-    const bytes = encodeContents([incompleteBytes, data]);
-    const endIndex = bytes.length - (closeReason ? 0 : countIncompleteBytes(bytes));
-    incompleteBytes = bytes.slice(endIndex);
-    const text = decoder.decode(bytes.subarray(0, endIndex));
-    yield { data: text, offset: rewindOffset(offset, incompleteBytes.length), closeReason };
+  let [data, remainder]: [string, Uint8Array] = ["", new Uint8Array()];
+  for await (const { payloads, offset, closeReason } of new Reader(connection, options, false).readChunks()) {
+    [data, remainder] = decodeText([remainder, ...payloads], closeReason !== undefined);
+    yield { data, offset: rewindOffset(offset, remainder.length), closeReason };
   }
-}
-
-function parseMessages<T>(payload: string): T[] {
-  try {
-    const messages: unknown = JSON.parse(payload);
-    if (Array.isArray(messages)) return messages;
-  } catch {
-    // Reported below.
-  }
-  throw new TailwaterError("not_json_stream", "readMessages requires an application/json stream");
 }
 
 export async function* readMessages<T>(
   connection: Connection,
   options: ReadOptions,
 ): AsyncGenerator<Chunk<T[]>> {
-  for await (const chunk of readPayloads(connection, options, {})) {
-    yield { ...chunk, data: chunk.data.flatMap((payload) => parseMessages<T>(payload)) };
-  }
+  for await (const { payloads, offset, closeReason } of new Reader(connection, options, true).readChunks())
+    yield { data: decodeMessages<T>(payloads), offset, closeReason };
 }

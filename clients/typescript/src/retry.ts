@@ -5,7 +5,7 @@ import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
-import { sleep } from "./signals.js";
+import { sleep, throwIfAborted } from "./signals.js";
 
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
@@ -79,7 +79,7 @@ export class RetryState {
   async prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
     const { transport } = this.connection;
     try {
-      this.signal?.throwIfAborted();
+      throwIfAborted(this.signal);
       this.mayHaveAcceptedCopy ||= mayDifferForCopy(error);
       const isTokenRefused = error instanceof ResponseError && error.status === 401;
       if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {

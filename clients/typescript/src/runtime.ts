@@ -4,3 +4,6 @@
  * See journal/bugs/shared-client-stalls-in-workerd.md.
  */
 export const CAN_SHARE_WORK = !("WebSocketPair" in globalThis);
+
+/** Whether this is a page or one of its workers. */
+export const IS_BROWSER = "document" in globalThis || "importScripts" in globalThis;

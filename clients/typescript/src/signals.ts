@@ -3,9 +3,19 @@
 /** `setTimeout` replaces a longer delay with 1 ms. */
 export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
+/** The signals of React Native have neither `reason` nor `throwIfAborted`. */
+export function getAbortReason(signal: AbortSignal | undefined): unknown {
+  if (signal && "reason" in (signal as object)) return signal.reason;
+  return Object.assign(new Error("the operation was aborted"), { name: "AbortError" });
+}
+
+export function throwIfAborted(signal: AbortSignal | undefined): void {
+  if (signal?.aborted) throw getAbortReason(signal);
+}
+
 export function raceWithSignal<T>(operation: T | Promise<T>, signal: AbortSignal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
-    const rejectAborted = () => reject(signal?.reason);
+    const rejectAborted = () => reject(getAbortReason(signal));
     if (signal?.aborted) rejectAborted();
     signal?.addEventListener("abort", rejectAborted);
     Promise.resolve(operation)
@@ -59,10 +69,20 @@ export class Abortable {
   get signal(): AbortSignal {
     if (!this.#signal) {
       const controller = new AbortController();
-      this.addAbortHandler((reason) => controller.abort(reason));
-      this.#signal = this.callerSignal
-        ? AbortSignal.any([controller.signal, this.callerSignal])
-        : controller.signal;
+      const { callerSignal } = this;
+      const abortSignal = (reason: unknown) => {
+        if (!("reason" in controller.signal)) Object.assign(controller.signal, { reason });
+        controller.abort(reason);
+      };
+      if (callerSignal && !AbortSignal.any) {
+        const forwardAbort = () => abortSignal(getAbortReason(callerSignal));
+        if (callerSignal.aborted) forwardAbort();
+        callerSignal.addEventListener("abort", forwardAbort);
+        this.addAbortHandler(() => callerSignal.removeEventListener("abort", forwardAbort));
+      }
+      this.addAbortHandler(abortSignal);
+      this.#signal =
+        (callerSignal && AbortSignal.any?.([controller.signal, callerSignal])) ?? controller.signal;
     }
     return this.#signal;
   }
@@ -78,7 +98,7 @@ export class Abortable {
   /** Only the first reason counts. */
   abort(reason: unknown): void {
     if (this.#abortion) return;
-    this.#abortion = { reason: this.callerSignal?.aborted ? this.callerSignal.reason : reason };
+    this.#abortion = { reason: this.callerSignal?.aborted ? getAbortReason(this.callerSignal) : reason };
     for (const handler of this.#handlers ?? []) handler(this.#abortion.reason);
   }
 

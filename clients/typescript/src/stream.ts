@@ -5,6 +5,7 @@ import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
 import { fetchIncarnation, getIncarnationId, sendCreation, sendToIncarnation } from "./incarnation.js";
 import { fetchMetadata, type StreamMetadata } from "./metadata.js";
+import { type Page, type PageOptions, readBytePage, readMessagePage, readTextPage } from "./pages.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import {
   buildCloseHeaders,
@@ -12,6 +13,7 @@ import {
   type CloseReason,
   type Closure,
   getStoredName,
+  isJsonType,
   parseClosure,
   parseOffset,
   parseStartOffset,
@@ -171,7 +173,7 @@ export class Stream {
   /** Returns a producer of text or bytes. `contentType` must be the stream's, by default `text/plain`. */
   createProducer(options: ProducerOptions & { contentType?: string } = {}): Producer<string | Uint8Array> {
     const contentType = options.contentType ?? DEFAULT_CONTENT_TYPE;
-    if (/^application\/json\s*(;|$)/i.test(contentType)) {
+    if (isJsonType(contentType)) {
       throw new TypeError("contentType application/json requires createMessageProducer");
     }
     return new Producer(this.connection, this.batcher, BYTE_ENCODING, contentType, options);
@@ -195,5 +197,20 @@ export class Stream {
   /** Reads an `application/json` stream. The messages are not validated against `T`. */
   readMessages<T = unknown>(options: ReadOptions = {}): AsyncGenerator<Chunk<T[]>> {
     return readMessages<T>(this.connection, options);
+  }
+
+  /** Reads part of the stream in one request. Not for `application/json` streams. */
+  readBytePage(options: PageOptions = {}): Promise<Page<Uint8Array>> {
+    return readBytePage(this.connection, options);
+  }
+
+  /** Like `readBytePage`. An incomplete last character is left for the next read. */
+  readTextPage(options: PageOptions = {}): Promise<Page<string>> {
+    return readTextPage(this.connection, options);
+  }
+
+  /** Reads part of an `application/json` stream in one request, such as its last messages. */
+  readMessagePage<T = unknown>(options: PageOptions = {}): Promise<Page<T[]>> {
+    return readMessagePage<T>(this.connection, options);
   }
 }

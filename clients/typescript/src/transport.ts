@@ -4,11 +4,13 @@ import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
 import { type HttpOptions, type HttpResponse, normalizeHeaderValue, sendWithFetch } from "./http.js";
+import { LiveModeSelector } from "./live-mode.js";
 import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { buildSegmentCountHeader } from "./protocol.js";
 import { RouteTable } from "./routes.js";
 import { SetMap } from "./set-map.js";
+import { SharedReads } from "./shared-reads.js";
 
 export interface HttpRequest {
   method: string;
@@ -37,6 +39,8 @@ function isEndpointFailure(error: unknown): boolean {
 export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
+  readonly sharedReads: SharedReads = new SharedReads(this);
+  readonly liveModes: LiveModeSelector;
   /** The unanswered requests of producers for their incarnation, by stored name. */
   readonly pendingBindings = new SetMap<string, Promise<void>>();
   readonly maxIdleTimeoutMs: number;
@@ -53,6 +57,7 @@ export class Transport {
 
   constructor(readonly options: ClientOptions) {
     this.endpoints = new EndpointList(options.endpoints);
+    this.liveModes = new LiveModeSelector(options);
     this.maxIdleTimeoutMs = options.idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
   }
 
@@ -120,7 +125,7 @@ export class Transport {
       body: body ?? null,
     };
     // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
-    if (query?.live || query?.incarnation) options.cache = "no-store";
+    if (query?.live || query?.max_bytes || query?.incarnation) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
       this.isBusy && !this.options.fetch && canUseNodeHttp()
@@ -138,7 +143,7 @@ export class Transport {
         : { code: response.headers.get("stream-error-code") ?? undefined };
       throw buildResponseError(response.status, response.getAllHeaders(), problem);
     }
-    this.#lastResponseTimeMs = performance.now() - startTime;
+    if (query?.live !== "long-poll") this.#lastResponseTimeMs = performance.now() - startTime;
     if (method === "HEAD") this.clusterId = response.headers.get("stream-cluster") ?? this.clusterId;
     endpoint.failure = undefined;
     return response;

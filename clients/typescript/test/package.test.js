@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdir, mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -36,4 +36,19 @@ test("the package installs beside ai 6 and 7, with its README and license", TEST
   // Resumptions have known faults with these.
   for (const version of ["6.0.200", "7.0.0"])
     await assert.rejects(installWithSdk(version), /ERESOLVE|npm ls ai/);
+});
+
+test("the manifest for a git URL agrees with the package's", async () => {
+  const readManifest = async (path) =>
+    JSON.parse(await readFile(join(PACKAGE_DIRECTORY, path, "package.json")));
+  const [{ description, files, scripts, exports, devDependencies, ...fields }, manifest] = await Promise.all(
+    ["../..", "."].map(readManifest),
+  );
+  for (const [name, value] of Object.entries(fields)) assert.deepEqual(value, manifest[name], name);
+  for (const [name, version] of Object.entries(devDependencies))
+    assert.equal(version, manifest.devDependencies[name]);
+  assert.equal(
+    JSON.stringify(exports).replaceAll("clients/typescript/", ""),
+    JSON.stringify(manifest.exports),
+  );
 });

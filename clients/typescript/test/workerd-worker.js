@@ -30,9 +30,16 @@ const HANDLERS = {
 
   delete: ({ name }) => client.getStream(name).delete(),
 
+  async readHistory({ name }) {
+    const stream = client.getStream(name);
+    let text = "";
+    for await (const { data } of stream.readText({ live: false })) text += data;
+    return `${text} ${(await stream.readTextPage({ tailBytes: 3 })).data}`;
+  },
+
   async read({ name }) {
     let text = "";
-    for await (const { data, closeReason = "" } of client.getStream(name).readText())
+    for await (const { data, closeReason = "" } of client.getStream(name).readText({ waitForCreation: true }))
       text += data + closeReason;
     return text;
   },

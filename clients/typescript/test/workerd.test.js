@@ -80,6 +80,18 @@ test("one client serves all requests in workerd", TEST_OPTIONS, async (context) 
     },
   );
 
+  await context.test(
+    "a reader waits for its stream, and a compressed history is complete",
+    async (subtest) => {
+      const callWorker = await startWorker(subtest, endpoints[0]);
+      const [name, values] = [crypto.randomUUID(), ["é".repeat(400_000), "end"]];
+      const text = callWorker("read", { name });
+      await callWorker("write", { name, values, pauseMs: 5 });
+      assert.ok((await text) === `${values.join("")}completed`);
+      assert.ok((await callWorker("readHistory", { name })) === `${values.join("")} end`);
+    },
+  );
+
   await context.test("the calls that a request abandons delay no other request", async (subtest) => {
     const callWorker = await startWorker(subtest, endpoints[0]);
     await callWorker("abandon", { name: "abandoned" });

@@ -1,0 +1,110 @@
+/** Reads whose response has an end: catch-up reads and long-polls. They need no streaming of a response. */
+
+import type { Attempt } from "./attempt.js";
+import { completeBarriers } from "./barriers.js";
+import type { Connection } from "./connection.js";
+import type { HttpResponse } from "./http.js";
+import { decodeBytes, decodeMessages, decodeText, type RawChunk } from "./payloads.js";
+import {
+  buildStreamPath,
+  type CloseReason,
+  isJsonType,
+  parseClosure,
+  parseFirstOffset,
+  parsePosition,
+  parseStartOffset,
+  rewindOffset,
+} from "./protocol.js";
+
+/** At most one of `offset`, `tailBytes` and `tailMessages` is allowed. */
+export interface PageOptions {
+  /** The start. Default: the first retained byte. */
+  offset?: string | number | undefined;
+  /** Starts at most this far before the end, at a whole character or message, but at least one. */
+  tailBytes?: number | undefined;
+  /** Starts this many messages before the end of a JSON stream. */
+  tailMessages?: number | undefined;
+  /** The end, such as another page's `firstOffset`. Default: the tail. */
+  before?: string | number | undefined;
+  /** Ends after at most this many bytes, or after one larger message. */
+  maxBytes?: number | undefined;
+  signal?: AbortSignal | undefined;
+}
+
+export interface Page<T> {
+  data: T;
+  /** The position of `data`. Pass it as `before` for the previous page. */
+  firstOffset: string;
+  /** The position after `data`. Pass it as `offset` for the next page, or to a reader. */
+  offset: string;
+  /** Whether `data` is not empty, and the stream retains bytes before it. */
+  hasEarlierData: boolean;
+  /** Whether the page reaches the tail. */
+  isUpToDate: boolean;
+  /** Set if the page reaches the end of a closed stream. */
+  closeReason: CloseReason | undefined;
+}
+
+const QUERY_NAMES: Record<string, string> = {
+  offset: "offset",
+  tailBytes: "tail_bytes",
+  tailMessages: "tail_messages",
+  before: "before",
+  maxBytes: "max_bytes",
+};
+
+/** Reads the response to a request with a bound. A proxy can end an aborted body as if it were complete. */
+export async function readRawChunk(response: HttpResponse, attempt: Attempt): Promise<RawChunk> {
+  const { headers } = response;
+  const { offset, closeReason } = parseClosure(headers);
+  const body = await attempt.readBody(response);
+  const byteCount =
+    response.status === 204 ? 0 : parsePosition(offset) - parsePosition(parseFirstOffset(headers));
+  const expectedCount = byteCount + Number(isJsonType(headers.get("content-type") ?? ""));
+  if (byteCount > 0 && body.length !== expectedCount)
+    throw new Error(`the response has ${body.length} bytes instead of ${expectedCount}`);
+  return {
+    payloads: byteCount > 0 ? [body] : [],
+    offset,
+    closeReason: headers.get("stream-closed") ? closeReason : undefined,
+    isUpToDate: Boolean(headers.get("stream-up-to-date")),
+  };
+}
+
+async function readPage<T>(
+  connection: Connection,
+  { signal, ...options }: PageOptions,
+  decodeChunk: (chunk: RawChunk) => { data: T; offset?: string },
+): Promise<Page<T>> {
+  // With `before`, a node reports the first offset also if there is no other bound.
+  const query: Record<string, string> = { before: "now" };
+  for (const [optionName, value] of Object.entries(options)) {
+    const queryName = QUERY_NAMES[optionName];
+    // A misspelled bound would read the whole stream.
+    if (!queryName) throw new TypeError(`a page has no option ${optionName}`);
+    if (value !== undefined) query[queryName] = `${value}`;
+  }
+  await completeBarriers(connection, signal);
+  const request = { method: "GET", path: buildStreamPath(connection.name), query, signal };
+  return connection.runRequest(request, async (response, attempt) => {
+    const chunk = await readRawChunk(response, attempt);
+    const [{ payloads, ...end }, firstOffset] = [chunk, parseFirstOffset(response.headers)];
+    const hasEarlierData = payloads.length > 0 && firstOffset !== parseStartOffset(response.headers);
+    return { ...end, ...decodeChunk(chunk), firstOffset, hasEarlierData };
+  });
+}
+
+export function readBytePage(connection: Connection, options: PageOptions): Promise<Page<Uint8Array>> {
+  return readPage(connection, options, ({ payloads }) => ({ data: decodeBytes(payloads) }));
+}
+
+export function readTextPage(connection: Connection, options: PageOptions): Promise<Page<string>> {
+  return readPage(connection, options, ({ payloads, offset, closeReason }) => {
+    const [data, remainder] = decodeText(payloads, closeReason !== undefined);
+    return { data, offset: rewindOffset(offset, remainder.length) };
+  });
+}
+
+export function readMessagePage<T>(connection: Connection, options: PageOptions): Promise<Page<T[]>> {
+  return readPage(connection, options, ({ payloads }) => ({ data: decodeMessages<T>(payloads) }));
+}
