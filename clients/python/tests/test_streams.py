@@ -1,3 +1,5 @@
+from threading import Timer
+
 import pytest
 from support import read_text
 
@@ -19,6 +21,15 @@ def test_join_split_surrogate_pairs(stream, values, expected):
         for value in values:
             producer.append(value)
     assert read_text(stream) == expected
+
+
+def test_wait_for_creation(stream):
+    with pytest.raises(TimeoutError):
+        stream.wait_for_creation(timeout_seconds=0.2)
+    creation = Timer(0.2, stream.create, ["application/json"])
+    creation.start()
+    assert stream.wait_for_creation().content_type == "application/json"
+    creation.join()
 
 
 def test_keep_surrogates_in_messages(stream):

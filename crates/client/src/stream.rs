@@ -1,7 +1,7 @@
 //! Operations on one stream.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use http::Method;
@@ -16,6 +16,9 @@ use crate::message::{Request, Response};
 use crate::producer::Producer;
 use crate::range::{RangeOptions, RangeStart};
 use crate::reader::Reader;
+
+const MIN_CREATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_CREATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) const NAME_SEGMENTS_HEADER: &str = "stream-name-segments";
 const ESCAPED_PATH_BYTES: &AsciiSet =
@@ -142,6 +145,19 @@ impl Stream {
             tail: response.get_next_offset()?,
             close_reason: response.get_close_reason(),
         })
+    }
+
+    /// Returns once the stream exists, so that a reader can start before its producer. It checks at least once a
+    /// second, and has no timeout of its own.
+    pub async fn wait_for_creation(&self) -> Result<(), ClientError> {
+        let mut interval = MIN_CREATION_POLL_INTERVAL;
+        loop {
+            match self.send_head().await {
+                Err(error) if error.is_stream_absent() => tokio::time::sleep(interval).await,
+                result => return result.map(drop),
+            }
+            interval = interval.mul_f32(1.5).min(MAX_CREATION_POLL_INTERVAL);
+        }
     }
 
     pub(crate) async fn send_head(&self) -> Result<Response, ClientError> {

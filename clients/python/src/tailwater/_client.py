@@ -46,6 +46,8 @@ from ._transport import AiohttpTransport, HttpxTransport, Request
 
 # How long a closing client waits for the closures of streams, and then for its barriers.
 CLOSE_TIMEOUT_SECONDS = 2.0
+MIN_CREATION_POLL_SECONDS = 0.05
+MAX_CREATION_POLL_SECONDS = 1.0
 
 
 class AsyncStream:
@@ -136,6 +138,15 @@ class AsyncStream:
                 raise
             self._connection.created_incarnation = None
             return None
+
+    async def wait_for_creation(self, *, timeout_seconds: float | None = None) -> StreamInfo:
+        """Checks at least once a second until the stream exists, or raises `TimeoutError`."""
+        interval = MIN_CREATION_POLL_SECONDS
+        async with asyncio.timeout(timeout_seconds):
+            while (info := await self.get_info()) is None:
+                await asyncio.sleep(interval)
+                interval = min(1.5 * interval, MAX_CREATION_POLL_SECONDS)
+        return info
 
     async def renew_writer_timeout(self) -> None:
         """Restarts the writer timeout without an append. A producer's `with` block calls this as needed."""

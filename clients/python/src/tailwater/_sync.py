@@ -150,6 +150,11 @@ class Stream:
     def get_info(self) -> StreamInfo | None:
         return self._thread.run_operation(self._stream.get_info)
 
+    def wait_for_creation(self, *, timeout_seconds: float | None = None) -> StreamInfo:
+        return self._thread.run_operation(
+            lambda: self._stream.wait_for_creation(timeout_seconds=timeout_seconds)
+        )
+
     def renew_writer_timeout(self) -> None:
         self._thread.run_operation(self._stream.renew_writer_timeout)
 

@@ -35,6 +35,19 @@ fn expect_failure(output: Output, expected_text: &str) {
 }
 
 #[test]
+fn wait_for_the_creation_of_a_stream() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let mut tail = spawn_command(&cluster, &["tail", "later", "--wait"]);
+    for _ in 0..5 {
+        expect_failure(run_command(&cluster, &["tail", "later"], b""), "404");
+    }
+    assert!(tail.try_wait().unwrap().is_none());
+    expect_success(run_command(&cluster, &["create", "later"], b""));
+    expect_success(run_command(&cluster, &["append", "later", "--close"], b"text"));
+    assert_eq!(expect_success(tail.wait_with_output().unwrap()), b"text");
+}
+
+#[test]
 fn write_and_read_bytes_and_json_messages() {
     let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
     let run = |arguments: &[&str], input: &[u8]| run_command(&cluster, arguments, input);

@@ -28,6 +28,9 @@ pub struct Args {
     /// First exclude the unanswered appends of producers that have stopped, so that none follows the output. Needs a token that allows writing
     #[arg(long)]
     fence: bool,
+    /// If the stream does not exist, wait for its creation
+    #[arg(long)]
+    wait: bool,
 }
 
 /// Arguments of `tailwater read`.
@@ -74,6 +77,9 @@ fn print_stream(args: &Args, options: RangeOptions, prints_offsets: bool) -> any
         args.tail_bytes.map(RangeStart::TailBytes).or(args.tail_messages.map(RangeStart::TailMessages));
     let start = tail_start.unwrap_or(RangeStart::Offset(args.offset));
     args.stream.run_operation(async |stream| {
+        if args.wait {
+            stream.wait_for_creation().await?;
+        }
         if args.fence {
             stream.fence_appends().await.context("cannot fence its appends")?;
         }
