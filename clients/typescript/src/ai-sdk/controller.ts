@@ -338,15 +338,17 @@ export class ChatController {
     readersByResponse.set(response, [...this.#listReaders().filter((reader) => reader !== this), this]);
   }
 
-  /** A stopped chat may be unmounted, so it leaves the next request to any chat that is newer or not stopped. */
+  /**
+   * A stopped chat may be unmounted, so it leaves the next request to any chat that is newer or not stopped. If its
+   * message is incomplete, it leaves that request to the next resumption.
+   */
   #mayContinueResponse(): boolean {
     const [readers, next] = [this.#listReaders(), this.#response?.nextRequest];
     if (this.history.getCurrentResponse()?.isCancelled) return false;
     if (next && buildRequestKey(next.header) !== this.#buildMessagesKey()) return false;
-    return (
-      !this.#isStopped() ||
-      ((readers.at(-1) ?? this) === this && readers.every((reader) => reader.#isStopped()))
-    );
+    if (!this.#isStopped()) return true;
+    if (this.#hasUnreadChunks) return false;
+    return (readers.at(-1) ?? this) === this && readers.every((reader) => reader.#isStopped());
   }
 
   #shareResults(): void {

@@ -4,7 +4,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { extendChat, includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
-import { createElement, Fragment, StrictMode, useState } from "react";
+import { createElement, Fragment, StrictMode, useEffect, useState } from "react";
 import { create as createRenderer } from "react-test-renderer";
 import { createGate, createRandom } from "../support.js";
 
@@ -69,15 +69,16 @@ export class Conversation {
     await this.#loadPage();
     const editQuestion = ({ sendMessage, messages }) =>
       sendMessage({ text: "edited", messageId: messages.at(this.seed % 4 === 1 ? 0 : -2).id });
-    const turns = [
+    const turnStarters = [
       ({ sendMessage }) => sendMessage({ text: "q1" }),
       ({ sendMessage }) => sendMessage({ text: "q2" }),
       this.seed % 4 === 0 ? ({ regenerate }) => regenerate() : editQuestion,
     ];
-    for (const [index, startTurn] of turns.entries()) {
+    for (const [index, startTurn] of turnStarters.entries()) {
       void startTurn(this.#view.helpers);
       const isComplete = await this.#disturbTurn(expectedResult?.turns[index]);
-      this.result.turns.push(normalizeMessages(this.#view.helpers.messages));
+      const { turns, requests } = this.result;
+      turns.push({ messages: normalizeMessages(this.#view.helpers.messages), requestCount: requests.length });
       if (!isComplete) break;
     }
     this.#closePage();
@@ -85,8 +86,12 @@ export class Conversation {
     return this.result;
   }
 
-  async #disturbTurn(expectedMessages) {
-    const [deadline, requestCount] = [Date.now() + TURN_TIMEOUT_MS, this.result.requests.length];
+  async #disturbTurn(expectedTurn) {
+    const { requests } = this.result;
+    const [deadline, requestCount] = [
+      Date.now() + TURN_TIMEOUT_MS,
+      expectedTurn?.requestCount ?? requests.length + 1,
+    ];
     for (let [idleCount, faultCount] = [0, 0]; idleCount < 4; ) {
       await sleep(25);
       if (Date.now() > deadline) return false;
@@ -98,12 +103,12 @@ export class Conversation {
             id: approval.id,
             approved: (this.seed + Number(toolCallId.at(-1))) % 3 > 0,
           });
-      const isComplete = expectedMessages
-        ? normalizeMessages(messages) === expectedMessages
+      const isComplete = expectedTurn
+        ? normalizeMessages(messages) === expectedTurn.messages
         : parts.length - parts.findLastIndex(({ type }) => type === "step-start") === 4;
-      const isIdle = status === "ready" && !this.#pendingCount && this.result.requests.length > requestCount;
+      const isIdle = status === "ready" && !this.#pendingCount && requests.length >= requestCount;
       idleCount = isComplete && isIdle ? idleCount + 1 : 0;
-      if (!this.faults.length || !this.#activeName || this.random(12) > 0) continue;
+      if (!this.faults.length || !this.#activeName || this.random(6) > 0) continue;
       if (faultCount++ < MAX_FAULTS_PER_TURN)
         await this.#injectFault(this.faults[this.random(this.faults.length)]);
     }
@@ -150,7 +155,7 @@ export class Conversation {
   }
 
   async #mountView(getMessages) {
-    const [page, view, firstRender, { Chat, useChat }] = [this.#page, {}, createGate(), this.reactSdk];
+    const [page, view, firstCommit, { Chat, useChat }] = [this.#page, {}, createGate(), this.reactSdk];
     const buildOptions = () => ({
       id: this.#id,
       messages: structuredClone(getMessages()),
@@ -174,7 +179,7 @@ export class Conversation {
       view.helpers = useChat({ ...options, resume: true });
       view.renderTimeMs = Date.now();
       page.stopFunctions.add(view.helpers.stop);
-      firstRender.resolve();
+      useEffect(() => void firstCommit.resolve());
     };
     view.renderer = createRenderer(
       createElement(this.seed % 3 ? Fragment : StrictMode, null, createElement(ChatView)),
@@ -182,7 +187,7 @@ export class Conversation {
         unstable_isConcurrent: true,
       },
     );
-    await firstRender;
+    await firstCommit;
     this.#view = view;
   }
 

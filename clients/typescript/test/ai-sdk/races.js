@@ -122,37 +122,36 @@ export async function testRaces(context, { endpoints, ChatClass, isExtended, sta
     assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "One.Two."]);
   });
 
-  for (const failsLookup of [false, true]) {
-    await context.test(
-      `an output during a lookup is sent with the whole text, failsLookup = ${failsLookup}`,
-      async () => {
-        const routes = Object.assign(createEchoRoutes([200, 429]), { keepsStreamsOpen: true });
-        const chat = routes.createChat([], undefined, { sendAutomaticallyWhen });
-        void chat.sendMessage({ text: "a" }, { body: { model: "large" } });
-        await waitForText(chat, "Re: a");
-        const producer = routes.streams[0].createMessageProducer();
-        await producer.append(buildCall("a"));
-        await waitUntil("the call has arrived", () => getOutputs(chat).length === 1);
-        await chat.stop();
-        await producer.pipeFrom(buildText("!"));
-        // The route throws for an index without a stream.
-        routes.resumedIndex = failsLookup ? 1 : 0;
-        const resumption = chat.resumeStream();
-        if (failsLookup) await resumption;
-        await addOutput(chat, "a");
-        routes.resumedIndex = 0;
-        await (failsLookup ? chat.resumeStream() : resumption);
-        assert.deepEqual(
-          routes.requests
-            .slice(1)
-            .map(({ model, messages }) => [
-              model,
-              ...messages[1].parts.map(({ text, output }) => text ?? output),
-            ]),
-          [["large", "Re: a", "a", "!"]],
-        );
-      },
-    );
+  for (const moment of ["before a lookup", "during a lookup", "after a failed lookup"]) {
+    await context.test(`an output ${moment} is sent with the whole text`, async () => {
+      const routes = Object.assign(createEchoRoutes([200, 429]), { keepsStreamsOpen: true });
+      const chat = routes.createChat([], undefined, { sendAutomaticallyWhen });
+      void chat.sendMessage({ text: "a" }, { body: { model: "large" } });
+      await waitForText(chat, "Re: a");
+      const producer = routes.streams[0].createMessageProducer();
+      await producer.append(buildCall("a"));
+      await waitUntil("the call has arrived", () => getOutputs(chat).length === 1);
+      await chat.stop();
+      await producer.pipeFrom(buildText("!"));
+      // The route throws for an index without a stream.
+      const failsLookup = moment === "after a failed lookup";
+      routes.resumedIndex = failsLookup ? 1 : 0;
+      const resumption = moment === "before a lookup" ? undefined : chat.resumeStream();
+      if (failsLookup) await resumption;
+      await addOutput(chat, "a");
+      if (!resumption) await new Promise(setImmediate);
+      routes.resumedIndex = 0;
+      await (moment === "during a lookup" ? resumption : chat.resumeStream());
+      assert.deepEqual(
+        routes.requests
+          .slice(1)
+          .map(({ model, messages }) => [
+            model,
+            ...messages[1].parts.map(({ text, output }) => text ?? output),
+          ]),
+        [["large", "Re: a", "a", "!"]],
+      );
+    });
   }
 
   /** Returns an idle chat whose resumption waits for `readGate` to read a response that it will ignore. */

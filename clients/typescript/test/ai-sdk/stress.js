@@ -60,6 +60,12 @@ test("AI SDK conversations with remounts and reloads equal those of DefaultChatT
   context.diagnostic(
     `${differences.length} of ${SEED_COUNT * CASES.length} differ: ${JSON.stringify(eventCounts)}`,
   );
-  for (const { actual, expected, ...labels } of differences) context.diagnostic(JSON.stringify(labels));
+  for (const { actual, expected, ...labels } of differences) {
+    const requestIndex = expected.requests.findIndex((request, index) => request !== actual.requests[index]);
+    const [actualEnd, expectedEnd] = [actual, expected].map(({ requests }) =>
+      requests[requestIndex]?.slice(-200),
+    );
+    context.diagnostic(JSON.stringify({ ...labels, requestIndex, actualEnd, expectedEnd }));
+  }
   for (const { actual, expected } of differences) assert.deepEqual(actual, expected);
 });
