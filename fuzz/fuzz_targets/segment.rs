@@ -89,7 +89,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ErasureScope::AllButMarker(SegmentId(0)),
             ErasureScope::All,
         ];
-        let erasure = Erasure { stream_id: StreamId(1), scope: scopes[usize::from(input.take_byte()) % 3] };
+        let erasure = Erasure::new(StreamId(1), scopes[usize::from(input.take_byte()) % 3]);
         let _ = run_rewriter(Eraser::new(segment.clone(), Arc::new(vec![erasure])));
         segments.push(segment);
     }

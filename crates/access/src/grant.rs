@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 pub enum Action {
     /// Read, tail, list and fork from.
     Read,
-    /// Create and append.
+    /// Create, append and change metadata.
     Write,
     /// Close.
     Close,
-    /// Delete and trim.
+    /// Delete, purge and trim; with `write`, also make an expiry earlier.
     Delete,
     /// Inspect streams; with the empty prefix, also operate the cluster.
     Admin,

@@ -57,8 +57,13 @@ impl ClientError {
 
     /// For the error of a request that precedes the caller's own, which has therefore not been sent.
     pub(crate) fn clear_unknown_outcome(self) -> Self {
+        self.set_unknown_outcome(false)
+    }
+
+    /// For the error of a lookup between two attempts of a write.
+    pub(crate) fn set_unknown_outcome(self, is_outcome_unknown: bool) -> Self {
         match self {
-            Self::Unavailable { cause, .. } => Self::Unavailable { cause, is_outcome_unknown: false },
+            Self::Unavailable { cause, .. } => Self::Unavailable { cause, is_outcome_unknown },
             error => error,
         }
     }

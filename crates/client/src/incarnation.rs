@@ -13,7 +13,8 @@ use crate::message::{Request, Response};
 use crate::stream::Stream;
 
 pub(crate) const BARRIER_INDEX_HEADER: &str = "stream-barrier-index";
-const INCARNATION_HEADER: &str = "stream-incarnation";
+pub(crate) const METADATA_VERSION_HEADER: &str = "stream-metadata-version";
+pub(crate) const INCARNATION_HEADER: &str = "stream-incarnation";
 const CREATION_TOKEN_HEADER: &str = "stream-creation-token";
 /// A creation tries this many tokens even after `retry_timeout`, because an expired stream invalidates the first.
 const MIN_TOKEN_COUNT: usize = 3;
@@ -32,7 +33,18 @@ pub(crate) struct Incarnation {
 pub(crate) struct NameState {
     /// Absent if the name is free.
     pub incarnation: Option<Incarnation>,
+    pub metadata_version: Option<HeaderValue>,
     creation_token: HeaderValue,
+}
+
+impl NameState {
+    pub fn require_incarnation(&self) -> Result<Incarnation, ClientError> {
+        self.incarnation.ok_or_else(|| ClientError::Rejected {
+            status: 404,
+            code: "stream_not_found".to_owned(),
+            detail: "the stream does not exist".to_owned(),
+        })
+    }
 }
 
 impl Request {
@@ -84,7 +96,8 @@ impl Stream {
         {
             return Err(ClientError::UnsupportedNode("Stream-Barrier-Index"));
         }
-        Ok(NameState { incarnation: self.record_incarnation(&response), creation_token })
+        let metadata_version = response.copy_header(METADATA_VERSION_HEADER);
+        Ok(NameState { incarnation: self.record_incarnation(&response), metadata_version, creation_token })
     }
 
     /// The refusal of a `HEAD` has no body, so this repeats it as an empty read.
@@ -101,11 +114,7 @@ impl Stream {
 
     /// Fails with `stream_not_found` if the name is free.
     pub(crate) async fn fetch_incarnation(&self) -> Result<Incarnation, ClientError> {
-        self.fetch_name_state().await?.incarnation.ok_or_else(|| ClientError::Rejected {
-            status: 404,
-            code: "stream_not_found".to_owned(),
-            detail: "the stream does not exist".to_owned(),
-        })
+        self.fetch_name_state().await?.require_incarnation()
     }
 
     pub(crate) async fn send_to_incarnation(
@@ -149,12 +158,10 @@ impl Stream {
             // despite the refusal, because a proxy may have sent an earlier copy of `request`.
             let attempt_count = earlier_attempt_count + usize::from(name_state.incarnation.is_none());
             request.effective_attempt_count.store(attempt_count, Ordering::SeqCst);
-            name_state = self.fetch_name_state().await.map_err(|mut error| {
-                if let ClientError::Unavailable { is_outcome_unknown, .. } = &mut error {
-                    *is_outcome_unknown = request.may_have_executed();
-                }
-                error
-            })?;
+            name_state = self
+                .fetch_name_state()
+                .await
+                .map_err(|error| error.set_unknown_outcome(request.may_have_executed()))?;
             // An earlier attempt may have created the stream that has been deleted since.
             if name_state.incarnation.is_none() && request.may_have_executed() {
                 return Err(refusal);

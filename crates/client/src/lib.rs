@@ -31,6 +31,7 @@ mod error;
 mod incarnation;
 mod listing;
 mod message;
+mod metadata;
 mod producer;
 mod range;
 mod reader;
@@ -44,8 +45,9 @@ mod upload;
 
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
-pub use listing::{ListedStream, Listing};
+pub use listing::{ListedStream, Listing, NewestStreams};
 pub use message::get_close_reason_name;
+pub use metadata::MetadataPatch;
 pub use producer::Producer;
 pub use range::{RangeOptions, RangeStart};
 pub use reader::{Page, Reader};

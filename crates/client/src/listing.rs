@@ -24,6 +24,27 @@ pub struct ListedStream {
     pub next_offset: String,
     /// `completed`, `cancelled` or `failed`, if the stream is closed.
     pub close_reason: Option<String>,
+    /// `Stream-TTL`.
+    pub ttl_seconds: Option<u64>,
+    /// `Stream-Expires-At`, in RFC 3339 format.
+    pub expires_at: Option<String>,
+    /// The time of the creation, or of the last append, closure or patch, in RFC 3339 format.
+    pub updated_at: String,
+    /// An object, or `null` if the token may not read the stream.
+    pub attributes: serde_json::Value,
+    /// An opaque value that differs between streams of one name.
+    pub incarnation: String,
+    /// An opaque value that each patch changes.
+    pub metadata_version: String,
+}
+
+/// The most recently updated streams under a prefix.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct NewestStreams {
+    /// Newest first.
+    pub streams: Vec<ListedStream>,
+    /// Whether the limit has excluded older ones.
+    pub has_more: bool,
 }
 
 /// One page of streams.
@@ -35,7 +56,7 @@ pub struct Listing {
     pub next_after: Option<StreamName>,
 }
 
-fn convert_to_addressable_name(stored_name: &mut StreamName) {
+pub(crate) fn convert_to_addressable_name(stored_name: &mut StreamName) {
     if stored_name.as_str().ends_with('/') {
         // `StreamName::parse` would refuse the additional byte of a name with the maximum length.
         *stored_name =
@@ -58,11 +79,29 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
+        self.complete_prefix_barriers(prefix).await?;
+        self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
+    }
+
+    /// Returns up to `limit` (1 to 1,000) streams whose names start with `prefix`, which must have a partition key.
+    pub async fn list_newest_streams(
+        &self,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<NewestStreams, ClientError> {
+        self.complete_prefix_barriers(prefix).await?;
+        let mut listing: NewestStreams =
+            self.fetch_listing(prefix, None, &format!("&order=-updated&limit={limit}")).await?;
+        listing.streams.iter_mut().for_each(|stream| convert_to_addressable_name(&mut stream.name));
+        Ok(listing)
+    }
+
+    async fn complete_prefix_barriers(&self, prefix: &str) -> Result<(), ClientError> {
         for mut name in list_pending_names(prefix).into_iter().chain(list_stopped_names(prefix)) {
             convert_to_addressable_name(&mut name);
             self.get_stream(&name).complete_barriers().await?;
         }
-        self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
+        Ok(())
     }
 
     /// Like [`Self::list_streams`], with the deleted and expired streams whose forks may still hold their bytes.
@@ -92,9 +131,11 @@ impl Client {
     ) -> Result<T, ClientError> {
         let after = after.map_or("", StreamName::as_str);
         let stored_after = after.strip_suffix('/').filter(|name| name.ends_with('/')).unwrap_or(after);
+        // The prefix has the group of its partition key. Without one, any node is as good.
+        let stream = StreamName::parse(prefix).ok();
         let [prefix, after] = [prefix, stored_after].map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
         let request =
             Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}{query_suffix}"));
-        self.send_request(&request).await?.require_success()?.parse_json()
+        self.send_request(&Request { stream, ..request }).await?.require_success()?.parse_json()
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName};
+use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName, UnixMillis};
 
 use crate::client::Client;
 use crate::error::ClientError;
@@ -220,7 +220,7 @@ impl Stream {
         Request { stream: Some(self.name.clone()), ..self.build_resource_request(method, "stream") }
     }
 
-    fn build_resource_request(&self, method: Method, resource: &str) -> Request {
+    pub(crate) fn build_resource_request(&self, method: Method, resource: &str) -> Request {
         let mut request = Request::new(method, &format!("/v1/{resource}/{}", self.encoded_name));
         // If a proxy removes such a segment, the node refuses the request.
         let segments = self.name.as_str().split('/');
@@ -239,6 +239,13 @@ impl Stream {
     }
 }
 
+pub(crate) fn format_expiry_time(time_ms: UnixMillis) -> Result<String, ClientError> {
+    if time_ms.0 >= END_OF_TIME_MS {
+        return Err(ClientError::InvalidArgument(format!("expiry time {time_ms} ms is after the year 9999")));
+    }
+    Ok(humantime::format_rfc3339_millis(UNIX_EPOCH + time_ms.to_duration()).to_string())
+}
+
 fn set_lifetime(
     request: &mut Request,
     expiry: Expiry,
@@ -247,15 +254,7 @@ fn set_lifetime(
     match expiry {
         Expiry::Retention => {}
         Expiry::IdleSeconds(seconds) => request.set_header("stream-ttl", seconds)?,
-        Expiry::At(time_ms) if time_ms.0 >= END_OF_TIME_MS => {
-            return Err(ClientError::InvalidArgument(format!(
-                "expiry time {time_ms} ms is after the year 9999"
-            )));
-        }
-        Expiry::At(time_ms) => {
-            let time = UNIX_EPOCH + time_ms.to_duration();
-            request.set_header("stream-expires-at", humantime::format_rfc3339_millis(time))?;
-        }
+        Expiry::At(time_ms) => request.set_header("stream-expires-at", format_expiry_time(time_ms)?)?,
     }
     writer_timeout_seconds.map_or(Ok(()), |seconds| request.set_header("stream-writer-timeout", seconds))
 }

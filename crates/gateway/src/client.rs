@@ -31,7 +31,7 @@ pub struct WorkerResources {
 /// One connection, which is the unit of fairness.
 pub struct Client {
     pub worker: Rc<WorkerResources>,
-    connection_id: ClientId,
+    pub connection_id: ClientId,
     start_time: Instant,
     page_budget: OnceCell<Budget>,
     cold_page_budget: OnceCell<Budget>,

@@ -13,6 +13,8 @@ pub struct GatewayConfig {
     pub cluster_id: ClusterId,
     /// Who may send requests.
     pub access: AccessConfig,
+    /// `streams.retention`, by which a change of a stream's expiry counts as earlier or later.
+    pub retention: Duration,
     /// How long a long-poll waits for bytes before it is answered with 204.
     pub long_poll_timeout: Duration,
     /// Age at which an SSE response is ended so that the client reconnects. `None` never ends it.
@@ -43,6 +45,7 @@ impl Default for GatewayConfig {
         Self {
             cluster_id: ClusterId::default(),
             access: AccessConfig::default(),
+            retention: Duration::from_hours(90 * 24),
             long_poll_timeout: Duration::from_secs(20),
             sse_rotation_interval: Some(Duration::from_secs(60)),
             sse_heartbeat_interval: Duration::from_secs(15),

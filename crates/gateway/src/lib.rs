@@ -43,3 +43,10 @@ pub fn decode_multi_tail(body: &[u8]) -> Vec<tailwater_types::StreamName> {
     let items = protocol::multi_tail::parse_tail_requests(body).into_iter().flatten().flatten();
     items.map(|(name, _)| name).collect()
 }
+
+/// Returns `attributes` after the body of a `PATCH`, unless that is refused. The entry point of a fuzz target.
+#[doc(hidden)]
+pub fn apply_patch(attributes: &str, body: &[u8]) -> Option<tailwater_types::ByteString> {
+    let patch = protocol::patch::MetadataPatch::parse(body).ok()?;
+    protocol::attributes::patch_attributes(attributes, &patch.attributes?).ok()
+}

@@ -139,7 +139,8 @@ impl Scheduler {
         self.0.live_event_count.update(|count| count.saturating_add(1));
     }
 
-    fn has_live_traffic(&self) -> bool {
+    /// Returns whether small appends or live deliveries were recent.
+    pub fn has_live_traffic(&self) -> bool {
         let SchedulerState { live_event_count, live_check_time, live_duration, .. } = &*self.0;
         let now = Instant::now();
         let duration = live_duration.get() + LIVE_EVENT_TIMEOUT * live_event_count.take();

@@ -42,7 +42,7 @@ impl Group {
         }
         match self.replica.request_read() {
             Some((round, mut index)) => {
-                if matches!(*query, Query::ListStreams { .. }) {
+                if query.is_listing() {
                     index = index.max(self.save_time_for_listing(context));
                 }
                 self.leader.queries.0.push(PendingQuery { requester, query, round, index })
@@ -78,7 +78,7 @@ impl Group {
             return Ok(());
         }
         let mut time = self.read_time(context);
-        if matches!(*pending.query, Query::ListStreams { .. }) {
+        if pending.query.is_listing() {
             // The next leader continues from the saved time, so only that proves that a TTL has ended.
             let saved_time = context.machines.get_header(self.id).service_time;
             time.service = time.service.map(|_| saved_time.unwrap_or_default());

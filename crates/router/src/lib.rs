@@ -33,7 +33,7 @@ pub use page_check::check_page;
 pub use page_queue::PageQueue;
 pub use procedures::{
     AppendResult, BarrierResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing,
-    MAX_LISTING_COUNT, PendingTaskRunner, ProcedureError,
+    MAX_LISTING_COUNT, NewestStreams, PendingTaskRunner, ProcedureError, PurgeResult, SortError,
 };
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;

@@ -1,12 +1,12 @@
 //! Combines the runs of consecutive fragments, segments or objects.
 
-use tailwater_types::{ReceiptRun, StreamOffset, StreamRun};
+use tailwater_types::{ReceiptRun, RunAttributes, StreamOffset, StreamRun};
 
 use crate::SegmentError;
 
 /// Merges `runs`, given oldest first, into the order that a writer requires.
 ///
-/// Contiguous runs of a stream become one, with the last descriptor. Nothing is discarded: if bytes
+/// Contiguous runs of a stream become one, with the last descriptor and attributes. Nothing is discarded: if bytes
 /// are missing between two runs of a stream, the result has both runs.
 pub fn merge_runs(runs: impl IntoIterator<Item = StreamRun>) -> Result<Vec<StreamRun>, SegmentError> {
     let mut runs: Vec<StreamRun> = runs.into_iter().collect();
@@ -42,8 +42,14 @@ fn concatenate_runs(parts: &mut [StreamRun]) -> StreamRun {
         data.into()
     };
     let receipts = combine_receipts(parts.iter_mut().flat_map(|part| part.receipts.drain(..)).collect());
-    let last_part = &parts[parts.len() - 1];
-    StreamRun { start_offset: parts[0].start_offset, data, receipts, ..last_part.clone() }
+    let mut run =
+        StreamRun { start_offset: parts[0].start_offset, data, receipts, ..parts[parts.len() - 1].clone() };
+    if parts.iter().rev().skip(1).any(|part| RunAttributes::split_descriptor(&part.descriptor).0.is_some()) {
+        let mut descriptor = Vec::new();
+        parts.iter().for_each(|part| RunAttributes::join_descriptors(&mut descriptor, &part.descriptor));
+        run.descriptor = descriptor.into();
+    }
+    run
 }
 
 /// Joins the consecutive receipts of each producer. `parts` is given oldest first.

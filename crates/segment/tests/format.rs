@@ -276,7 +276,7 @@ fn erase_only_the_listed_streams_and_prefixes() {
             (5, ErasureScope::AllButMarker(IDENTITY.first_segment)),
             (7, ErasureScope::AllButMarker(SegmentId(99))),
         ];
-        let erasures = scopes.map(|(index, scope)| Erasure { stream_id: runs[index].stream_id, scope });
+        let erasures = scopes.map(|(index, scope)| Erasure::new(runs[index].stream_id, scope));
         for (index, byte_count) in [(3, cut), (5, runs[5].data.len())] {
             runs[index].data = runs[index].data.slice(byte_count..);
             runs[index].start_offset += byte_count as u64;
@@ -305,7 +305,7 @@ fn merge_with_erasures_like_erasing_each_input_first() {
                 ErasureScope::AllButMarker(SegmentId(99)),
                 ErasureScope::All,
             ];
-            Erasure { stream_id: run.stream_id, scope: scopes[random.random_range(0..scopes.len())] }
+            Erasure::new(run.stream_id, scopes[random.random_range(0..scopes.len())])
         };
         let erasures = Arc::new(first_runs.iter().step_by(2).map(draw_erasure).collect::<Vec<_>>());
         let inputs = vec![store_runs(&first_runs, 64), store_runs(&second_runs, 500)];

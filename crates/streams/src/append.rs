@@ -178,6 +178,7 @@ impl Transition<'_> {
             self.event =
                 Some((stream.stream_id, TailEvent::Appended { offset, data, close_reason: append.close }));
         }
+        self.record_update(stream);
         self.record_change(stream, &append.data);
     }
 

@@ -181,6 +181,7 @@ impl GroupBuffers {
                 expiry: stream.expiry,
                 lifecycle: stream.lifecycle,
                 is_deleted: false,
+                attributes: None,
             },
         });
     }

@@ -141,7 +141,7 @@ fn build_runs(batch: &Arc<BufferBatch>) -> Vec<StreamRun> {
     let mut lengths = Vec::with_capacity(buffers.len());
     for buffer in buffers {
         let start = content.len();
-        encode_value(&buffer.descriptor, &mut content);
+        buffer.descriptor.encode_into(&mut content);
         lengths.push(content.len() - start);
         if let RunBytes::Linked(list) = buffer.data {
             batch.arena.copy_pieces(list, &mut content);

@@ -5,12 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    BarrierIndex, Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, Outcome, StreamError,
-    StreamOffset, TailEvent, UnixMillis, Visibility,
+    BarrierIndex, Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, MetadataVersion,
+    Outcome, StreamError, StreamOffset, TailEvent, UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
 use crate::keys;
+use crate::metadata_update::AttributesLocation;
 use crate::rows::StreamRow;
 use crate::suffixed_option::Suffixed;
 use crate::transition::Transition;
@@ -69,6 +70,10 @@ pub(crate) struct ExtensionSuffix {
     pub barrier_index: BarrierIndex,
     /// See [`crate::Command::HoldTtl`].
     pub ttl_hold_end: UnixMillis,
+    /// See [`StreamRow::get_metadata_version`].
+    pub metadata_version: MetadataVersion,
+    /// Present if the stream has an attributes row.
+    pub attributes: Option<AttributesLocation>,
 }
 
 impl Suffixed for Box<Extension> {
@@ -194,6 +199,7 @@ impl Transition<'_> {
             Visibility::Visible => {
                 let close_reason = Some(CloseReason::Failed);
                 stream.lifecycle.close_reason = close_reason;
+                self.record_update(stream);
                 self.record_change(stream, &[]);
                 let event =
                     TailEvent::Appended { offset: stream.tail_offset, data: Bytes::new(), close_reason };

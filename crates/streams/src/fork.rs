@@ -23,11 +23,7 @@ pub(crate) fn find_pin_key(step: &ForkStep) -> Option<RowKey> {
         ForkStep::Unpin(release) => (release.source.stream_id, &release.fork),
         _ => return None,
     };
-    Some(
-        keys::build_pin_prefix(source_id)
-            .add_number(fork.stream_id.0)
-            .add_bytes(fork.name.as_str().as_bytes()),
-    )
+    Some(keys::build_pin_key(source_id, fork))
 }
 
 fn find_incarnation(row: &mut Option<StreamRow>, stream_id: StreamId) -> Result<&mut StreamRow, StreamError> {
@@ -274,6 +270,7 @@ impl Transition<'_> {
             return false;
         };
         extension.visibility = Visibility::SoftDeleted;
+        self.clear_attributes(stream);
         self.store_hidden_bytes(stream, &[]);
         self.delete_expiry_row(stream);
         self.update_timer(stream);

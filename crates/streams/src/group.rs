@@ -40,7 +40,7 @@ struct CommandSlots {
 /// What an unfinished checkpoint keeps in memory, besides its buffers.
 struct Capture {
     slots: Vec<Slot>,
-    /// The changes of the timer index, the release queue, the extent pages and the tombstones, for queries.
+    /// The changes of the attributes, the timer index, the release queue, the extent pages and the tombstones, for queries.
     task_writes: RowWrites,
     byte_count: usize,
 }
@@ -306,7 +306,13 @@ impl Group {
         self.dirty_key_bytes = 0;
         let mut writes = mem::take(&mut self.writes);
         let mut task_writes = RowWrites::default();
-        let queried_tags = [keys::TIMER_TAG, keys::RELEASE_TAG, keys::EXTENT_PAGE_TAG, keys::TOMBSTONE_TAG];
+        let queried_tags = [
+            keys::ATTRIBUTES_TAG,
+            keys::TIMER_TAG,
+            keys::RELEASE_TAG,
+            keys::EXTENT_PAGE_TAG,
+            keys::TOMBSTONE_TAG,
+        ];
         task_writes.copy_matching_rows(&writes, |key| queried_tags.contains(&key[0]));
         slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
         self.capture = Some(Capture { slots, task_writes, byte_count });
@@ -516,6 +522,11 @@ impl Group {
             Operation::ProducerKeepAlive(identity) => {
                 self.change_stream(cache, slots, name, time, |change, row, producer| {
                     change.apply_producer_keep_alive(row, producer.as_deref(), identity, barrier_index).into()
+                })
+            }
+            Operation::UpdateMetadata(update) => {
+                self.change_stream(cache, slots, name, time, |change, row, _| {
+                    change.update_metadata(row, update).into()
                 })
             }
             Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis};
+use tailwater_types::{
+    ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis, UpdateTime,
+};
 
 use crate::manifest::ErasureProgress;
 use crate::removals::RemovalHistory;
@@ -16,6 +19,7 @@ pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 
 /// A group's counters, saved with every checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct GroupHeader {
     /// Selects the rules of apply. Only log entries raise it. The migration prepends this field.
     pub cluster_version: ClusterVersion,
@@ -65,6 +69,51 @@ pub struct GroupHeader {
     pub erasure: ErasureProgress,
     /// The restore from a lost cluster.
     pub restore: RestoreProgress,
+    /// The time of the last update of any stream. Encoded from [`ClusterVersion::FIRST_GATED`] on.
+    #[serde(skip)]
+    pub last_update_time: UpdateTime,
+}
+
+/// The fields that a header has at every cluster version.
+#[derive(Deserialize)]
+struct BaseFields(#[serde(with = "GroupHeader")] GroupHeader);
+
+#[derive(Serialize)]
+struct BorrowedBaseFields<'a>(#[serde(with = "GroupHeader")] &'a GroupHeader);
+
+/// The fields of each active cluster version follow the [`BaseFields`].
+impl Serialize for GroupHeader {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.is_active(ClusterVersion::FIRST_GATED) {
+            true => (BorrowedBaseFields(self), self.last_update_time).serialize(serializer),
+            false => BorrowedBaseFields(self).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for GroupHeader {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(usize::MAX, HeaderVisitor)
+    }
+}
+
+struct HeaderVisitor;
+
+impl<'de> Visitor<'de> for HeaderVisitor {
+    type Value = GroupHeader;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a group header")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<GroupHeader, A::Error> {
+        let report_end = || A::Error::custom("the header is truncated");
+        let BaseFields(mut header) = parts.next_element()?.ok_or_else(report_end)?;
+        if header.is_active(ClusterVersion::FIRST_GATED) {
+            header.last_update_time = parts.next_element()?.ok_or_else(report_end)?;
+        }
+        Ok(header)
+    }
 }
 
 impl GroupHeader {

@@ -4,7 +4,9 @@ use std::io;
 use std::ops::Deref;
 
 use smallvec::SmallVec;
-use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, TombstonePosition, UnixMillis};
+use tailwater_types::{
+    Incarnation, ObjectKey, SegmentId, StreamId, StreamName, TombstonePosition, UnixMillis,
+};
 
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
@@ -12,6 +14,7 @@ pub(crate) const PIN_TAG: u8 = b'f';
 pub(crate) const SESSION_TAG: u8 = b'g';
 pub(crate) const IDLE_TAG: u8 = b'i';
 pub(crate) const MANIFEST_TAG: u8 = b'm';
+pub(crate) const ATTRIBUTES_TAG: u8 = b'n';
 pub(crate) const REFERENCE_TAG: u8 = b'o';
 pub(crate) const PRODUCER_TAG: u8 = b'p';
 pub(crate) const SEQUENCE_PAGE_TAG: u8 = b'q';
@@ -63,6 +66,15 @@ impl Deref for RowKey {
 
 pub(crate) fn build_stream_key(name: &StreamName) -> RowKey {
     RowKey::new(STREAM_TAG).add_bytes(name.as_str().as_bytes())
+}
+
+/// Attributes are keyed by name, so that those of a listing are adjacent.
+pub(crate) fn build_attributes_key(name: &StreamName) -> RowKey {
+    RowKey::new(ATTRIBUTES_TAG).add_bytes(name.as_str().as_bytes())
+}
+
+pub(crate) fn build_pin_key(source_id: StreamId, fork: &Incarnation) -> RowKey {
+    build_pin_prefix(source_id).add_number(fork.stream_id.0).add_bytes(fork.name.as_str().as_bytes())
 }
 
 pub(crate) fn build_producer_key(stream_id: StreamId, producer_id: &[u8]) -> RowKey {

@@ -89,11 +89,14 @@ pub fn find_object(
 }
 
 /// Returns the segments that hold what `tombstone` removed, in ascending order: every segment with a
-/// run of a deleted stream, or with trimmed bytes.
+/// run of a deleted stream, or with trimmed bytes or replaced attributes.
 pub fn list_tombstone_segments(
     rows: &(impl RowSource + ?Sized),
     tombstone: &Tombstone,
 ) -> io::Result<Vec<SegmentId>> {
+    if let TombstoneKind::ReplacedAttributes { segment_id, .. } = tombstone.kind {
+        return Ok(vec![segment_id]);
+    }
     let prefix = keys::build_extent_prefix(tombstone.stream_id);
     if let TombstoneKind::Trimmed { range } = &tombstone.kind {
         let parts = locate_offsets(rows, prefix, &tombstone.extents, range.clone())?;

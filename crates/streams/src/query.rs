@@ -7,9 +7,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
-    Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
-    PendingTasks, PinRelease, ProducerTuple, Query, RemovalSearch, SegmentId, SourceState, StreamId,
-    StreamName, StreamOffset, StreamReport, UnixMillis, Visibility,
+    Answer, GroupId, Incarnation, ListingOrder, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId,
+    NodeList, PendingTasks, PinRelease, ProducerTuple, Query, RemovalSearch, SegmentId, SourceState,
+    StreamError, StreamId, StreamOffset, StreamReport, UnixMillis, Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -37,8 +37,9 @@ enum StoredQueryKind {
     Inspect(Box<StreamReport>, SegmentIndex, usize),
     ListStreams {
         limit: usize,
-        includes_deleted: bool,
+        order: ListingOrder,
     },
+    ReadMetadata,
     ListPins {
         limit: usize,
     },
@@ -60,15 +61,20 @@ pub struct StoredQuery {
 /// The rows of a [`StoredQuery`], and the state of their group when it was planned.
 #[derive(Debug)]
 pub(crate) struct RowScan {
-    time: GroupTime,
+    pub(crate) time: GroupTime,
     first_uncommitted_segment: SegmentId,
-    last_regressed_id: u64,
+    pub(crate) last_regressed_id: u64,
+    pub(crate) epoch_base: u64,
+    /// Whether a listing has deleted and expired streams.
+    pub(crate) includes_deleted: bool,
     /// The keys that the query scans.
-    key_range: Range<RowKey>,
+    pub(crate) key_range: Range<RowKey>,
     /// The rows in `key_range` that were in no finished checkpoint.
     pub(crate) unsaved_rows: RowWrites,
     /// The extent pages of an inspected stream that were in no finished checkpoint.
     pub(crate) unsaved_pages: RowWrites,
+    /// The attributes of the streams in `key_range` that were in no finished checkpoint.
+    pub(crate) unsaved_attributes: RowWrites,
 }
 
 /// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
@@ -105,17 +111,28 @@ pub(crate) fn plan_query(
         (Query::ListStreams { includes_deleted: false, .. }, _) if header.stream_count == 0 => {
             return QueryPlan::Ready(Answer::Streams { streams: Vec::new(), last_visited: None });
         }
-        (Query::ListStreams { prefix, after, limit, includes_deleted }, _) => {
+        (Query::ListStreams { prefix, after, limit, order, .. }, _) => {
             let range = build_prefix_range(RowKey::new(keys::STREAM_TAG).add_bytes(prefix.as_bytes()));
             let successor = after.as_ref().map(|name| keys::build_stream_key(name).add_bytes(&[0]));
-            let kind =
-                StoredQueryKind::ListStreams { limit: (*limit).into(), includes_deleted: *includes_deleted };
+            let kind = StoredQueryKind::ListStreams { limit: (*limit).into(), order: *order };
             (kind, successor.filter(|key| key[..] > range.start[..]).unwrap_or(range.start)..range.end)
         }
-        (Query::ListPins { source_id, limit, .. }, _) => (
-            StoredQueryKind::ListPins { limit: (*limit).into() },
-            build_prefix_range(keys::build_pin_prefix(*source_id)),
-        ),
+        (Query::ReadMetadata(name), _) => {
+            if let Err(error) = stream.map_or(Err(StreamError::NotFound), StreamRow::check_visibility) {
+                return QueryPlan::Ready(Answer::Metadata(Err(error)));
+            }
+            (
+                StoredQueryKind::ReadMetadata,
+                keys::build_stream_key(name)..keys::build_stream_key(name).add_bytes(&[0]),
+            )
+        }
+        (Query::ListPins { source_id, after, limit }, _) => {
+            let range = build_prefix_range(keys::build_pin_prefix(*source_id));
+            let start = after
+                .as_ref()
+                .map_or(range.start, |fork| keys::build_pin_key(*source_id, fork).add_bytes(&[0]));
+            (StoredQueryKind::ListPins { limit: (*limit).into() }, start..range.end)
+        }
         (Query::ListPendingTasks { lookback_ms, first_time }, _) => {
             let build_bound = |time: UnixMillis| RowKey::new(keys::TIMER_TAG).add_number(time.0);
             let now = time.get_timer_bounds().earliest;
@@ -142,9 +159,12 @@ pub(crate) fn plan_query(
         time,
         first_uncommitted_segment,
         last_regressed_id: header.get_last_regressed_id(),
+        epoch_base: header.get_epoch_base(),
+        includes_deleted: matches!(query, Query::ListStreams { includes_deleted: true, .. }),
         key_range,
         unsaved_rows: RowWrites::default(),
         unsaved_pages: RowWrites::default(),
+        unsaved_attributes: RowWrites::default(),
     };
     QueryPlan::Stored(Box::new(StoredQuery { kind, scan }))
 }
@@ -181,11 +201,6 @@ fn start_report(stream: &StreamRow, header: &GroupHeader, time: GroupTime) -> St
     }
 }
 
-fn decode_name(key: &[u8]) -> io::Result<StreamName> {
-    let name = str::from_utf8(&key[1..]).ok().and_then(|name| StreamName::parse(name).ok());
-    name.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("row key {key:?} has no name")))
-}
-
 fn decode_values<T: DeserializeOwned>(rows: &[(Bytes, Bytes)]) -> io::Result<Vec<T>> {
     rows.iter().map(|(_, value)| decode_value(value)).collect()
 }
@@ -203,9 +218,13 @@ impl StoredQuery {
                 .finish_report(*report, &extents, producer_limit, rows, is_segment_local)
                 .map(Some)
                 .map(Answer::Report),
-            StoredQueryKind::ListStreams { limit, includes_deleted } => {
-                scan.list_streams(rows, limit, includes_deleted)
+            StoredQueryKind::ListStreams { limit, order: ListingOrder::Name } => {
+                scan.list_by_name(rows, limit)
             }
+            StoredQueryKind::ListStreams { limit, order: ListingOrder::NewestFirst } => {
+                scan.list_newest_first(rows, limit)
+            }
+            StoredQueryKind::ReadMetadata => scan.read_metadata(rows),
             StoredQueryKind::ListPins { limit } => {
                 decode_values::<Incarnation>(&scan.scan_rows(rows, limit)?).map(Answer::Pins)
             }
@@ -236,8 +255,14 @@ impl RowScan {
         (&self.key_range.start[..]..&self.key_range.end[..]).contains(&key)
     }
 
+    /// Returns whether `key` is that of the attributes of a stream in `key_range`.
+    pub(crate) fn covers_attributes(&self, key: &[u8]) -> bool {
+        key[0] == keys::ATTRIBUTES_TAG
+            && (&self.key_range.start[1..]..&self.key_range.end[1..]).contains(&&key[1..])
+    }
+
     /// Returns the first `limit` rows of `key_range`.
-    fn scan_rows(
+    pub(crate) fn scan_rows(
         &mut self,
         rows: &(impl RowSource + ?Sized),
         limit: usize,
@@ -279,29 +304,6 @@ impl RowScan {
             start = [last_key, &[0][..]].concat();
         }
         Ok(None)
-    }
-
-    fn list_streams(
-        &mut self,
-        rows: &(impl RowSource + ?Sized),
-        limit: usize,
-        includes_deleted: bool,
-    ) -> io::Result<Answer> {
-        let visited_rows = self.scan_rows(rows, limit)?;
-        let mut streams = Vec::new();
-        for (key, value) in &visited_rows {
-            let stream: StreamRow = decode_value(value)?;
-            let is_listed = match stream.get_visibility() {
-                Visibility::Visible => includes_deleted || !stream.is_expired(self.time, None),
-                Visibility::SoftDeleted => includes_deleted,
-                Visibility::Copying => false,
-            };
-            if is_listed {
-                streams.push((decode_name(key)?, stream.get_current_info(self.last_regressed_id)));
-            }
-        }
-        let last_row = visited_rows.last().filter(|_| visited_rows.len() >= limit.min(MAX_QUERY_ENTRY_COUNT));
-        Ok(Answer::Streams { streams, last_visited: last_row.map(|(key, _)| decode_name(key)).transpose()? })
     }
 
     fn finish_report(

@@ -58,7 +58,7 @@ impl RemovalFilter {
             && match tombstone.kind {
                 TombstoneKind::DeletedByName { name_hash, .. } => name_hash == Some(self.name_hash),
                 TombstoneKind::Deleted { .. } => true,
-                TombstoneKind::Trimmed { .. } => false,
+                TombstoneKind::Trimmed { .. } | TombstoneKind::ReplacedAttributes { .. } => false,
             }
     }
 

@@ -101,7 +101,15 @@ impl GroupHeader {
             None => StreamId(row.map_or(last_used_id, |stream| stream.stream_id.0 - 1)),
         };
         let barrier_index = stream_id.and(row).map(StreamRow::get_barrier_index);
-        NameState { stream_id, creation_token, open_segment: self.open_segment, barrier_index }
+        let metadata_version =
+            stream_id.and(row).map(|stream| stream.get_metadata_version(self.get_epoch_base()));
+        NameState {
+            stream_id,
+            creation_token,
+            open_segment: self.open_segment,
+            barrier_index,
+            metadata_version,
+        }
     }
 
     /// Fails unless a write with `condition` may be applied to `row`, the row of `name`.

@@ -116,7 +116,13 @@ impl Transition<'_> {
             last_append_time: self.time.convert_to_service_time(descriptor.lifecycle.last_append_time),
             // Appends after the last upload are lost, so their offsets must never be assigned again.
             close_reason: descriptor.lifecycle.close_reason.or(Some(CloseReason::Failed)),
+            update_time: descriptor.lifecycle.update_time,
         };
+        self.header.last_update_time =
+            self.header.last_update_time.max(stream.lifecycle.update_time.unwrap_or_default());
+        if let Some(attributes) = &descriptor.attributes {
+            self.restore_attributes(stream, attributes);
+        }
         let range = previous_start..stream.lifecycle.start_offset;
         if !range.is_empty() {
             self.add_tombstone(stream, range.end - range.start, TombstoneKind::Trimmed { range });

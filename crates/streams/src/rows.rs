@@ -4,12 +4,11 @@ use std::io;
 use std::ops::Range;
 
 use bytestring::ByteString;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    Expiry, MediaType, OffsetToken, ProducerTuple, SegmentId, StreamError, StreamId, StreamInfo,
-    StreamOffset, UnixMillis, codec,
+    Expiry, MediaType, MetadataVersion, OffsetToken, ProducerTuple, SegmentId, StreamError, StreamId,
+    StreamInfo, StreamOffset, UnixMillis, codec,
 };
 
 use crate::buffer::BufferId;
@@ -29,7 +28,7 @@ pub(crate) fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
     codec::encode_into(value, output);
 }
 
-pub(crate) fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> io::Result<T> {
+pub(crate) fn decode_value<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> io::Result<T> {
     let cause = match encoded.split_first() {
         Some((&FORMAT_VERSION, body)) => match codec::decode(body) {
             Ok(value) => return Ok(value),
@@ -329,14 +328,24 @@ pub enum TombstoneKind {
         /// The hash of the stream's name. Absent for an incomplete fork, which no client has seen.
         name_hash: Option<u64>,
     },
+    /// Attributes that an update or a soft deletion has replaced.
+    ReplacedAttributes {
+        /// The segment that holds them.
+        segment_id: SegmentId,
+        /// The version of their replacement.
+        new_version: MetadataVersion,
+    },
 }
 
 impl Tombstone {
-    /// A stream's tombstones sort in the order of their creation.
+    /// A stream's trims sort in the order of their creation, and its deletion sorts last.
     pub(crate) fn build_key(&self) -> RowKey {
         let key = keys::build_tombstone_prefix((self.segment_id, self.stream_id));
         match &self.kind {
             TombstoneKind::Trimmed { range } => key.add_number(range.start.0),
+            TombstoneKind::ReplacedAttributes { new_version, .. } => {
+                key.add_bytes(&[u8::MAX - 1]).add_number(new_version.0)
+            }
             TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. } => key.build_upper_bound(),
         }
     }

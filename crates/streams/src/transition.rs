@@ -21,8 +21,8 @@ const CHANGE_OVERHEAD_BYTES: u64 = 8;
 /// What the first change of a stream or producer in a segment adds to `open_byte_count`, besides its text.
 const RUN_OVERHEAD_BYTES: u64 = 64;
 
-/// What a deletion adds to `removed_bytes`, for the name and descriptor in objects.
-const STREAM_OVERHEAD_BYTES: u64 = 64;
+/// What a deletion or a replacement of attributes adds to `removed_bytes`, for the name and descriptor in objects.
+pub(crate) const STREAM_OVERHEAD_BYTES: u64 = 64;
 
 /// The group state that an entry for the stream `name` changes, and the entry's effects so far.
 pub(crate) struct Transition<'a> {
@@ -172,6 +172,7 @@ impl Transition<'_> {
     pub fn publish_stream(&mut self, stream: &mut StreamRow, data: &[u8], close: Option<CloseReason>) {
         stream.lifecycle.last_append_time = self.time.get_timer_bounds().get_latest();
         stream.lifecycle.close_reason = close;
+        self.record_update(stream);
         stream.renew_deadline(self.time);
         self.add_expiry_row(stream);
         self.record_change(stream, data).is_deleted = false;
@@ -222,6 +223,9 @@ impl Transition<'_> {
         let kind = TombstoneKind::DeletedByName { has_spilled_rows: stream.has_spilled_rows(), name_hash };
         self.add_tombstone(stream, byte_count, kind);
         self.delete_expiry_row(stream);
+        if stream.get_attributes_location().is_some() {
+            self.writes.delete_row(&keys::build_attributes_key(self.name));
+        }
         self.header.stream_count -= 1;
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, SegmentId, StreamId};
+use crate::{LogIndex, MetadataVersion, SegmentId, StreamId};
 
 /// Restricts a write to the incarnation that it was meant for. Checked when its entry is applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct NameState {
     pub open_segment: SegmentId,
     /// Present if `stream_id` is.
     pub barrier_index: Option<BarrierIndex>,
+    /// Present if `stream_id` is.
+    pub metadata_version: Option<MetadataVersion>,
 }
 
 impl NameState {

@@ -11,6 +11,8 @@ pub const MAX_NAME_BYTES: usize = 1024;
 pub const MAX_APPEND_BYTES: usize = 8 << 20;
 /// Longest `Producer-Id`, `Stream-Seq` or `Content-Type` value.
 pub const MAX_HEADER_VALUE_BYTES: usize = 256;
+/// Largest attributes of a stream, as JSON without whitespace.
+pub const MAX_ATTRIBUTE_BYTES: usize = 1024;
 /// Largest producer epoch or sequence number: the largest integer that JavaScript represents exactly.
 pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;
 /// Largest stream ID or byte position: an offset token has 16 decimal digits for each.

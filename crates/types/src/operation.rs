@@ -5,8 +5,8 @@ use bytestring::ByteString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    BarrierIndex, CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, Mutation,
-    OffsetToken, Precondition, ShortString, StreamName, UnixMillis,
+    BarrierIndex, CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, MetadataUpdate,
+    Mutation, OffsetToken, Precondition, ShortString, StreamName, UnixMillis,
 };
 
 /// An idempotent producer's identity for one append.
@@ -104,6 +104,8 @@ pub enum Operation {
     /// A keep-alive that fails if the producer is fenced. Its acknowledgement has the producer's position if
     /// the epoch has an append.
     ProducerKeepAlive(ProducerIdentity),
+    /// See [`MetadataUpdate`].
+    UpdateMetadata(MetadataUpdate),
 }
 
 impl Operation {
@@ -127,7 +129,8 @@ impl Operation {
             | Self::CheckTimer
             | Self::FenceProducer(_)
             | Self::Barrier(_)
-            | Self::ProducerKeepAlive(_) => 0,
+            | Self::ProducerKeepAlive(_)
+            | Self::UpdateMetadata(_) => 0,
         }
     }
 
@@ -165,6 +168,7 @@ impl Operation {
             },
             Self::FenceProducer(fence) => fence.id.len(),
             Self::ProducerKeepAlive(identity) => identity.id.len(),
+            Self::UpdateMetadata(update) => update.attributes.as_deref().map_or(0, str::len),
             Self::Delete | Self::Trim(_) | Self::CheckTimer | Self::Barrier(_) => 0,
         };
         name.as_str().len() + metadata_bytes + self.get_byte_count()
@@ -178,10 +182,11 @@ impl Operation {
         }
     }
 
-    /// Returns whether the operation stores bytes or creates a stream.
+    /// Returns whether the operation stores bytes or attributes, or creates a stream.
     pub fn adds_data(&self) -> bool {
         match self {
             Self::Create(_) => true,
+            Self::UpdateMetadata(update) => update.attributes.as_ref().is_some_and(|text| !text.is_empty()),
             Self::Fork(step) if matches!(**step, ForkStep::Begin(_)) => true,
             Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
             _ => self.get_byte_count() > 0,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BarrierIndex, CloseReason, ForkOutcome, OffsetToken, StreamId, StreamInfo};
+use crate::{BarrierIndex, CloseReason, ForkOutcome, MetadataVersion, OffsetToken, StreamId, StreamInfo};
 
 /// A producer's state after an accepted or duplicate append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub enum Outcome {
     ExistsAfterBarrier(StreamInfo, BarrierIndex),
     /// The stream's tail and barrier index after a [`crate::Operation::Barrier`].
     BarrierApplied(Acknowledgement, BarrierIndex),
+    /// The version after a [`crate::Operation::UpdateMetadata`].
+    MetadataUpdated(MetadataVersion),
 }
 
 /// Why an operation or a read was refused, decided on up-to-date state.
@@ -112,4 +114,6 @@ pub enum StreamError {
     StaleBarrierIndex(BarrierIndex),
     /// The append's barrier index is above the current one, which is the value, or the barrier would skip an index.
     BarrierIndexTooHigh(BarrierIndex),
+    /// The metadata has another version than the update expects. The value is the current one.
+    StaleMetadataVersion(MetadataVersion),
 }

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_HEADER_VALUE_BYTES;
 use crate::{
-    GroupId, Incarnation, NameState, NodeId, NodeList, PinRelease, ProducerTuple, RemovalSearch, StreamId,
-    StreamInfo, StreamName, StreamOffset, TombstonePosition, UnixMillis,
+    GroupId, Incarnation, ListedStream, ListingOrder, NameState, NodeId, NodeList, PinRelease, ProducerTuple,
+    RemovalSearch, StreamError, StreamId, StreamInfo, StreamName, StreamOffset, TombstonePosition,
+    UnixMillis,
 };
 
 /// Most entries in the answer to a [`Query`].
@@ -40,13 +41,17 @@ pub enum Query {
         after: Option<StreamName>,
         /// Whether to list deleted and expired streams too, whose forks may still hold their bytes.
         includes_deleted: bool,
-        /// Most rows to visit.
+        /// Most rows to visit, or with [`ListingOrder::NewestFirst`] to return.
         limit: u16,
+        /// The order of the answer.
+        order: ListingOrder,
     },
     /// Answered by [`Answer::Pins`].
     ListPins {
         /// The pinned stream.
         source_id: StreamId,
+        /// Lists only the forks that follow this one.
+        after: Option<Incarnation>,
         /// Most rows to visit.
         limit: u16,
     },
@@ -74,6 +79,8 @@ pub enum Query {
     FindRelease(u64),
     /// Like [`Self::FindRelease`], for the entry that the removal of this fork has queued.
     FindForkRelease(StreamId),
+    /// Answered by [`Answer::Metadata`].
+    ReadMetadata(StreamName),
 }
 
 impl Query {
@@ -85,13 +92,20 @@ impl Query {
         }
     }
 
+    /// Returns whether the query hides expired streams without removing them.
+    pub fn is_listing(&self) -> bool {
+        matches!(self, Self::ListStreams { .. } | Self::ReadMetadata(_))
+    }
+
     /// Returns an estimate of the answer's size, for memory budgets.
     pub fn estimate_answer_bytes(&self) -> usize {
         match self {
-            Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
+            Self::ListStreams { limit, .. } => usize::from(*limit) * 1024,
+            Self::ListPins { limit, .. } => usize::from(*limit) * 512,
             Self::Inspect { producer_limit, .. } => 4096 + usize::from(*producer_limit) * MAX_PRODUCER_BYTES,
             Self::DescribeSource(_)
             | Self::ListPendingTasks { .. }
+            | Self::ReadMetadata(_)
             | Self::ListReleases
             | Self::FindRelease(_)
             | Self::FindForkRelease(_)
@@ -108,11 +122,11 @@ pub enum Answer {
     Source(Option<SourceState>),
     /// Absent if the name is free.
     Report(Option<StreamReport>),
-    /// Streams in bytewise order of their names.
+    /// Streams in the order of the query.
     Streams {
         /// The streams.
-        streams: Vec<(StreamName, StreamInfo)>,
-        /// Present if the limit was reached: nothing is known about the names above this one.
+        streams: Vec<ListedStream>,
+        /// Present if the limit was reached: nothing is known about the streams after this one.
         last_visited: Option<StreamName>,
     },
     /// Some of the forks that pin a stream. Empty only if there is none.
@@ -125,6 +139,10 @@ pub enum Answer {
     Releases(Vec<(u64, PinRelease)>),
     /// See [`RemovalSearch`].
     Removal(RemovalSearch),
+    /// One stream, or why clients cannot access it.
+    Metadata(Result<ListedStream, StreamError>),
+    /// Replaces [`Self::Streams`] if more than [`crate::MAX_SORTED_STREAM_COUNT`] streams would have to be sorted.
+    TooManyStreams,
 }
 
 /// Whether clients can access a stream.

@@ -64,7 +64,8 @@ pub enum TailEvent {
     /// The stream was deleted or has expired. This ends the subscription.
     Deleted,
     /// An [`crate::Message::Unsubscribe`] has ended the subscription. After a change of path, that message
-    /// can arrive later than a newer subscribing read.
+    /// can arrive later than a newer subscribing read. A change of the expiry ends it too, so that the
+    /// subscriber reads the new one.
     Unsubscribed,
     /// Like `Deleted`, for a stream that has forks.
     SoftDeleted,

@@ -46,7 +46,8 @@ pub struct StreamRun {
     /// Receipts of the idempotent appends in this run.
     pub receipts: Vec<ReceiptRun>,
     /// The stream's configuration and lifecycle state at the end of the run, encoded by the state
-    /// machine. It lets a cluster be rebuilt from objects alone. When runs merge, the last one wins.
+    /// machine. It lets a cluster be rebuilt from objects alone. When runs merge, the last one wins,
+    /// but keeps the last [`crate::RunAttributes`].
     pub descriptor: Bytes,
 }
 

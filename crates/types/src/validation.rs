@@ -84,6 +84,9 @@ fn is_operation_valid(operation: &Operation) -> bool {
     if let Some((id, epoch)) = operation.get_producer_epoch() {
         return is_producer_valid(id, epoch);
     }
+    if let Operation::UpdateMetadata(update) = operation {
+        return update.attributes.as_ref().is_none_or(|text| text.len() <= MAX_ATTRIBUTE_BYTES);
+    }
     let is_tuple_valid =
         |tuple: &ProducerTuple| is_producer_valid(&tuple.id, tuple.epoch.max(tuple.sequence));
     operation.get_byte_count() <= MAX_APPEND_BYTES && operation.get_producer().is_none_or(is_tuple_valid)

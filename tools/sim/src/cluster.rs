@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_tiering::RestoreOptions;
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, PartitionDelimiter, Partitioning};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, timeout};
 
@@ -120,12 +120,14 @@ impl Cluster {
         let initial_voter = cluster.draw_machine().get_live_process().expect("no fault is active");
         let (node, Settings { group_count, replica_count, .. }) =
             (initial_voter.get_node().clone(), &cluster.settings);
-        let (group_count, replica_count) = (*group_count, Some(*replica_count));
+        let delimiter = PartitionDelimiter::DEFAULT_TEXT.parse().ok();
+        let (partitioning, replica_count) =
+            (Partitioning { group_count: *group_count, delimiter }, Some(*replica_count));
         let result = initial_voter
             .run(async move {
                 match restore_options {
                     Some(options) => node.restore_cluster(options, replica_count).await.map(drop),
-                    None => node.initialize_cluster(group_count, replica_count).await.map(drop),
+                    None => node.initialize_cluster(partitioning, replica_count).await.map(drop),
                 }
             })
             .await;

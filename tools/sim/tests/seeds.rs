@@ -248,6 +248,18 @@ fn wake_fifty_thousand_readers() {
 }
 
 #[test]
+fn update_and_list_metadata_under_faults() {
+    let paths = [
+        "late update refused",
+        "unacknowledged update listed",
+        "listing order checked",
+        "attributes restored",
+        "attributes searched in the bucket",
+    ];
+    assert_seeds_reach("metadata", 0..40, &paths);
+}
+
+#[test]
 fn settle_forks_after_faults() {
     let coverage = assert_seeds_pass("forks", 0..100).coverage;
     for path in ["fork abandoned", "fork refused", "soft-deleted read", "closed by writer timeout"] {

@@ -44,7 +44,7 @@ pub fn send_request(
     let request = Request::builder().method(method).uri(url);
     let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
     let response = match method {
-        "POST" | "PUT" => AGENT.run(request.body(body)?),
+        "POST" | "PUT" | "PATCH" => AGENT.run(request.body(body)?),
         _ => AGENT.run(request.body(())?),
     };
     let (parts, mut body) = response?.into_parts();

@@ -5,7 +5,7 @@ from ._connection import ConnectionState
 from ._errors import FencedError, ResponseError, RetryTimeoutError, StreamClosedError, TailwaterError
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
-from ._protocol import CloseReason, Closure, StreamInfo
+from ._protocol import CloseReason, Closure, MetadataPatch, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
 from ._sync import Client, Producer, Stream
@@ -21,6 +21,7 @@ __all__ = [
     "Closure",
     "ConnectionState",
     "FencedError",
+    "MetadataPatch",
     "Page",
     "PageOptions",
     "Producer",

@@ -18,6 +18,7 @@ from ._connection import AsyncTokenProvider, Connection, ConnectionListener, Con
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
 from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
+from ._metadata import send_conditional_patch, send_patch
 from ._pages import Page, PageOptions, decode_page_text, read_page
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
@@ -25,6 +26,7 @@ from ._protocol import (
     JSON_CONTENT_TYPE,
     CloseReason,
     Closure,
+    MetadataPatch,
     StreamInfo,
     build_close_headers,
     build_optional_headers,
@@ -32,6 +34,7 @@ from ._protocol import (
     get_incarnation_id,
     get_stored_name,
     parse_closure,
+    parse_entry,
     parse_incarnation,
     parse_listing,
     parse_offset,
@@ -48,6 +51,7 @@ from ._transport import AiohttpTransport, HttpxTransport, Request
 CLOSE_TIMEOUT_SECONDS = 2.0
 MIN_CREATION_POLL_SECONDS = 0.05
 MAX_CREATION_POLL_SECONDS = 1.0
+MAX_CONCURRENT_PURGES = 32
 
 
 class AsyncStream:
@@ -130,9 +134,30 @@ class AsyncStream:
 
     async def get_info(self) -> StreamInfo | None:
         """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
+        return await self._fetch_info(Request("HEAD", self._path, {}), self._parse_info)
+
+    async def get_metadata(self) -> StreamInfo | None:
+        """Like `get_info`, with `attributes` and `updated_at`. The token must allow reading."""
+        request = Request("GET", build_stream_path(self.name, "metadata"), {})
+        return await self._fetch_info(request, lambda _, body: parse_entry(body))
+
+    async def update_metadata(self, patch: MetadataPatch, *, if_unchanged: StreamInfo | None = None) -> None:
+        """Changes the attributes or the expiry, also of a closed stream.
+
+        With `if_unchanged`, from `get_metadata` or a listing, the patch is applied at most once, and fails
+        with `stale_metadata_version` after any other patch. Otherwise it can be applied twice in the call.
+        """
+        if if_unchanged:
+            await send_conditional_patch(self._connection, patch, if_unchanged)
+        else:
+            await send_patch(self._connection, patch)
+
+    async def _fetch_info(
+        self, request: Request, parse_response: Callable[[Mapping[str, str], bytes], StreamInfo]
+    ) -> StreamInfo | None:
         await complete_barriers(self._connection, self.name)
         try:
-            return await self._connection.send_request(Request("HEAD", self._path, {}), self._parse_info)
+            return await self._connection.send_request(request, parse_response)
         except ResponseError as error:
             if error.code not in ABSENT_CODES:
                 raise
@@ -190,12 +215,19 @@ class AsyncStream:
 
     async def delete(self) -> None:
         """Also succeeds if the stream does not exist, as it does not for the retry of a deletion."""
+        await self._send_deletion(self._path)
+
+    async def purge(self) -> None:
+        """Like `delete`, but also deletes the stream's forks and theirs, if the token allows that."""
+        await self._send_deletion(f"{self._path}?purge=true")
+
+    async def _send_deletion(self, target: str) -> None:
         # An earlier producer must not bind itself to the incarnation that the caller creates next.
         bindings = self._connection.cluster.pending_bindings
         if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
             await asyncio.wait(tasks)
         self._connection.created_incarnation = None
-        request = Request("DELETE", self._path, {}, expected_status=204)
+        request = Request("DELETE", target, {}, expected_status=204)
         try:
             await send_to_incarnation(self._connection, request, lambda *_: None)
         except ResponseError as error:
@@ -310,16 +342,45 @@ class AsyncClient:
         """
         return AsyncStream(Connection(name, self._cluster, self._token, on_connection_state), self._batcher)
 
-    async def list_streams(
+    def list_streams(
         self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
     ) -> AsyncGenerator[StreamInfo, None]:
         """Yields streams in the bytewise order of their names. A token function receives `prefix`."""
-        connection = Connection(prefix, self._cluster, self._token)
         if after and after.endswith("//"):
             after = get_stored_name(after)
+        return self._iterate_listing(prefix, {"limit": page_size}, after)
+
+    async def list_newest_streams(self, prefix: str, *, limit: int = 1000) -> list[StreamInfo]:
+        """Returns up to `limit` streams, most recently updated first. `prefix` needs a partition key."""
+        return [info async for info in self._iterate_listing(prefix, {"order": "-updated", "limit": limit})]
+
+    async def purge_prefix(self, prefix: str) -> None:
+        """Purges every stream whose name starts with `prefix`. Stop their writers first."""
+        if not prefix:
+            raise ValueError("prefix is empty, which would purge every stream")
+        listing = self._iterate_listing(prefix, {"include_deleted": "true"})
+        names: list[str] = []
+
+        async def purge_names() -> None:
+            purges = (self.get_stream(name).purge() for name in names)
+            for result in await asyncio.gather(*purges, return_exceptions=True):
+                if result:
+                    raise result
+            names.clear()
+
+        async for info in listing:
+            names.append(info.name)
+            if len(names) == MAX_CONCURRENT_PURGES:
+                await purge_names()
+        await purge_names()
+
+    async def _iterate_listing(
+        self, prefix: str, parameters: Mapping[str, object], after: str | None = None
+    ) -> AsyncGenerator[StreamInfo, None]:
+        connection = Connection(prefix, self._cluster, self._token)
         while True:
             await complete_prefix_barriers(connection, prefix)
-            query = {"prefix": prefix, "limit": page_size} | ({"after": after} if after else {})
+            query = {"prefix": prefix, **parameters} | ({"after": after} if after else {})
             request = Request("GET", f"/v1/streams?{urlencode(query, quote_via=quote)}", {})
             streams, after = await connection.send_request(request, lambda _, body: parse_listing(body))
             for stream in streams:

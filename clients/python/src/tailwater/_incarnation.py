@@ -23,6 +23,14 @@ class NameState(NamedTuple):
     incarnation: Incarnation | None
     """`None` if the name is free."""
     creation_token: str
+    metadata_version: str | None
+
+    def require_incarnation(self, name: str) -> Incarnation:
+        """Raises `stream_not_found` if `name` is free."""
+        if self.incarnation is None:
+            problem = {"code": "stream_not_found", "detail": f"stream {name!r} does not exist"}
+            raise build_response_error(404, {}, problem)
+        return self.incarnation
 
 
 def add_condition(request: Request, header_name: str, value: str) -> Request:
@@ -32,7 +40,7 @@ def add_condition(request: Request, header_name: str, value: str) -> Request:
 def parse_name_state(headers: Mapping[str, str], _: bytes) -> NameState:
     incarnation, creation_token = parse_incarnation(headers), headers.get("stream-creation-token")
     if creation_token and (incarnation or "stream-incarnation" not in headers):
-        return NameState(incarnation, creation_token)
+        return NameState(incarnation, creation_token, headers.get("stream-metadata-version"))
     if not creation_token:
         # A response without a token or an offset is not a node's, and is retried.
         parse_offset(headers)
@@ -47,12 +55,7 @@ async def fetch_name_state(connection: Connection, name: str) -> NameState:
 
 
 async def fetch_incarnation(connection: Connection, name: str) -> Incarnation:
-    """Raises `stream_not_found` if `name` is free."""
-    incarnation, _ = await fetch_name_state(connection, name)
-    if incarnation is None:
-        problem = {"code": "stream_not_found", "detail": f"stream {name!r} does not exist"}
-        raise build_response_error(404, {}, problem)
-    return incarnation
+    return (await fetch_name_state(connection, name)).require_incarnation(name)
 
 
 async def send_to_incarnation(

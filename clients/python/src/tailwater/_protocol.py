@@ -2,8 +2,8 @@
 
 import json
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
-from typing import Literal, NamedTuple, cast
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, NamedTuple, TypedDict, cast
 from urllib.parse import quote
 
 CloseReason = Literal["completed", "cancelled", "failed"]
@@ -36,6 +36,24 @@ class StreamInfo:
     expires_at: str | None
     """In RFC 3339 format."""
     writer_timeout_seconds: int | None
+    updated_at: str | None = field(default=None, compare=False)
+    """The time of the creation, or of the last append, closure or patch, in RFC 3339 format.
+
+    `get_info` leaves this field and the following ones `None`, and comparisons ignore them.
+    """
+    attributes: dict[str, Any] | None = field(default=None, compare=False)
+    metadata_version: str | None = field(default=None, compare=False)
+    """An opaque value that each patch changes."""
+
+
+class MetadataPatch(TypedDict, total=False):
+    """A change of a stream's metadata. An absent key changes nothing, and `None` removes a value."""
+
+    attributes: Mapping[str, Any] | None
+    """Merged into the stream's attributes, also within nested mappings."""
+    ttl_seconds: int | None
+    expires_at: str | None
+    """In RFC 3339 format."""
 
 
 class Incarnation(NamedTuple):
@@ -125,13 +143,24 @@ def parse_stream_info(name: str, headers: Mapping[str, str]) -> StreamInfo:
     )
 
 
+def convert_entry(entry: Any) -> StreamInfo:
+    values = {item.name: entry[item.name] for item in fields(StreamInfo) if item.name in entry}
+    values["name"] = get_addressable_name(entry["name"])
+    return StreamInfo(**values)
+
+
+def parse_entry(body: bytes) -> StreamInfo:
+    try:
+        return convert_entry(json.loads(body))
+    except (ValueError, KeyError, TypeError) as error:
+        raise InvalidResponseError("the response is not a stream's metadata") from error
+
+
 def parse_listing(body: bytes) -> tuple[list[StreamInfo], str | None]:
     """Returns a page's streams, and the value of `after` for the next page."""
-    names = [field.name for field in fields(StreamInfo)]
     try:
         page = json.loads(body)
-        streams = [stream | {"name": get_addressable_name(stream["name"])} for stream in page["streams"]]
-        return [StreamInfo(*(stream[name] for name in names)) for stream in streams], page["next_after"]
+        return [convert_entry(entry) for entry in page["streams"]], page["next_after"]
     except (ValueError, KeyError, TypeError) as error:
         raise InvalidResponseError("the response is not a listing") from error
 

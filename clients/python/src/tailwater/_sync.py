@@ -15,7 +15,7 @@ from ._errors import TailwaterError
 from ._executor import DaemonExecutor
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
-from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, StreamInfo
+from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, MetadataPatch, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
 from ._tails import TailEvent
@@ -155,6 +155,12 @@ class Stream:
             lambda: self._stream.wait_for_creation(timeout_seconds=timeout_seconds)
         )
 
+    def get_metadata(self) -> StreamInfo | None:
+        return self._thread.run_operation(self._stream.get_metadata)
+
+    def update_metadata(self, patch: MetadataPatch, *, if_unchanged: StreamInfo | None = None) -> None:
+        self._thread.run_operation(lambda: self._stream.update_metadata(patch, if_unchanged=if_unchanged))
+
     def renew_writer_timeout(self) -> None:
         self._thread.run_operation(self._stream.renew_writer_timeout)
 
@@ -169,6 +175,9 @@ class Stream:
 
     def delete(self) -> None:
         self._thread.run_operation(self._stream.delete)
+
+    def purge(self) -> None:
+        self._thread.run_operation(self._stream.purge)
 
     def create_producer(
         self,
@@ -258,6 +267,12 @@ class Client:
 
     def tail_streams(self, offsets: Mapping[str, str | int]) -> Generator[TailEvent, None, None]:
         return self._thread.iterate_items(self._client.tail_streams(offsets))
+
+    def list_newest_streams(self, prefix: str, *, limit: int = 1000) -> list[StreamInfo]:
+        return self._thread.run_operation(lambda: self._client.list_newest_streams(prefix, limit=limit))
+
+    def purge_prefix(self, prefix: str) -> None:
+        self._thread.run_operation(lambda: self._client.purge_prefix(prefix))
 
     def close(self) -> None:
         """Closes the connections, and cancels the calls of other threads. Flush the producers first."""

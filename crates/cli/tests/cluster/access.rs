@@ -73,6 +73,9 @@ fn require_exactly_the_documented_action_for_each_request() {
         ("POST /v1/stream/chat/1", &[CLOSE], "", &["close"]),
         ("GET /v1/stream/chat/1?offset=-1&live=sse", &[], "", &["read"]),
         ("GET /v1/streams?prefix=chat/", &[], "", &["read"]),
+        ("GET /v1/metadata/chat/1", &[], "", &["read"]),
+        ("PATCH /v1/stream/chat/1", &[], r#"{"attributes":{"a":1},"ttl_seconds":31536000}"#, &["write"]),
+        ("PATCH /v1/stream/chat/1", &[], r#"{"ttl_seconds":null}"#, &[]),
         ("GET /v1/inspect/chat/1", &[], "", &["admin"]),
         ("POST /v1/trim/chat/1?offset=1", &[], "", &["delete"]),
         ("DELETE /v1/stream/chat/1", &[], "", &["delete"]),
@@ -119,6 +122,71 @@ fn reveal_node_urls_only_to_a_token_that_allows_routes() {
         assert_eq!(response.get_header("stream-preferred-endpoint").is_some(), expects_url);
         assert!(response.get_header("stream-route").is_some());
     }
+}
+
+#[test]
+fn shorten_an_expiry_only_with_delete() {
+    let cluster = TokenCluster::start();
+    let tokens = ["write", "write,delete"]
+        .map(|actions| cluster.keys.sign_token(&format!("--stream chat/1 --allow {actions}")));
+    for (patch, needs_delete) in [
+        (r#"{"ttl_seconds":3600}"#, true),
+        (r#"{"ttl_seconds":3600}"#, false),
+        (r#"{"ttl_seconds":3599}"#, true),
+        (r#"{"ttl_seconds":null}"#, false),
+        (r#"{"expires_at":"2200-01-01T00:00:00Z"}"#, false),
+        (r#"{"expires_at":"2199-01-01T00:00:00Z"}"#, true),
+        (r#"{"expires_at":null}"#, true),
+    ] {
+        let statuses = tokens
+            .each_ref()
+            .map(|token| cluster.send_with_token(token, "PATCH /v1/stream/chat/1", &[], patch).status);
+        assert_eq!(statuses, [if needs_delete { 401 } else { 204 }, 204], "{patch}");
+    }
+}
+
+#[test]
+fn purge_a_partition_key_unless_a_fork_is_outside_the_token() {
+    let cluster = TokenCluster::start();
+    let send_request = |request: &str, headers: Headers<'_>, body| {
+        cluster.send_with_token(&cluster.full_token, request, headers, body)
+    };
+    assert_eq!(send_request("PUT /v1/stream/user/7/~/a", &[], "text").status, 201);
+    assert_eq!(
+        send_request("PATCH /v1/stream/user/7/~/a", &[], r#"{"attributes":{"title":"secret"}}"#).status,
+        204
+    );
+    // The outside fork descends from one that is not in the first page of pins.
+    let forks = (0..70).map(|index| (format!("user/7/~/fork/{index}"), "user/7/~/a"));
+    for (name, source) in forks.chain([("shared".into(), "user/7/~/fork/69")]) {
+        let source = format!("/v1/stream/{source}");
+        assert_eq!(
+            send_request(&format!("PUT /v1/stream/{name}"), &[("stream-forked-from", &source)], "").status,
+            201
+        );
+    }
+    let token = cluster.keys.sign_token("--prefix user/7/ --allow delete");
+    let list_streams = |query| cluster.send_with_token(&token, &format!("GET /v1/streams?{query}"), &[], "");
+    for query in
+        ["prefix=user/7/~/", "prefix=user/7/&include_deleted=true", "prefix=user/8/~/&include_deleted=true"]
+    {
+        assert_problem(&list_streams(query), 401, "token_insufficient");
+    }
+    let list_key = || list_streams("prefix=user/7/~/&include_deleted=true").get_text();
+    let listing = list_key();
+    assert!(listing.contains("user/7/~/fork/69") && !listing.contains("secret"), "{listing}");
+
+    let response = cluster.send_with_token(&token, "DELETE /v1/stream/user/7/~/a?purge=true", &[], "");
+    assert_problem(&response, 401, "token_insufficient");
+    assert!(!response.get_text().contains("shared"));
+    assert_eq!(list_key(), listing);
+    assert_eq!(send_request("GET /v1/stream/user/7/~/a", &[], "").get_text(), "text");
+
+    assert_eq!(send_request("DELETE /v1/stream/shared", &[], "").status, 204);
+    let endpoint = cluster.cluster.get_node_url(1);
+    run_tailwater(&["purge", "--prefix", "user/7/~/", "--endpoint", endpoint, "--token", &token], b"")
+        .expect_success();
+    assert!(list_key().contains(r#""streams":[]"#));
 }
 
 #[test]

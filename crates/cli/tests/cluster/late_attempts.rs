@@ -200,6 +200,45 @@ fn keep_every_write_out_of_later_incarnations() {
 }
 
 #[test]
+fn keep_a_late_patch_from_undoing_a_later_one() {
+    let proxy = RecordingProxy::start();
+    let build_patch =
+        |title: &str| MetadataPatch { attributes: Some(serde_json::json!({ "title": title })), expiry: None };
+    run_async(async {
+        let stream = open_stream(&proxy.url, "titled");
+        let get_title = async || stream.get_entry().await.unwrap().attributes["title"].clone();
+        create_stream(&stream, "text").await;
+        let intercepted =
+            proxy.intercept_append("HTTP/1.1 504 Timeout\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+        let result = stream.update_metadata(&build_patch("abandoned")).await;
+        assert!(
+            matches!(result, Err(ClientError::Unavailable { is_outcome_unknown: true, .. })),
+            "{result:?}"
+        );
+        let first_entry = stream.get_entry().await.unwrap();
+        stream.update_metadata_if_unchanged(&first_entry, &build_patch("first")).await.unwrap();
+        assert_eq!(intercepted.recv().unwrap().1.send_to_node().status, 412);
+        assert_code(
+            stream.update_metadata_if_unchanged(&first_entry, &build_patch("stale")).await,
+            "stale_metadata_version",
+        );
+        assert_eq!(get_title().await, "first");
+
+        // The proxy's own copy succeeds, so the client's attempt is refused and repeated.
+        *proxy.before_resend.lock().unwrap() = Some(Box::new(|| ()));
+        stream.update_metadata(&build_patch("second")).await.unwrap();
+        let requests = proxy.take_requests();
+        stream.update_metadata(&build_patch("third")).await.unwrap();
+        requests.iter().for_each(|request| drop(request.send_to_node()));
+        assert_eq!(get_title().await, "third");
+        stream.delete().await.unwrap();
+        create_stream(&stream, "new").await;
+        requests.iter().for_each(|request| drop(request.send_to_node()));
+        assert!(get_title().await.is_null());
+    });
+}
+
+#[test]
 fn refuse_every_request_whose_name_a_proxy_has_normalized() {
     let proxy = RecordingProxy::start();
     run_async(async {

@@ -22,7 +22,7 @@ pub fn build_lifecycle_options() -> ClusterOptions {
 }
 
 /// Returns whether any file below `directory` has `bytes`. Incompressible bytes are stored verbatim.
-fn contains_bytes(directory: &Path, bytes: &[u8]) -> bool {
+pub fn contains_bytes(directory: &Path, bytes: &[u8]) -> bool {
     fs::read_dir(directory).into_iter().flatten().flatten().any(|entry| match fs::read(entry.path()) {
         Ok(content) => memchr::memmem::find(&content, bytes).is_some(),
         Err(_) => contains_bytes(&entry.path(), bytes),

@@ -21,6 +21,7 @@ mod incarnations;
 mod late_attempts;
 mod lifecycle;
 mod main_job;
+mod metadata;
 mod monitoring;
 mod partition_keys;
 mod recovery;

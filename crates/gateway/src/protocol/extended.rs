@@ -1,12 +1,16 @@
 //! Requests that take several steps: forks, and the extensions for trimming, purging, fencing and inspection.
 
+use std::rc::Rc;
+
+use tailwater_access::Grant;
 use tailwater_router::{ForkRequest, MAX_LISTING_COUNT};
 use tailwater_types::limits::MAX_NAME_BYTES;
 use tailwater_types::{
-    BarrierIndex, ByteString, Create, CreationToken, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId,
-    StreamName,
+    BarrierIndex, ByteString, ClientId, Create, CreationToken, Expiry, ListingOrder, OffsetToken,
+    ProducerFence, ReadStart, StreamId, StreamName,
 };
 
+use super::patch::PatchHead;
 use super::problem::{ErrorCode, Problem};
 use super::request::{
     STREAM_PATH_PREFIX, find_encoded_name, find_parameters, parse_name, parse_start, reject_query,
@@ -15,19 +19,57 @@ use super::request_headers::{RequestHeaders, parse_canonical_number, reject_head
 
 const LIST_PATH: &str = "/v1/streams";
 const TRIM_PATH_PREFIX: &str = "/v1/trim/";
+const METADATA_PATH_PREFIX: &str = "/v1/metadata/";
 const INSPECT_PATH_PREFIX: &str = "/v1/inspect/";
 
 /// A valid request, without its body.
 #[derive(Debug)]
 pub enum ExtendedRequest {
-    Fork { request: ForkRequest, location: Option<String>, token: Option<CreationToken> },
-    Trim { name: StreamName, stream_id: Option<StreamId>, end: ReadStart },
-    Purge { name: StreamName, stream_id: Option<StreamId> },
-    Fence { name: StreamName, stream_id: Option<StreamId>, fence: ProducerFence },
-    Barrier { name: StreamName, stream_id: StreamId, index: BarrierIndex },
+    Fork {
+        request: ForkRequest,
+        location: Option<String>,
+        token: Option<CreationToken>,
+    },
+    Trim {
+        name: StreamName,
+        stream_id: Option<StreamId>,
+        end: ReadStart,
+    },
+    /// `grant` must allow the deletion of each fork. It is absent if the token may delete every stream.
+    Purge {
+        name: StreamName,
+        stream_id: Option<StreamId>,
+        grant: Option<Rc<Grant>>,
+    },
+    Fence {
+        name: StreamName,
+        stream_id: Option<StreamId>,
+        fence: ProducerFence,
+    },
+    Barrier {
+        name: StreamName,
+        stream_id: StreamId,
+        index: BarrierIndex,
+    },
     DescribeName(StreamName),
     Inspect(StreamName),
-    List { prefix: ByteString, after: Option<StreamName>, limit: usize, includes_deleted: bool },
+    List(ListRequest),
+    Patch(PatchHead),
+    ReadMetadata(StreamName),
+}
+
+/// The parameters of a listing.
+#[derive(Debug)]
+pub struct ListRequest {
+    pub prefix: ByteString,
+    pub after: Option<StreamName>,
+    pub limit: usize,
+    pub includes_deleted: bool,
+    pub order: ListingOrder,
+    /// False if the token may delete the streams, but not read them.
+    pub allows_read: bool,
+    /// Identifies the sender by its token. Absent on a node that has no keys.
+    pub subject_id: Option<ClientId>,
 }
 
 impl ExtendedRequest {
@@ -41,10 +83,16 @@ impl ExtendedRequest {
         match method {
             "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query, headers)),
             "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),
-            "GET" => path.strip_prefix(INSPECT_PATH_PREFIX).map(|name| {
-                headers.check_name_segments(name)?;
-                parse_name(name).map(Self::Inspect)
-            }),
+            "GET" => {
+                let parse_checked_name =
+                    |name| headers.check_name_segments(name).and_then(|()| parse_name(name));
+                match path.strip_prefix(METADATA_PATH_PREFIX) {
+                    Some(name) => Some(parse_checked_name(name).map(Self::ReadMetadata)),
+                    None => {
+                        Some(parse_checked_name(path.strip_prefix(INSPECT_PATH_PREFIX)?).map(Self::Inspect))
+                    }
+                }
+            }
             _ => None,
         }
     }
@@ -66,7 +114,7 @@ fn parse_trim(
 }
 
 fn parse_list(query: &str) -> Result<ExtendedRequest, Problem> {
-    let [prefix, after, limit] = find_parameters(query, ["prefix", "after", "limit"])?;
+    let [prefix, after, limit, order] = find_parameters(query, ["prefix", "after", "limit", "order"])?;
     let prefix = prefix.unwrap_or_default();
     if prefix.len() > MAX_NAME_BYTES {
         return Err(reject_query(format!(
@@ -79,12 +127,23 @@ fn parse_list(query: &str) -> Result<ExtendedRequest, Problem> {
     let limit = limit.map_or(Some(MAX_LISTING_COUNT), |text| text.parse().ok());
     let limit = (limit.filter(|limit| (1..=MAX_LISTING_COUNT).contains(limit)))
         .ok_or_else(|| reject_query(format!("limit must be an integer from 1 to {MAX_LISTING_COUNT}")))?;
-    Ok(ExtendedRequest::List {
+    let order = match order.as_deref() {
+        None | Some("name") => ListingOrder::Name,
+        Some("-updated") if after.is_none() => ListingOrder::NewestFirst,
+        Some("-updated") => {
+            return Err(reject_query("order=-updated has one page, and cannot be combined with after"));
+        }
+        Some(_) => return Err(reject_query("order must be name or -updated")),
+    };
+    Ok(ExtendedRequest::List(ListRequest {
         prefix: (*prefix).into(),
         after,
         limit,
         includes_deleted: parse_flag(query, "include_deleted")?,
-    })
+        order,
+        allows_read: true,
+        subject_id: None,
+    }))
 }
 
 /// Returns whether the `query` of a `DELETE` asks for the stream's forks to be deleted too.

@@ -2,38 +2,93 @@
 
 use std::ops::Range;
 
+use chrono::{DateTime, SecondsFormat};
+use serde::{Serialize, Serializer};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tailwater_router::Listing;
-use tailwater_types::{Expiry, StreamInfo, StreamName, StreamOffset, StreamReport, Visibility};
+use tailwater_types::{
+    Expiry, ListedStream, OffsetToken, StreamInfo, StreamName, StreamOffset, StreamReport, Visibility,
+};
 
 use super::response::{format_time, get_close_reason_name};
 
-pub fn describe_listing(listing: &Listing, includes_deleted: bool) -> Value {
-    let streams: Vec<_> = listing.streams.iter().map(|(name, info)| describe_stream(name, info)).collect();
-    let mut body = json!({ "streams": streams, "next_after": listing.next_after });
-    // Release 0.1 ignores the parameter, and a purge must not rely on such a listing.
-    if includes_deleted {
-        body["includes_deleted"] = true.into();
-    }
-    body
+/// The body of a listing.
+#[derive(Serialize)]
+pub struct ListingBody<'a> {
+    pub streams: Vec<EntryBody<'a>>,
+    pub next_after: Option<&'a StreamName>,
+    /// Only in a listing that has one page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_more: Option<bool>,
+    /// Release 0.1 ignores the parameter, and a purge must not rely on such a listing.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub includes_deleted: bool,
 }
 
-fn describe_stream(name: &StreamName, info: &StreamInfo) -> Value {
+/// One stream of a listing. Numbers that can exceed 53 bits are strings.
+#[derive(Serialize)]
+pub struct EntryBody<'a> {
+    #[serde(flatten)]
+    stream: StreamBody<'a>,
+    #[serde(serialize_with = "serialize_as_string")]
+    incarnation: u64,
+    #[serde(serialize_with = "serialize_as_string")]
+    metadata_version: u64,
+    updated_at: Option<String>,
+    attributes: Option<&'a RawValue>,
+}
+
+#[derive(Serialize)]
+struct StreamBody<'a> {
+    name: &'a StreamName,
+    content_type: &'a str,
+    #[serde(serialize_with = "serialize_as_string")]
+    start_offset: OffsetToken,
+    #[serde(serialize_with = "serialize_as_string")]
+    next_offset: OffsetToken,
+    close_reason: Option<&'static str>,
+    ttl_seconds: Option<u64>,
+    expires_at: Option<String>,
+    writer_timeout_seconds: Option<u32>,
+}
+
+fn serialize_as_string<S: Serializer>(
+    value: &impl std::fmt::Display,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+/// Without `allows_read`, the attributes are `null`.
+pub fn describe_entry(stream: &ListedStream, allows_read: bool) -> EntryBody<'_> {
+    let attributes = if stream.attributes.is_empty() { "{}" } else { &stream.attributes };
+    let update_time = stream.update_time.0.try_into().ok().and_then(DateTime::from_timestamp_micros);
+    EntryBody {
+        stream: describe_stream(&stream.name, &stream.info),
+        incarnation: stream.info.stream_id.0,
+        metadata_version: stream.metadata_version.0,
+        // With a fixed number of digits, the strings sort like the times.
+        updated_at: update_time.map(|time| time.to_rfc3339_opts(SecondsFormat::Micros, true)),
+        attributes: serde_json::from_str(attributes).ok().filter(|_| allows_read),
+    }
+}
+
+fn describe_stream<'a>(name: &'a StreamName, info: &'a StreamInfo) -> StreamBody<'a> {
     let (ttl_seconds, expires_at) = match info.expiry {
         Expiry::Retention => (None, None),
         Expiry::IdleSeconds(seconds) => (Some(seconds), None),
         Expiry::At(time) => (None, format_time(time)),
     };
-    json!({
-        "name": name,
-        "content_type": info.content_type,
-        "start_offset": info.build_token(info.start_offset).to_string(),
-        "next_offset": info.build_token(info.tail_offset).to_string(),
-        "close_reason": info.close_reason.map(get_close_reason_name),
-        "ttl_seconds": ttl_seconds,
-        "expires_at": expires_at,
-        "writer_timeout_seconds": info.writer_timeout_seconds,
-    })
+    StreamBody {
+        name,
+        content_type: &info.content_type,
+        start_offset: info.build_token(info.start_offset),
+        next_offset: info.build_token(info.tail_offset),
+        close_reason: info.close_reason.map(get_close_reason_name),
+        ttl_seconds,
+        expires_at,
+        writer_timeout_seconds: info.writer_timeout_seconds,
+    }
 }
 
 pub fn describe_report(name: &StreamName, report: &StreamReport) -> Value {

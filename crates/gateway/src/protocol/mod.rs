@@ -1,5 +1,6 @@
 //! Request parsing, response heads and body framing: no I/O and no types of an HTTP library.
 
+pub mod attributes;
 pub mod batch;
 pub mod cursor;
 pub mod entity_tag;
@@ -9,6 +10,7 @@ pub mod gzip;
 pub mod json;
 pub mod metadata;
 pub mod multi_tail;
+pub mod patch;
 pub mod problem;
 pub mod read_bounds;
 pub mod request;

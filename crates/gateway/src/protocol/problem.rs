@@ -45,6 +45,8 @@ define_error_codes! {
     InvalidOffset = 400 "invalid_offset",
     InvalidJson = 400 "invalid_json",
     InvalidBatch = 400 "invalid_batch",
+    InvalidPatch = 400 "invalid_patch",
+    TooManyStreams = 400 "too_many_streams",
     EmptyAppend = 400 "empty_append",
     IncompleteBody = 400 "incomplete_body",
     OffsetBeyondTail = 400 "offset_beyond_tail",
@@ -74,7 +76,9 @@ define_error_codes! {
     OffsetTrimmed = 410 "offset_trimmed",
     PreconditionFailed = 412 "precondition_failed",
     StaleCreationToken = 412 "stale_creation_token",
+    StaleMetadataVersion = 412 "stale_metadata_version",
     BodyTooLarge = 413 "body_too_large",
+    AttributesTooLarge = 413 "attributes_too_large",
     StreamFull = 413 "stream_full",
     UnsupportedEncoding = 415 "unsupported_encoding",
     HeadTooLarge = 431 "head_too_large",
@@ -266,6 +270,11 @@ impl From<StreamError> for Problem {
                 Self::new(Code::BarrierIndexTooHigh, detail)
                     .update_head(|head| head.barrier_index = Some(index))
             }
+            StreamError::StaleMetadataVersion(version) => Self::new(
+                Code::StaleMetadataVersion,
+                format!("Stream-Metadata-Version is not the current {}", version.0),
+            )
+            .update_head(|head| head.metadata_version = Some(version)),
             StreamError::SessionExpired | StreamError::PossiblyRecreated(_) => RouteError::Unknown.into(),
         }
     }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
 use super::json;
+use super::patch::{MAX_PATCH_BYTES, PatchHead};
 use super::problem::{ErrorCode, Problem};
 use super::read_bounds::ReadBounds;
 use super::request_headers::{RequestHeaders, reject_header};
@@ -130,7 +131,9 @@ impl StreamRequest {
             Self::Append(AppendHead { name, .. }) | Self::Read(ReadQuery { name, .. }) => Some(name),
             Self::Extended(request) => match &**request {
                 ExtendedRequest::Fork { request, .. } => Some(&request.name),
-                ExtendedRequest::Trim { name, .. } | ExtendedRequest::DescribeName(name) => Some(name),
+                ExtendedRequest::Trim { name, .. }
+                | ExtendedRequest::DescribeName(name)
+                | ExtendedRequest::Patch(PatchHead { name, .. }) => Some(name),
                 _ => None,
             },
             Self::Preflight => None,
@@ -165,6 +168,10 @@ impl StreamRequest {
                 Ok(Self::Append(append))
             }
             "PUT" => parse_create(head),
+            "PATCH" => {
+                let patch = PatchHead::parse(parse_name(head.encoded_name)?, &head.headers)?;
+                Ok(Self::Extended(Box::new(ExtendedRequest::Patch(patch))))
+            }
             // A caching proxy forwards a `HEAD` as a `GET`, so the query selects these answers.
             "GET" | "HEAD" if parse_flag(head.query, "incarnation")? => {
                 Ok(Self::Extended(Box::new(ExtendedRequest::DescribeName(parse_name(head.encoded_name)?))))
@@ -174,7 +181,7 @@ impl StreamRequest {
             "DELETE" if parse_purge(head.query)? => {
                 conditions.require_absence()?;
                 let (name, stream_id) = (parse_name(head.encoded_name)?, head.headers.parse_incarnation()?);
-                Ok(Self::Extended(Box::new(ExtendedRequest::Purge { name, stream_id })))
+                Ok(Self::Extended(Box::new(ExtendedRequest::Purge { name, stream_id, grant: None })))
             }
             "DELETE" => {
                 let incarnation = head.headers.parse_incarnation()?.map(IncarnationCondition::Equals);
@@ -188,17 +195,17 @@ impl StreamRequest {
         }
     }
 
-    pub fn uses_body(&self) -> bool {
+    /// Returns the size of the largest body, or `None` if the request is answered without its body.
+    pub fn get_body_limit(&self) -> Option<usize> {
         match self {
-            Self::Extended(request) => {
-                matches!(
-                    **request,
-                    ExtendedRequest::Fork { .. }
-                        | ExtendedRequest::Fence { .. }
-                        | ExtendedRequest::Barrier { .. }
-                )
-            }
-            _ => matches!(self, Self::Create { .. } | Self::Append(_)),
+            Self::Extended(request) => match **request {
+                ExtendedRequest::Fork { .. }
+                | ExtendedRequest::Fence { .. }
+                | ExtendedRequest::Barrier { .. } => Some(MAX_APPEND_BYTES),
+                ExtendedRequest::Patch(_) => Some(MAX_PATCH_BYTES),
+                _ => None,
+            },
+            _ => matches!(self, Self::Create { .. } | Self::Append(_)).then_some(MAX_APPEND_BYTES),
         }
     }
 }

@@ -5,8 +5,8 @@ use tailwater_types::limits::{
     MAX_HEADER_VALUE_BYTES, MAX_NAME_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER,
 };
 use tailwater_types::{
-    BarrierIndex, CloseReason, CreationToken, Expiry, IncarnationCondition, ProducerFence, ProducerIdentity,
-    ProducerTuple, SegmentId, StreamId, UnixMillis,
+    BarrierIndex, CloseReason, CreationToken, Expiry, IncarnationCondition, MetadataVersion, ProducerFence,
+    ProducerIdentity, ProducerTuple, SegmentId, StreamId, UnixMillis,
 };
 
 use super::entity_tag::ConditionalHeaders;
@@ -16,7 +16,7 @@ use super::request::parse_name;
 use super::response::get_close_reason_name;
 
 /// 100 years. It keeps deadline arithmetic far from overflow.
-const MAX_TTL_SECONDS: u64 = 100 * 365 * 86_400;
+pub const MAX_TTL_SECONDS: u64 = 100 * 365 * 86_400;
 const _: () = assert!(MAX_TTL_SECONDS <= u32::MAX as u64);
 
 /// Raw header values, borrowed from the request.
@@ -48,6 +48,7 @@ pub struct RequestHeaders<'a> {
     barrier_index: Option<&'a [u8]>,
     source_incarnation: Option<&'a [u8]>,
     creation_token: Option<&'a [u8]>,
+    metadata_version: Option<&'a [u8]>,
 }
 
 impl<'a> RequestHeaders<'a> {
@@ -64,6 +65,7 @@ impl<'a> RequestHeaders<'a> {
             "stream-barrier-index" => (&mut self.barrier_index, false),
             "stream-source-incarnation" => (&mut self.source_incarnation, false),
             "stream-creation-token" => (&mut self.creation_token, false),
+            "stream-metadata-version" => (&mut self.metadata_version, false),
             "stream-seq" => (&mut self.stream_sequence, false),
             "stream-closed" => (&mut self.closed, false),
             "stream-close-reason" => (&mut self.close_reason, false),
@@ -156,9 +158,9 @@ impl<'a> RequestHeaders<'a> {
             (Some(ttl), None) => {
                 parse_canonical_number("Stream-TTL", ttl, MAX_TTL_SECONDS).map(Expiry::IdleSeconds)
             }
-            (None, Some(time)) => DateTime::parse_from_rfc3339(parse_text("Stream-Expires-At", time)?)
-                .map(|time| Expiry::At(UnixMillis(time.timestamp_millis().try_into().unwrap_or(0))))
-                .map_err(|_| reject_header("Stream-Expires-At", "must be an RFC 3339 timestamp")),
+            (None, Some(time)) => parse_time(parse_text("Stream-Expires-At", time)?)
+                .map(Expiry::At)
+                .ok_or_else(|| reject_header("Stream-Expires-At", "must be an RFC 3339 timestamp")),
         }
     }
 
@@ -228,6 +230,26 @@ impl<'a> RequestHeaders<'a> {
 
     pub fn parse_source_incarnation(&self) -> Result<Option<StreamId>, Problem> {
         parse_stream_id("Stream-Source-Incarnation", self.source_incarnation)
+    }
+
+    pub fn parse_metadata_version(&self) -> Result<Option<MetadataVersion>, Problem> {
+        let parse_version =
+            |value| parse_number("Stream-Metadata-Version", value, u64::MAX).map(MetadataVersion);
+        self.metadata_version.map(parse_version).transpose()
+    }
+
+    /// Refuses the headers whose effect a `PATCH` might be expected to have.
+    pub fn reject_headers_of_other_writes(&self) -> Result<(), Problem> {
+        let headers = [
+            ("Stream-TTL", self.ttl),
+            ("Stream-Expires-At", self.expires_at),
+            ("Stream-Closed", self.closed),
+            ("Stream-Writer-Timeout", self.writer_timeout),
+        ];
+        let header = headers.into_iter().find(|(_, value)| value.is_some());
+        header.map_or(Ok(()), |(name, _)| {
+            Err(reject_header(name, "is not supported on a PATCH, whose body has the changes"))
+        })
     }
 
     pub fn parse_creation_token(&self) -> Result<Option<CreationToken>, Problem> {
@@ -302,6 +324,11 @@ fn check_content_encoding(value: &[u8]) -> Result<(), Problem> {
         ErrorCode::UnsupportedEncoding,
         "Content-Encoding must be identity; send the body uncompressed",
     ))
+}
+
+/// Parses an RFC 3339 timestamp. One before 1970 becomes zero.
+pub fn parse_time(text: &str) -> Option<UnixMillis> {
+    Some(UnixMillis(DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis().try_into().unwrap_or(0)))
 }
 
 fn check_length<'a>(name: &str, value: &'a [u8]) -> Result<&'a [u8], Problem> {

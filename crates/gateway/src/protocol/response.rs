@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
 use tailwater_types::{
-    BarrierIndex, ByteString, CloseReason, ClusterId, Expiry, NameState, OffsetToken, StreamId, StreamInfo,
-    StreamOffset,
+    BarrierIndex, ByteString, CloseReason, ClusterId, Expiry, MetadataVersion, NameState, OffsetToken,
+    StreamId, StreamInfo, StreamOffset,
 };
 
 use super::problem::ErrorCode;
@@ -56,6 +56,7 @@ define_headers! {
     Incarnation = "stream-incarnation",
     Location = "location",
     MaxAge = "access-control-max-age",
+    MetadataVersion = "stream-metadata-version",
     NextOffset = "stream-next-offset",
     PreferredEndpoint = "stream-preferred-endpoint",
     ProducerEpoch = "producer-epoch",
@@ -76,7 +77,7 @@ define_headers! {
 /// `Retry-After-Ms` is short, because a refusal for overload has already been delayed on the node. It is
 /// random, so that refused clients do not return together.
 const RETRY_DELAY_RANGE_MS: std::ops::Range<u64> = 100..300;
-const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
+const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, PATCH, DELETE, OPTIONS";
 
 /// Headers of the answer to `OPTIONS`. Browsers ignore them unless the origin is allowed too. The
 /// wildcard admits the headers of any other tracing library, which nodes ignore.
@@ -90,7 +91,8 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
-         Stream-Barrier, Stream-Barrier-Index, Stream-Name-Segments, If-Match, traceparent, tracestate, baggage, *",
+         Stream-Barrier, Stream-Barrier-Index, Stream-Name-Segments, Stream-Metadata-Version, If-Match, \
+         traceparent, tracestate, baggage, *",
     ),
 ];
 
@@ -138,6 +140,7 @@ pub struct ResponseHead {
     pub start_offset: Option<OffsetToken>,
     pub stream_id: Option<StreamId>,
     pub barrier_index: Option<BarrierIndex>,
+    pub metadata_version: Option<MetadataVersion>,
     pub name_state: Option<Box<NameState>>,
     /// Lets a client tell whether other endpoints belong to its cluster.
     pub cluster_id: Option<ClusterId>,
@@ -261,6 +264,7 @@ impl ResponseHead {
         write_token(sink, Header::StartOffset, self.start_offset);
         write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
         write_number(sink, Header::BarrierIndex, self.barrier_index.map(|index| index.0));
+        write_number(sink, Header::MetadataVersion, self.metadata_version.map(|version| version.0));
         if let Some(state) = &self.name_state {
             sink.add_bytes(
                 Header::CreationToken,

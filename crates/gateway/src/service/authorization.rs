@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tailwater_access::{Action, Denial, Grant};
-use tailwater_types::ClientId;
+use tailwater_types::{ClientId, Partitioning};
 
 use super::dispatch::Route;
 use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
@@ -19,6 +19,7 @@ pub(super) fn authorize_route(
     guard: &AccessGuard,
     credentials: &Credentials<'_>,
     route: &mut Route,
+    partitioning: Partitioning,
 ) -> Result<bool, Problem> {
     match route {
         Route::Stream(StreamRequest::Preflight) => Ok(false),
@@ -27,7 +28,7 @@ pub(super) fn authorize_route(
                 query.key_version = guard.get_key_version();
             }
             let grant = guard.authenticate_request(credentials)?;
-            authorize_stream_request(&grant, request)?;
+            authorize_stream_request(&grant, request, partitioning)?;
             Ok(grant.authorize_routes().is_ok())
         }
         Route::Routes(_) => Ok(guard.authenticate_request(credentials)?.authorize_routes().map(|()| true)?),
@@ -84,7 +85,11 @@ fn authorize_creation(grant: &Grant, name: &str, is_closed: bool) -> Result<(), 
     if is_closed { grant.authorize_action(name, Action::Close) } else { Ok(()) }
 }
 
-fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
+fn authorize_stream_request(
+    grant: &Rc<Grant>,
+    request: &mut StreamRequest,
+    partitioning: Partitioning,
+) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
         StreamRequest::Create { name, create, location: _, precondition: _, token: _ } => {
@@ -101,11 +106,15 @@ fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Resul
             grant.authorize_action(query.name.as_str(), Action::Read)
         }
         StreamRequest::Preflight => Ok(()),
-        StreamRequest::Extended(request) => authorize_extended_request(grant, request),
+        StreamRequest::Extended(request) => authorize_extended_request(grant, request, partitioning),
     }
 }
 
-fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Result<(), Denial> {
+fn authorize_extended_request(
+    grant: &Rc<Grant>,
+    request: &mut ExtendedRequest,
+    partitioning: Partitioning,
+) -> Result<(), Denial> {
     match request {
         ExtendedRequest::Fork { request, location: _, token: _ } => {
             grant.authorize_action(request.source.as_str(), Action::Read)?;
@@ -115,7 +124,10 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
             grant.authorize_action(name.as_str(), Action::Delete)
         }
         // The forks that it deletes can have any name.
-        ExtendedRequest::Purge { name: _, stream_id: _ } => grant.authorize_prefix("", Action::Delete),
+        ExtendedRequest::Purge { name, stream_id: _, grant: fork_grant } => {
+            *fork_grant = grant.authorize_prefix("", Action::Delete).is_err().then(|| grant.clone());
+            grant.authorize_action(name.as_str(), Action::Delete)
+        }
         ExtendedRequest::Fence { name, stream_id: _, fence: _ }
         | ExtendedRequest::Barrier { name, stream_id: _, index: _ } => {
             grant.authorize_action(name.as_str(), Action::Write)
@@ -126,8 +138,20 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
             .find_map(|action| grant.authorize_action(name.as_str(), action).ok())
             .map_or_else(|| grant.authorize_action(name.as_str(), Action::Write), Ok),
         ExtendedRequest::Inspect(name) => grant.authorize_action(name.as_str(), Action::Admin),
-        ExtendedRequest::List { prefix, after: _, limit: _, includes_deleted: _ } => {
-            grant.authorize_prefix(prefix, Action::Read)
+        ExtendedRequest::List(request) => {
+            let read_result = grant.authorize_prefix(&request.prefix, Action::Read);
+            (request.allows_read, request.subject_id) =
+                (read_result.is_ok(), grant.subject_hash.map(ClientId));
+            // The purge of a partition key needs its names.
+            let is_purge = request.includes_deleted
+                && partitioning.find_key(&request.prefix).is_some()
+                && grant.authorize_prefix(&request.prefix, Action::Delete).is_ok();
+            if is_purge { Ok(()) } else { read_result }
         }
+        ExtendedRequest::Patch(head) => {
+            head.allows_earlier_expiry = grant.authorize_action(head.name.as_str(), Action::Delete).is_ok();
+            grant.authorize_action(head.name.as_str(), Action::Write)
+        }
+        ExtendedRequest::ReadMetadata(name) => grant.authorize_action(name.as_str(), Action::Read),
     }
 }

@@ -25,6 +25,7 @@ pub(super) fn find_renewed_stream(route: &Route) -> Option<(&StreamName, bool)> 
         StreamRequest::Extended(request) => match &**request {
             ExtendedRequest::Fork { request, .. } => Some((&request.source, false)),
             ExtendedRequest::Trim { name, .. } => Some((name, false)),
+            ExtendedRequest::Patch(head) => Some((&head.name, false)),
             // A producer appends only after its fence or barrier.
             ExtendedRequest::Fence { name, .. } | ExtendedRequest::Barrier { name, .. } => Some((name, true)),
             _ => None,

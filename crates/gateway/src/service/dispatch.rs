@@ -87,7 +87,7 @@ impl ParsedRequest {
     /// Returns the largest allowed body, or `None` if the request is answered without its body.
     pub fn get_body_limit(&self) -> Option<usize> {
         match self.route.as_ref().ok().filter(|_| self.refusal_delay.is_none())? {
-            Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
+            Route::Stream(request) => request.get_body_limit(),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
             Route::MultiTail(_) => Some(MAX_MULTI_TAIL_BODY_BYTES),
             Route::Routes(_) => None,
@@ -129,7 +129,7 @@ impl RequestDispatcher {
         let mut route = parse_route(head, headers.clone(), self.service.config.cluster_id);
         let mut allows_routes = false;
         if let Ok(valid_route) = &mut route {
-            match authorize_route(guard, &credentials, valid_route) {
+            match authorize_route(guard, &credentials, valid_route, self.service.router.get_partitioning()) {
                 Ok(is_allowed) => allows_routes = is_allowed,
                 Err(problem) => route = Err(problem),
             }

@@ -1,28 +1,29 @@
-//! Fork, trim, purge, fence, inspect and list.
+//! Fork, trim, purge, fence, inspect, list and patch.
 
 use bytes::Bytes;
 use futures::future::FusedFuture;
 use futures::{FutureExt, TryFutureExt};
-use tailwater_router::{AppendResult, ClientClass, ForkRequest, FromOutcome, RouteError, UnavailableCause};
-use tailwater_types::{ByteString, IncarnationCondition, Operation};
+use tailwater_access::Action;
+use tailwater_router::{
+    AppendResult, ClientClass, ForkRequest, FromOutcome, PurgeResult, RouteError, UnavailableCause,
+};
+use tailwater_types::{ByteString, IncarnationCondition, Operation, StreamName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::deadline::Deadline;
 use super::write::respond_to_creation;
 use super::{Response, ResponseBody, StreamService};
+use crate::client::Client;
 use crate::protocol::extended::ExtendedRequest;
-use crate::protocol::metadata::{describe_listing, describe_report};
-use crate::protocol::problem::Problem;
+use crate::protocol::metadata::{describe_entry, describe_report};
+use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
-/// Listings without a partition key that one worker executes at a time. Each queries every group.
-pub const MAX_CONCURRENT_LISTING_COUNT: usize = 2;
-/// Inspections and listings of a partition key that one worker executes at a time, so that their answers leave
-/// the router's budget to writes.
+/// Inspections that one worker executes at a time, so that their answers leave the router's budget to writes.
 pub const MAX_CONCURRENT_INSPECTION_COUNT: usize = 4;
 /// A listing or inspection that waits this long for its turn is refused.
-const LISTING_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+pub(super) const QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 impl StreamService {
     pub(super) async fn execute_extended_request(
@@ -30,6 +31,7 @@ impl StreamService {
         request: ExtendedRequest,
         body: Bytes,
         deadline: Deadline,
+        client: &Client,
     ) -> Result<Response, Problem> {
         match request {
             ExtendedRequest::Fork { request, location, token } => {
@@ -44,16 +46,29 @@ impl StreamService {
                 let head = ResponseHead::from_info(204, deadline.limit_write(trim).await?);
                 Ok(ResponseHead { content_type: None, ..head }.into())
             }
-            ExtendedRequest::Purge { name, stream_id } => {
+            ExtendedRequest::Purge { name, stream_id, grant } => {
                 let router = self.router.clone();
-                let mut purge = Box::pin(async move { router.purge_stream(&name, stream_id).await }.fuse());
+                let purge = async move {
+                    let Some(grant) = grant else {
+                        return router.purge_stream(&name, stream_id).await.map(|()| PurgeResult::Complete);
+                    };
+                    let is_in_scope =
+                        |fork: &StreamName| grant.authorize_action(fork.as_str(), Action::Delete).is_ok();
+                    router.purge_within_scope(&name, stream_id, &is_in_scope).await
+                };
+                let mut purge = Box::pin(purge.fuse());
                 let result = deadline.limit_write(purge.as_mut().err_into()).await;
                 // Repeats begin at the root, and would never reach the end of a long chain of forks.
                 if !purge.is_terminated() {
                     tokio::task::spawn_local(purge);
                 }
-                result?;
-                Ok(ResponseHead::new(204).into())
+                match result? {
+                    PurgeResult::Complete => Ok(ResponseHead::new(204).into()),
+                    PurgeResult::ForkOutsideScope => Err(Problem::new(
+                        ErrorCode::TokenInsufficient,
+                        "the token has no scope that allows `delete` for one of this stream's forks",
+                    )),
+                }
             }
             ExtendedRequest::Fence { .. } if !body.is_empty() => {
                 Err(reject_header("Producer-Fence", "cannot be combined with a body"))
@@ -79,6 +94,7 @@ impl StreamService {
                 Ok(ResponseHead {
                     stream_id: state.stream_id,
                     barrier_index: state.barrier_index,
+                    metadata_version: state.metadata_version,
                     name_state,
                     cluster_id,
                     cache_policy,
@@ -90,30 +106,30 @@ impl StreamService {
                 let _permit = acquire_permit(&self.inspection_permits).await?;
                 Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
             }
-            ExtendedRequest::List { prefix, after, limit, includes_deleted } => {
-                let has_key = self.router.get_partitioning().find_key(&prefix).is_some();
-                let permits = if has_key { &self.inspection_permits } else { &self.listing_permits };
-                let _permit = acquire_permit(permits).await?;
-                let listing = self.router.list_streams(prefix, after, limit, includes_deleted).err_into();
-                Ok(respond_with_json(&describe_listing(
-                    &deadline.limit_read(listing).await?,
-                    includes_deleted,
-                )))
+            ExtendedRequest::List(request) => {
+                let client_id = request.subject_id.unwrap_or(client.connection_id);
+                self.list_streams(request, client_id, deadline).await
+            }
+            ExtendedRequest::Patch(head) => Ok(self.patch_metadata(&head, &body, deadline).await?.into()),
+            ExtendedRequest::ReadMetadata(name) => {
+                Ok(respond_with_json(&describe_entry(&self.router.read_metadata(&name).await?, true)))
             }
         }
     }
 }
 
 async fn acquire_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>, RouteError> {
-    let permit = tokio::time::timeout(LISTING_QUEUE_TIMEOUT, permits.acquire()).await;
+    let permit = tokio::time::timeout(QUEUE_TIMEOUT, permits.acquire()).await;
     permit.ok().and_then(Result::ok).ok_or(RouteError::Unavailable(UnavailableCause::Overloaded))
 }
 
-fn respond_with_json(value: &serde_json::Value) -> Response {
+pub(super) fn respond_with_json(value: &impl serde::Serialize) -> Response {
+    let mut body = serde_json::to_vec(value).expect("the keys are strings");
+    body.push(b'\n');
     let head = ResponseHead {
         content_type: Some(ByteString::from_static("application/json")),
         cache_policy: Some(CachePolicy::NoStore),
         ..ResponseHead::new(200)
     };
-    Response { head, body: ResponseBody::Complete(format!("{value}\n").into()) }
+    Response { head, body: ResponseBody::Complete(body.into()) }
 }

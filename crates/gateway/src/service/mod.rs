@@ -13,7 +13,9 @@ mod event_stream;
 mod extended;
 pub mod fan_out;
 mod fork;
+mod listing;
 mod live;
+mod metadata_patch;
 mod multi_tail;
 mod page_reader;
 mod page_stream;
@@ -62,7 +64,7 @@ pub struct StreamService {
     pub metrics: Arc<GatewayMetrics>,
     pub router: RouterHandle,
     pub worker: Rc<WorkerResources>,
-    listing_permits: tokio::sync::Semaphore,
+    listing_queues: listing::ListingQueues,
     inspection_permits: tokio::sync::Semaphore,
     copy_limiter: fork::CopyLimiter,
     route_map_cache: routes::RouteMapCache,
@@ -82,7 +84,7 @@ impl StreamService {
                 page_cache,
                 backlog,
             }),
-            listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
+            listing_queues: listing::ListingQueues::new(),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
             copy_limiter: Default::default(),
             route_map_cache: Default::default(),
@@ -135,7 +137,7 @@ impl StreamService {
             }
             .map_err(|problem| self.delay_read_retry(problem)),
             StreamRequest::Extended(request) => {
-                Box::pin(self.execute_extended_request(*request, body, deadline)).await
+                Box::pin(self.execute_extended_request(*request, body, deadline, client)).await
             }
             StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
         }

@@ -97,7 +97,7 @@ fn reject_malformed_requests_without_storing() {
             ("PUT", "a%0Ab", &[], "", 400, "invalid_name"),
             ("PUT", "%FF", &[], "", 400, "invalid_name"),
             ("PUT", "", &[], "", 400, "invalid_name"),
-            ("PATCH", "s", &[], "", 405, "method_not_allowed"),
+            ("PROPFIND", "s", &[], "", 405, "method_not_allowed"),
             ("GET", "s?offset=", &[], "", 400, "invalid_offset"),
             ("GET", "s?offset=0&offset=1", &[], "", 400, "invalid_query"),
             ("GET", "s?live=sse", &[], "", 400, "invalid_query"),

@@ -133,7 +133,8 @@ impl Subscriptions {
         context: &mut Context,
     ) {
         let Some(subscribers) = self.subscribers.get(&stream_id) else { return };
-        let is_last_event = matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted);
+        let is_last_event =
+            matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted | TailEvent::Unsubscribed);
         for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
             context.output.send_message(node, Message::Push { workers, group, stream_id, event });

@@ -592,7 +592,13 @@ fn keep_stream_expired_after_a_listing_omits_it_and_the_leader_fails() {
     for (idle_time, is_listed) in [(TIMEOUT / 2, true), (TIMEOUT * 11 / 10 + Duration::from_secs(1), false)] {
         let mut cluster = start_timer(Timer::Ttl);
         cluster.advance_time(idle_time);
-        let query = Query::ListStreams { prefix: "".into(), after: None, includes_deleted: false, limit: 10 };
+        let query = Query::ListStreams {
+            prefix: "".into(),
+            after: None,
+            includes_deleted: false,
+            limit: 10,
+            order: Default::default(),
+        };
         cluster.send_request(1, 1, Request::Query(Box::new(query)));
         let Some(Job::RunQuery { query, .. }) = cluster[1].jobs.pop() else {
             panic!("expected a stored query")

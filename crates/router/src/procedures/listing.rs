@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tailwater_types::{ByteString, GroupId, MAX_QUERY_ENTRY_COUNT, Query, StreamInfo, StreamName};
+use tailwater_types::{
+    Answer, ByteString, GroupId, ListedStream, ListingOrder, MAX_QUERY_ENTRY_COUNT, Query, StreamError,
+    StreamName,
+};
 
 use super::results::{FromAnswer, GroupListing};
 use crate::{RouteError, RouterHandle, UnavailableCause};
@@ -22,22 +25,45 @@ const SPARE_NAME_COUNT: usize = 7;
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Listing {
     /// In bytewise order of the names. May be shorter than the limit, or empty, before the end.
-    pub streams: Vec<(StreamName, StreamInfo)>,
+    pub streams: Vec<ListedStream>,
     /// The `after` of the next page. Absent at the end.
     pub next_after: Option<StreamName>,
+}
+
+/// The most recently updated streams under a prefix.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NewestStreams {
+    /// Newest first.
+    pub streams: Vec<ListedStream>,
+    /// Whether the limit has excluded older ones.
+    pub has_more: bool,
+}
+
+/// Why streams cannot be listed newest first.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SortError {
+    /// No one group has all the streams.
+    #[error("the prefix has no partition key")]
+    NoPartitionKey,
+    /// See [`Answer::TooManyStreams`].
+    #[error("the prefix has too many streams")]
+    TooManyStreams,
+    /// The query had no result.
+    #[error(transparent)]
+    Route(#[from] RouteError),
 }
 
 /// The lowest names of the groups that have answered.
 struct Merge {
     limit: usize,
-    streams: BTreeMap<StreamName, StreamInfo>,
+    streams: BTreeMap<StreamName, ListedStream>,
     /// Names above this one may be missing.
     bound: Option<StreamName>,
 }
 
 impl Merge {
     fn add_group(&mut self, GroupListing { streams, last_visited }: GroupListing) {
-        self.streams.extend(streams);
+        self.streams.extend(streams.into_iter().map(|stream| (stream.name.clone(), stream)));
         self.lower_bound(last_visited);
         if self.streams.len() > self.limit {
             while self.streams.len() > self.limit {
@@ -53,12 +79,40 @@ impl Merge {
 
     fn into_listing(self) -> Listing {
         let Self { streams, bound, .. } = self;
-        let is_known = |(name, _): &(StreamName, _)| bound.as_ref().is_none_or(|bound| name <= bound);
-        Listing { streams: streams.into_iter().take_while(is_known).collect(), next_after: bound }
+        let is_known = |stream: &ListedStream| bound.as_ref().is_none_or(|bound| stream.name <= *bound);
+        Listing { streams: streams.into_values().take_while(is_known).collect(), next_after: bound }
     }
 }
 
 impl RouterHandle {
+    /// Returns the entry that a listing has for `name`.
+    pub async fn read_metadata(&self, name: &StreamName) -> super::Result<ListedStream> {
+        let result: Result<ListedStream, StreamError> =
+            self.query_stream(name, Query::ReadMetadata(name.clone())).await?;
+        Ok(result?)
+    }
+
+    /// Returns the `limit` most recently updated streams whose names start with `prefix`.
+    pub async fn list_newest_streams(
+        &self,
+        prefix: ByteString,
+        limit: usize,
+        includes_deleted: bool,
+    ) -> Result<NewestStreams, SortError> {
+        let group = self.get_partitioning().find_prefix_group(&prefix).ok_or(SortError::NoPartitionKey)?;
+        let (limit, order) = (limit.clamp(1, MAX_LISTING_COUNT) as u16, ListingOrder::NewestFirst);
+        match self
+            .submit_query(group, Query::ListStreams { prefix, after: None, includes_deleted, limit, order })
+            .await?
+        {
+            Answer::TooManyStreams => Err(SortError::TooManyStreams),
+            answer => {
+                let GroupListing { streams, last_visited } = GroupListing::from_answer(answer)?;
+                Ok(NewestStreams { streams, has_more: last_visited.is_some() })
+            }
+        }
+    }
+
     /// Returns up to `limit` streams whose names start with `prefix` and are above `after`.
     ///
     /// Each group is read linearizably at its own moment. The page fails if any group that can hold
@@ -86,6 +140,7 @@ impl RouterHandle {
             prefix,
             after,
             includes_deleted,
+            order: ListingOrder::Name,
             limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16,
         };
         let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };

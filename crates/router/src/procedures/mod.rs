@@ -14,9 +14,10 @@ use tailwater_types::{
 };
 
 pub use self::fork::ForkRequest;
-pub use self::listing::{Listing, MAX_LISTING_COUNT};
+pub use self::listing::{Listing, MAX_LISTING_COUNT, NewestStreams, SortError};
 pub(crate) use self::messages::SavedScans;
 pub use self::pending_tasks::PendingTaskRunner;
+pub use self::removal::PurgeResult;
 use self::results::FromAnswer;
 pub use self::results::{AppendResult, BarrierResult, CreateResult, DeleteResult, FromOutcome};
 use crate::{ClientClass, RouteError, RouterHandle};

@@ -13,6 +13,15 @@ use crate::RouterHandle;
 /// Forks of one stream that a purge removes concurrently.
 const PURGE_BATCH_COUNT: u16 = 64;
 
+/// How a purge with a limited scope has ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PurgeResult {
+    /// The stream and its descendants are deleted.
+    Complete,
+    /// A descendant is outside the scope, and remains. Nothing was deleted, unless it was forked during the purge.
+    ForkOutsideScope,
+}
+
 impl RouterHandle {
     /// Replaces a retry's [`ForkOutcome::ReleaseQueued`] with the first attempt's outcome, or with
     /// [`Outcome::Deleted`] if the group of `name` has completed the release.
@@ -87,21 +96,66 @@ impl RouterHandle {
     /// Streams are deleted from the root down, so none gains a fork meanwhile. After an interruption the
     /// root is soft-deleted, and another call continues. `expected_id` restricts the purge to one incarnation.
     pub async fn purge_stream(&self, name: &StreamName, expected_id: Option<StreamId>) -> Result<()> {
+        self.remove_tree(self.find_root(name, expected_id).await?, &|_| true).await.map(drop)
+    }
+
+    /// Like [`Self::purge_stream`], but deletes only forks whose name `is_in_scope`.
+    pub async fn purge_within_scope(
+        &self,
+        name: &StreamName,
+        expected_id: Option<StreamId>,
+        is_in_scope: &impl Fn(&StreamName) -> bool,
+    ) -> Result<PurgeResult> {
+        let root = self.find_root(name, expected_id).await?;
+        // Each element is a source, and its last fork that was checked.
+        let mut pages = vec![(root.clone(), None)];
+        while let Some((source, after)) = pages.pop() {
+            let forks = self.list_forks(&source, after).await?;
+            if !forks.iter().all(|fork| is_in_scope(&fork.name)) {
+                return Ok(PurgeResult::ForkOutsideScope);
+            }
+            pages.extend(
+                forks.get(usize::from(PURGE_BATCH_COUNT) - 1).map(|last| (source, Some(last.clone()))),
+            );
+            pages.extend(forks.into_iter().map(|fork| (fork, None)));
+        }
+        self.remove_tree(root, is_in_scope).await
+    }
+
+    async fn find_root(&self, name: &StreamName, expected_id: Option<StreamId>) -> Result<Incarnation> {
         let stream_id = self.describe_source(name, expected_id).await?.info.stream_id;
-        let root = Incarnation { name: name.clone(), stream_id };
+        Ok(Incarnation { name: name.clone(), stream_id })
+    }
+
+    async fn list_forks(&self, source: &Incarnation, after: Option<Incarnation>) -> Result<Vec<Incarnation>> {
+        let query = Query::ListPins { source_id: source.stream_id, after, limit: PURGE_BATCH_COUNT };
+        self.query_stream(&source.name, query).await
+    }
+
+    async fn remove_tree(
+        &self,
+        root: Incarnation,
+        is_in_scope: &impl Fn(&StreamName) -> bool,
+    ) -> Result<PurgeResult> {
         self.remove_incarnation(&root).await?;
-        self.remove_descendants(root).await.map_err(|error| match error {
+        self.remove_descendants(root, is_in_scope).await.map_err(|error| match error {
             // The root is deleted, so the request has had an effect.
             ProcedureError::Route(_) => crate::RouteError::Unknown.into(),
             error => error,
         })
     }
 
-    async fn remove_descendants(&self, root: Incarnation) -> Result<()> {
+    async fn remove_descendants(
+        &self,
+        root: Incarnation,
+        is_in_scope: &impl Fn(&StreamName) -> bool,
+    ) -> Result<PurgeResult> {
         let mut sources = vec![root];
         while let Some(source) = sources.last() {
-            let query = Query::ListPins { source_id: source.stream_id, limit: PURGE_BATCH_COUNT };
-            let forks: Vec<Incarnation> = self.query_stream(&source.name, query).await?;
+            let forks = self.list_forks(source, None).await?;
+            if !forks.iter().all(|fork| is_in_scope(&fork.name)) {
+                return Ok(PurgeResult::ForkOutsideScope);
+            }
             if forks.is_empty() {
                 sources.pop();
                 continue;
@@ -110,7 +164,7 @@ impl RouterHandle {
                 try_join_all(forks.into_iter().map(|fork| self.remove_fork(source, fork))).await?;
             sources.extend(soft_deleted.into_iter().flatten());
         }
-        Ok(())
+        Ok(PurgeResult::Complete)
     }
 
     /// Returns `fork` if it is only soft-deleted.

@@ -3,8 +3,9 @@
 use std::fmt::Debug;
 
 use tailwater_types::{
-    Acknowledgement, Answer, BarrierIndex, ForkOutcome, Incarnation, NameState, Outcome, PinRelease,
-    RemovalSearch, SourceState, StreamInfo, StreamName, StreamReport,
+    Acknowledgement, Answer, BarrierIndex, ForkOutcome, Incarnation, ListedStream, MetadataVersion,
+    NameState, Outcome, PinRelease, RemovalSearch, SourceState, StreamError, StreamInfo, StreamName,
+    StreamReport,
 };
 
 use super::Result;
@@ -48,7 +49,7 @@ pub(super) struct TrimResult(pub StreamInfo);
 
 /// One group's part of a listing. See [`Answer::Streams`].
 pub(super) struct GroupListing {
-    pub streams: Vec<(StreamName, StreamInfo)>,
+    pub streams: Vec<ListedStream>,
     pub last_visited: Option<StreamName>,
 }
 
@@ -119,6 +120,9 @@ implement_from_outcome! {
         Outcome::Deleted => Self { release: None },
         Outcome::Fork(ForkOutcome::Removed(release)) => Self { release: Some(release) },
     }
+    MetadataVersion {
+        Outcome::MetadataUpdated(version) => version,
+    }
     TrimResult {
         Outcome::Trimmed(info) => Self(info),
     }
@@ -129,6 +133,7 @@ implement_from_answer! {
     NameState { Answer::Name(state) => state }
     RemovalSearch { Answer::Removal(search) => search }
     Option<StreamReport> { Answer::Report(report) => report }
+    std::result::Result<ListedStream, StreamError> { Answer::Metadata(result) => result }
     Vec<Incarnation> { Answer::Pins(forks) => forks }
     GroupListing { Answer::Streams { streams, last_visited } => Self { streams, last_visited } }
 }

@@ -118,6 +118,8 @@ impl Tails {
             }
             Ok((Ok(page), attempt)) => {
                 if self.merge_info(slot, &page.info) {
+                    // A change of the expiry ends the subscription, so a reply from before it is followed by another.
+                    self.subscriptions[slot].info.expiry = page.info.expiry;
                     self.attach_subscription(requests, slot, attempt);
                     self.schedule_renewal(requests, slot);
                     if self.subscriptions[slot].final_renewal.take() == Some(FinalRenewal::Due) {

@@ -5,31 +5,41 @@
 
 use std::sync::Arc;
 
-use tailwater_types::{SegmentId, StreamId, StreamOffset, codec};
+use tailwater_types::{MetadataVersion, RunAttributes, SegmentId, StreamId, StreamOffset, codec};
 
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::footer::BlockEntry;
 use crate::record::{Record, advance_offset, encode_stream_record, visit_records};
 use crate::{SegmentError, SegmentWriter};
 
-/// What to remove of one stream.
+/// What to remove of one stream. The greater of two scopes includes the other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErasureScope {
     /// The bytes before this offset. Receipts remain.
     Prefix(StreamOffset),
-    /// Everything, except that the object with this segment keeps the stream's name and descriptor.
+    /// Everything, except that the object with this segment keeps the stream's name and descriptor,
+    /// without attributes.
     AllButMarker(SegmentId),
     /// Everything.
     All,
 }
 
-/// One stream's garbage. Of two erasures of a stream, the greater one includes the other.
+/// One stream's garbage.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Erasure {
     /// The stream.
     pub stream_id: StreamId,
     /// What to remove.
     pub scope: ErasureScope,
+    /// Attributes of earlier versions are removed too.
+    pub first_attributes_version: MetadataVersion,
+}
+
+impl Erasure {
+    /// Returns an erasure that removes no attributes from the runs that `scope` retains.
+    pub fn new(stream_id: StreamId, scope: ErasureScope) -> Self {
+        Self { stream_id, scope, first_attributes_version: MetadataVersion::default() }
+    }
 }
 
 /// Applies [`Erasure`]s to one object.
@@ -43,7 +53,7 @@ pub struct Eraser {
 }
 
 impl Eraser {
-    /// `erasures` must be in ascending order.
+    /// `erasures` must be in ascending order, with one for each stream.
     pub fn new(input: StoredSegment, erasures: Arc<Vec<Erasure>>) -> Self {
         let mut writer = SegmentWriter::new(input.footer.get_identity());
         writer.reserve_output(input.bytes.len());
@@ -121,7 +131,7 @@ pub(super) fn filter_record<'a>(
 ) -> Result<Option<Record<'a>>, SegmentError> {
     let Some(erasure) = find_erasures(erasures, stream_id, stream_id).last() else { return Ok(Some(record)) };
     let identity = input.footer.get_identity();
-    let (first_offset, keeps_receipts) = match erasure.scope {
+    let (first_offset, is_live) = match erasure.scope {
         ErasureScope::Prefix(offset) => (offset, true),
         ErasureScope::AllButMarker(segment)
             if (identity.first_segment..=identity.last_segment).contains(&segment) =>
@@ -141,8 +151,16 @@ pub(super) fn filter_record<'a>(
         Record::End { start_offset, byte_count, name, descriptor } => {
             let erased_count = count_erased_bytes(start_offset, byte_count);
             let start_offset = advance_offset(start_offset, erased_count)?;
+            let descriptor = match RunAttributes::split_descriptor(descriptor) {
+                (Some(attributes), _)
+                    if is_live && attributes.version >= erasure.first_attributes_version =>
+                {
+                    descriptor
+                }
+                (_, remainder) => remainder,
+            };
             Some(Record::End { start_offset, byte_count: byte_count - erased_count, name, descriptor })
         }
-        record => keeps_receipts.then_some(record),
+        record => is_live.then_some(record),
     })
 }

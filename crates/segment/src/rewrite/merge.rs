@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tailwater_types::{ReceiptRun, SegmentId, StreamId, StreamOffset, codec};
+use tailwater_types::{ReceiptRun, RunAttributes, SegmentId, StreamId, StreamOffset, codec};
 
 use super::erase::filter_record;
 use super::{Erasure, RewriteOutput, Rewriter, StoredSegment};
@@ -116,7 +116,7 @@ impl RunJoiner {
                 run.receipt_count += receipts.iter().map(|part| part.end_offsets.len()).sum::<usize>();
                 run.receipts.extend(receipts);
                 name.clone_into(&mut run.name);
-                descriptor.clone_into(&mut run.descriptor);
+                RunAttributes::join_descriptors(&mut run.descriptor, descriptor);
             }
         }
         Ok(())

@@ -45,9 +45,10 @@ impl Group {
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
         let slot = match query {
-            Query::DescribeSource(name) | Query::DescribeName(name) | Query::Inspect { name, .. } => {
-                Some(self.find_stream_slot(cache, name))
-            }
+            Query::DescribeSource(name)
+            | Query::DescribeName(name)
+            | Query::ReadMetadata(name)
+            | Query::Inspect { name, .. } => Some(self.find_stream_slot(cache, name)),
             _ => None,
         };
         let stream = match slot.map(|slot| cache.get_row(slot)) {
@@ -75,7 +76,10 @@ impl Group {
                 stored.scan.unsaved_rows = self.copy_unsaved_writes(|key| stored.scan.covers_key(key));
                 return Ok(plan);
             }
-            if let Some(stream) = stream.filter(|stream| stream.has_extent_pages) {
+            if query.is_listing() {
+                stored.scan.unsaved_attributes =
+                    self.copy_unsaved_writes(|key| stored.scan.covers_attributes(key));
+            } else if let Some(stream) = stream.filter(|stream| stream.has_extent_pages) {
                 let prefix = keys::build_extent_prefix(stream.stream_id);
                 stored.scan.unsaved_pages = self.copy_unsaved_writes(|key| key.starts_with(&prefix));
             }
@@ -89,7 +93,7 @@ impl Group {
         Ok(plan)
     }
 
-    /// Returns the matching timers, pin releases and extent pages that are in no finished checkpoint.
+    /// Returns the matching attributes, timers, pin releases and extent pages that are in no finished checkpoint.
     fn copy_unsaved_writes(&self, is_match: impl Fn(&[u8]) -> bool) -> RowWrites {
         let mut rows = RowWrites::default();
         for writes in self.iter_unsaved_writes() {

@@ -35,3 +35,8 @@ pub fn build_append(data: &[u8], producer: Option<(&str, u64, u64)>) -> Append {
 pub fn build_read(name: &str, start: ReadStart, max_bytes: u32) -> ReadRequest {
     ReadRequest { name: parse_name(name), start, max_bytes, renews_ttl: false, subscribes: false }
 }
+
+pub fn build_update(expected_version: u64, attributes: &str, expiry: Expiry) -> Operation {
+    let (expected_version, attributes) = (MetadataVersion(expected_version), Some(attributes.into()));
+    Operation::UpdateMetadata(MetadataUpdate { expected_version, attributes, expiry })
+}

@@ -2,6 +2,7 @@
 
 mod commands;
 mod forks;
+mod metadata;
 mod model;
 mod properties;
 mod removal_search;

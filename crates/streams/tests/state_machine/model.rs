@@ -259,6 +259,7 @@ impl Model {
             | Operation::Conditional(..)
             | Operation::FenceProducer(_)
             | Operation::Barrier(_)
+            | Operation::UpdateMetadata(_)
             | Operation::ProducerKeepAlive(_) => {
                 unreachable!("the model has no forks or timers")
             }

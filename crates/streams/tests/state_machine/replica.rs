@@ -228,6 +228,11 @@ impl Replica {
         self.execute_command(Command::Seal { segment_id })
     }
 
+    pub fn plan_query(&mut self, query: &Query) -> QueryPlan {
+        let time = self.time;
+        self.retry_until_loaded(|machines| machines.plan_query(GROUP, query, time))
+    }
+
     /// Plans a read, and resolves a stored read from the saved state.
     pub fn read_page(&mut self, request: &ReadRequest) -> ReadPlan {
         let time = self.time;

@@ -13,7 +13,7 @@ use tailwater_streams::{
     ErasurePhase, ErasureProgress, Tombstone, TombstoneKind, find_object, list_tombstone_segments,
     list_tombstones,
 };
-use tailwater_types::{ObjectDescriptor, SegmentId};
+use tailwater_types::{ObjectDescriptor, SegmentId, StreamOffset};
 
 const TOMBSTONES_PER_STEP: usize = 1024;
 
@@ -88,7 +88,7 @@ impl ErasurePlan {
         Ok(self)
     }
 
-    /// Retains each stream's greatest erasure, which includes its others. If too many remain, ends the plan earlier.
+    /// Retains each stream's greatest scope and version, which include its others. If too many remain, ends the plan earlier.
     fn limit_erasures(&mut self) {
         self.erasures
             .sort_unstable_by_key(|planned| (planned.erasure.stream_id, Reverse(planned.erasure.scope)));
@@ -96,6 +96,8 @@ impl ErasurePlan {
             let is_included = planned.erasure.stream_id == retained.erasure.stream_id;
             if is_included {
                 retained.first_segment = retained.first_segment.min(planned.first_segment);
+                let version = &mut retained.erasure.first_attributes_version;
+                *version = planned.erasure.first_attributes_version.max(*version);
             }
             is_included
         });
@@ -124,18 +126,24 @@ impl ErasurePlan {
             (ErasurePhase::Content, TombstoneKind::Trimmed { range }) => {
                 (ErasureScope::Prefix(range.end), list_tombstone_segments(view, tombstone)?)
             }
+            (ErasurePhase::Content, TombstoneKind::ReplacedAttributes { .. }) => {
+                (ErasureScope::Prefix(StreamOffset::ZERO), list_tombstone_segments(view, tombstone)?)
+            }
             (ErasurePhase::Content, TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. }) => {
                 (ErasureScope::AllButMarker(tombstone.segment_id), list_tombstone_segments(view, tombstone)?)
             }
             (_, TombstoneKind::Deleted { .. } | TombstoneKind::DeletedByName { .. }) => {
                 (ErasureScope::All, vec![tombstone.segment_id])
             }
-            (_, TombstoneKind::Trimmed { .. }) => return Ok(()),
+            (_, TombstoneKind::Trimmed { .. } | TombstoneKind::ReplacedAttributes { .. }) => return Ok(()),
         };
         segments.retain(|&segment| {
             segment >= self.progress.next_segment && self.end_segment.is_none_or(|end| segment < end)
         });
-        let erasure = Erasure { stream_id: tombstone.stream_id, scope };
+        let mut erasure = Erasure::new(tombstone.stream_id, scope);
+        if let TombstoneKind::ReplacedAttributes { new_version, .. } = tombstone.kind {
+            erasure.first_attributes_version = new_version;
+        }
         self.erasures
             .extend(segments.first().map(|&first_segment| PlannedErasure { erasure, first_segment }));
         for segment in segments {

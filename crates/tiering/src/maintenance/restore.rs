@@ -270,6 +270,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if let Ok(mut descriptor) = StreamDescriptor::decode(&run.descriptor)
             && descriptor.expiry == Expiry::Retention
         {
+            descriptor.lifecycle.update_time.get_or_insert(descriptor.lifecycle.last_append_time.into());
             descriptor.lifecycle.last_append_time = self.host.get_time().get_latest();
             run.descriptor = descriptor.encode();
         }

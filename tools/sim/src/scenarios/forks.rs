@@ -317,7 +317,7 @@ async fn list_names(router: RouterHandle) -> Result<Vec<StreamName>> {
     let (mut names, mut after) = (Vec::new(), None);
     loop {
         let listing = router.list_streams("forks/".into(), after, draw_range(1..30), false).await?;
-        names.extend(listing.streams.into_iter().map(|(name, _)| name));
+        names.extend(listing.streams.into_iter().map(|stream| stream.name));
         after = listing.next_after;
         if after.is_none() {
             return Ok(names);

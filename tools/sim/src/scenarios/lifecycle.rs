@@ -15,7 +15,7 @@ use crate::model::{DURABILITY, Stream};
 use crate::random::draw_duration;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
-use crate::signal::wait_until;
+use crate::signal::{FaultGuard, wait_until};
 use crate::workloads::{retry_until_answered, run_appender, run_reader, start_random_workloads};
 
 /// Streams expire and are created again. None may expire early, and in the end nothing is stored.
@@ -48,21 +48,35 @@ pub(super) async fn run_restore() {
     source.spawn_fault(inject_random_faults(source.clone()));
     sleep(source.settings.fault_duration).await;
     source.verify_recovery().await;
-    // Only uploaded changes can be restored, and the samples of that check may predate its last appends.
-    sleep(source.settings.node.flush_interval + 3 * source.settings.sample_interval).await;
-    wait_until("recovery", RECOVERY_TIMEOUT, || source.invariants.check_settled(&source)).await;
+    wait_for_uploads(&source).await;
     let mut streams = source.streams.borrow().clone();
     streams.retain(|stream| stream.expiry == Expiry::Retention && !source.settings.has_short_retention());
     let mut expected_contents = Vec::new();
     for stream in &streams {
         expected_contents.push(read_content(&source, stream).await);
     }
+    let (restored, _outages) = restore_under_faults(&source).await;
+    for (stream, expected_content) in streams.iter().zip(expected_contents) {
+        let content = read_content(&restored, stream).await;
+        verify!(DURABILITY, content == expected_content, "{} differs after the restore", stream.name);
+        count_path("restored stream compared");
+    }
+}
+
+pub(super) async fn wait_for_uploads(source: &Rc<Cluster>) {
+    // Only uploaded changes can be restored, and the samples of the last check may predate its last appends.
+    sleep(source.settings.node.flush_interval + 3 * source.settings.sample_interval).await;
+    wait_until("recovery", RECOVERY_TIMEOUT, || source.invariants.check_settled(source)).await;
+}
+
+/// Stops `source`, and returns the cluster that has restored it, with the guards that keep `source` stopped.
+pub(super) async fn restore_under_faults(source: &Rc<Cluster>) -> (Rc<Cluster>, Vec<FaultGuard>) {
     // Until its takeover delay ends, the source looks like a backup drill, so the operator has to name it.
     let branch_id = (source.list_serving_processes().iter().map(|process| process.get_node()))
         .find(|node| node.get_bucket_ownership() == Some(Ownership::Waiting))
         .and_then(|node| node.get_branch_id());
     // The source must not delete objects during the restore.
-    let _outages: Vec<_> = source.list_machines().iter().map(|machine| machine.hold_down()).collect();
+    let outages: Vec<_> = source.list_machines().iter().map(|machine| machine.hold_down()).collect();
     source.list_machines().iter().for_each(|machine| machine.kill_process());
     sleep(Duration::from_secs(10)).await;
 
@@ -71,11 +85,7 @@ pub(super) async fn run_restore() {
     restored.spawn_fault(inject_random_faults(restored.clone()));
     sleep(restored.settings.fault_duration).await;
     restored.verify_recovery().await;
-    for (stream, expected_content) in streams.iter().zip(expected_contents) {
-        let content = read_content(&restored, stream).await;
-        verify!(DURABILITY, content == expected_content, "{} differs after the restore", stream.name);
-        count_path("restored stream compared");
-    }
+    (restored, outages)
 }
 
 /// Returns the incarnation, first offset and bytes of a stream, without consulting its model.

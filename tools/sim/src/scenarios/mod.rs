@@ -10,6 +10,7 @@ mod large_cluster;
 mod leader_change;
 mod lifecycle;
 mod membership;
+mod metadata;
 mod peer_traffic;
 mod rare_paths;
 mod slow_nodes;
@@ -63,6 +64,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
+    Scenario { name: "metadata", run: || metadata::run_metadata().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "tail-ttl", run: || tail_ttl::run_tail_ttl().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },

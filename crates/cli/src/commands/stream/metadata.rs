@@ -1,11 +1,14 @@
-//! `tailwater list` and `tailwater inspect`.
+//! `tailwater list`, `metadata`, `update` and `inspect`.
 
 use std::io::{self, Write};
 
 use serde_json::Value;
-use tailwater_client::{Listing, StreamName};
+use tailwater_client::{Client, Expiry, ListedStream, Listing, MetadataPatch, StreamName};
 
-use super::{ClusterArgs, StreamArgs};
+use super::{ClusterArgs, StreamArgs, parse_expiry_time, parse_ttl};
+
+/// Most streams of a listing that is newest first.
+const MAX_NEWEST_COUNT: usize = 1000;
 
 /// Arguments of `tailwater list`.
 #[derive(clap::Args)]
@@ -19,11 +22,35 @@ pub struct ListArgs {
     /// Stop after this many streams
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
-    /// Print one JSON object for each stream, with its content type, offsets and close reason
+    /// -updated prints up to 1,000 streams, newest first, and needs a prefix with a partition key
+    #[arg(long, value_parser = ["name", "-updated"], allow_hyphen_values = true, conflicts_with = "after")]
+    order: Option<String>,
+    /// Print one JSON object for each stream, with its content type, offsets, expiry and attributes
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
+}
+
+/// Arguments of `tailwater update`.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+#[command(group = clap::ArgGroup::new("expiry"))]
+pub struct UpdateArgs {
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// Keys to set, such as '{"title":"Trip"}'. The value null removes a key, and 'null' removes all
+    #[arg(long, value_name = "JSON", group = "change", value_parser = |text: &str| text.parse::<Value>())]
+    attributes: Option<Value>,
+    /// Delete the stream after this long without a read or a write, such as 30m
+    #[arg(long, value_name = "DURATION", groups = ["change", "expiry"], value_parser = parse_ttl)]
+    ttl: Option<Expiry>,
+    /// Delete the stream at this UTC time, such as 2030-01-01T00:00:00Z
+    #[arg(long, value_name = "TIME", groups = ["change", "expiry"], value_parser = parse_expiry_time)]
+    expires_at: Option<Expiry>,
+    /// Remove the stream's own expiry, so that the cluster's retention applies
+    #[arg(long, groups = ["change", "expiry"])]
+    default_retention: bool,
 }
 
 /// Arguments of `tailwater inspect`.
@@ -36,24 +63,52 @@ pub struct InspectArgs {
     json: bool,
 }
 
+/// Returns false once standard output is closed.
+fn print_streams(streams: &[ListedStream], is_json: bool) -> anyhow::Result<bool> {
+    for stream in streams {
+        let line = if is_json { serde_json::to_string(stream)? } else { stream.name.to_string() };
+        match writeln!(io::stdout(), "{line}") {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
+            result => result?,
+        }
+    }
+    Ok(true)
+}
+
+async fn print_newest_streams(client: &Client, args: &ListArgs) -> anyhow::Result<()> {
+    let listing = client.list_newest_streams(&args.prefix, args.limit.unwrap_or(MAX_NEWEST_COUNT)).await?;
+    if print_streams(&listing.streams, args.json)? && listing.has_more && args.limit.is_none() {
+        eprintln!("Only the {MAX_NEWEST_COUNT} most recently updated streams are listed.");
+    }
+    Ok(())
+}
+
 pub fn run_list(args: &ListArgs) -> anyhow::Result<()> {
     args.cluster.run_with_client(async |client| {
+        if args.order.as_deref() == Some("-updated") {
+            return print_newest_streams(&client, args).await;
+        }
         let (mut after, mut remaining_count) = (args.after.clone(), args.limit.unwrap_or(usize::MAX));
         loop {
-            let Listing { streams, next_after } = client.list_streams(&args.prefix, after.as_ref()).await?;
-            for stream in streams.iter().take(remaining_count) {
-                let line = if args.json { serde_json::to_string(stream)? } else { stream.name.to_string() };
-                match writeln!(io::stdout(), "{line}") {
-                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-                    result => result?,
-                }
-            }
-            (after, remaining_count) = (next_after, remaining_count.saturating_sub(streams.len()));
-            if after.is_none() || remaining_count == 0 {
+            let Listing { mut streams, next_after } =
+                client.list_streams(&args.prefix, after.as_ref()).await?;
+            streams.truncate(remaining_count);
+            (after, remaining_count) = (next_after, remaining_count - streams.len());
+            if !print_streams(&streams, args.json)? || after.is_none() || remaining_count == 0 {
                 return Ok(());
             }
         }
     })
+}
+
+pub fn print_metadata(args: &StreamArgs) -> anyhow::Result<()> {
+    args.run_operation(async |stream| print_streams(&[stream.get_entry().await?], true).map(drop))
+}
+
+pub fn run_update(args: &UpdateArgs) -> anyhow::Result<()> {
+    let expiry = args.ttl.or(args.expires_at).or(args.default_retention.then_some(Expiry::Retention));
+    let patch = MetadataPatch { attributes: args.attributes.clone(), expiry };
+    args.stream.run_operation(async |stream| Ok(stream.update_metadata(&patch).await?))
 }
 
 pub fn run_inspect(args: &InspectArgs) -> anyhow::Result<()> {

@@ -42,8 +42,12 @@ pub enum Command {
     Fork(ForkArgs),
     /// Discard a stream's bytes before an offset, and print the first retained offset
     Trim(TrimArgs),
-    /// List streams in the order of their names
+    /// List streams in the order of their names, or newest first
     List(metadata::ListArgs),
+    /// Print a stream's attributes, expiry and offsets as JSON
+    Metadata(StreamArgs),
+    /// Change a stream's attributes or expiry
+    Update(metadata::UpdateArgs),
     /// Show a stream's group, leader, hot and cold ranges, producers and readers
     Inspect(metadata::InspectArgs),
 }
@@ -255,6 +259,8 @@ pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
             stream.run_operation(async |stream| print_offset(stream.trim(offset).await?))
         }
         Command::List(args) => metadata::run_list(&args),
+        Command::Metadata(args) => metadata::print_metadata(&args),
+        Command::Update(args) => metadata::run_update(&args),
         Command::Inspect(args) => metadata::run_inspect(&args),
     }
 }

@@ -208,7 +208,7 @@ fn list_streams_as_failed_right_after_recovery() {
         let router = survivor.wait_for_router().await;
         let listing = router.list_streams("".into(), None, 100, false).await.unwrap();
         assert_eq!(listing.streams.len(), STREAM_COUNT + 1);
-        for (name, info) in listing.streams {
+        for tailwater_types::ListedStream { name, info, .. } in listing.streams {
             let expected_reason = (name != build_name(STREAM_COUNT)).then_some(CloseReason::Failed);
             let report = router.inspect_stream(&name).await.unwrap();
             assert_eq!([info.close_reason, report.info.close_reason], [expected_reason; 2], "{name}");

@@ -1,0 +1,76 @@
+"""Changes of a stream's metadata. Each attempt names a version, so that a late one changes nothing."""
+
+import asyncio
+import json
+import random
+from collections.abc import Mapping
+
+from ._connection import Connection
+from ._errors import ResponseError, RetryTimeoutError, TailwaterError
+from ._incarnation import add_condition, fetch_name_state
+from ._protocol import MetadataPatch, StreamInfo, build_stream_path, get_incarnation_id
+from ._retry import RetryState
+from ._transport import Request
+
+# The longest random delay before a patch is repeated, after the first conflict with another one.
+FIRST_CONFLICT_DELAY_SECONDS = 0.01
+MAX_CONFLICT_DELAY_SECONDS = 1.0
+
+
+def convert_mapping(value: object) -> dict[object, object]:
+    if not isinstance(value, Mapping):
+        raise TypeError(f"a value of type {type(value).__name__} has no JSON encoding")
+    return dict(value)
+
+
+def build_patch(name: str, patch: MetadataPatch) -> Request:
+    body = json.dumps(patch, allow_nan=False, default=convert_mapping).encode()
+    headers = {"content-type": "application/merge-patch+json"}
+    return Request("PATCH", build_stream_path(name), headers, body, expected_status=204)
+
+
+async def send_to_version(
+    connection: Connection, request: Request, incarnation_id: str, version: str, state: RetryState
+) -> None:
+    request = add_condition(request, "stream-incarnation", incarnation_id)
+    await connection.send_request(
+        add_condition(request, "stream-metadata-version", version), lambda *_: None, state
+    )
+
+
+async def send_patch(connection: Connection, patch: MetadataPatch) -> None:
+    """Repeats `patch` for the current version until no other patch comes between."""
+    request, max_delay = build_patch(connection.name, patch), FIRST_CONFLICT_DELAY_SECONDS
+    name_state = await fetch_name_state(connection, connection.name)
+    incarnation, state = name_state.require_incarnation(connection.name), connection.create_retry_state()
+    while True:
+        try:
+            # If the stream is gone or replaced, the answer to any version tells that.
+            return await send_to_version(
+                connection, request, incarnation.id, name_state.metadata_version or "0", state
+            )
+        except ResponseError as error:
+            if error.code != "stale_metadata_version":
+                raise
+            if max_delay > FIRST_CONFLICT_DELAY_SECONDS and state.exceeds_timeout():
+                detail = f"other patches came first for {state.timeout} s"
+                raise RetryTimeoutError("retry_timeout", detail) from error
+        await asyncio.sleep(random.uniform(0, max_delay))
+        max_delay = min(2 * max_delay, MAX_CONFLICT_DELAY_SECONDS)
+        name_state = await fetch_name_state(connection, connection.name)
+
+
+async def send_conditional_patch(connection: Connection, patch: MetadataPatch, info: StreamInfo) -> None:
+    """Applies `patch` at most once, to the version in `info`."""
+    if info.metadata_version is None:
+        raise ValueError("if_unchanged must come from get_metadata or a listing, not from get_info")
+    request, state = build_patch(connection.name, patch), connection.create_retry_state()
+    try:
+        await send_to_version(
+            connection, request, get_incarnation_id(info.next_offset), info.metadata_version, state
+        )
+    except ResponseError as error:
+        if error.code == "stale_metadata_version" and state.is_outcome_unknown:
+            detail = "the metadata has changed, possibly by an attempt of this call whose answer was lost"
+            raise TailwaterError("outcome_unknown", detail) from error
+        raise

@@ -1,0 +1,78 @@
+import asyncio
+
+import httpx
+import pytest
+
+from tailwater import AsyncClient, Client, TailwaterError
+
+
+def test_update_list_and_purge_the_streams_of_a_user(endpoints, stream):
+    prefix = f"{stream.name}/~/"
+    with Client(endpoints) as client:
+        first, second, fork = (client.get_stream(f"{prefix}{name}") for name in ("a", "b", "c"))
+        assert first.get_metadata() is None
+        with pytest.raises(TailwaterError, match="stream_not_found"):
+            first.update_metadata({})
+        first.create(ttl_seconds=600)
+        second.create()
+        fork.fork_from(second.name)
+        first.close()
+        second.update_metadata(
+            {"attributes": {"title": "é", "count": 2**70}, "expires_at": "2100-01-01T00:00:00Z"}
+        )
+        first.update_metadata({"attributes": {"title": "Trip"}, "ttl_seconds": None})
+
+        listing = client.list_newest_streams(prefix)
+        assert [(info.name, info.attributes, info.ttl_seconds, info.expires_at) for info in listing] == [
+            (first.name, {"title": "Trip"}, None, None),
+            (second.name, {"title": "é", "count": 2**70}, None, "2100-01-01T00:00:00Z"),
+            (fork.name, {}, None, None),
+        ]
+        assert listing[0].updated_at > listing[1].updated_at > listing[2].updated_at
+        assert client.list_newest_streams(prefix, limit=1) == listing[:1]
+        first.update_metadata({"attributes": None}, if_unchanged=listing[0])
+        with pytest.raises(TailwaterError, match="stale_metadata_version"):
+            first.update_metadata({"attributes": {"title": "stale"}}, if_unchanged=listing[0])
+        assert first.get_metadata().attributes == {}
+
+        second.delete()
+        client.purge_prefix(prefix)
+        assert client.list_newest_streams(prefix) == []
+        second.create()
+
+
+class LossyTransport(httpx.AsyncHTTPTransport):
+    """Records each `PATCH`, and loses the answers to the next `loss_count`."""
+
+    def __init__(self):
+        super().__init__()
+        self.patches, self.loss_count = [], 0
+
+    async def handle_async_request(self, request):
+        response = await super().handle_async_request(request)
+        if request.method == "PATCH":
+            self.patches.append(request)
+            if self.loss_count:
+                self.loss_count -= 1
+                await response.aclose()
+                raise httpx.ReadError("the answer is lost")
+        return response
+
+
+@pytest.mark.anyio
+async def test_survive_lost_answers_concurrent_patches_and_late_attempts(endpoints, stream):
+    transport = LossyTransport()
+    async with AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=transport)) as client:
+        handle = client.get_stream(stream.name)
+        await handle.create()
+        transport.loss_count = 2
+        await asyncio.gather(*(handle.update_metadata({"attributes": {key: 1}}) for key in "abcdef"))
+        info = await handle.get_metadata()
+        assert info.attributes == dict.fromkeys("abcdef", 1)
+
+        transport.loss_count = 1
+        with pytest.raises(TailwaterError, match="outcome_unknown"):
+            await handle.update_metadata({"attributes": None}, if_unchanged=info)
+        async with httpx.AsyncClient() as http_client:
+            assert {(await http_client.send(request)).status_code for request in transport.patches} == {412}
+        assert (await handle.get_metadata()).attributes == {}

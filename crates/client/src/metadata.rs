@@ -1,0 +1,106 @@
+//! Reads and changes a stream's attributes and expiry.
+
+use std::time::Duration;
+
+use http::Method;
+use serde_json::{Value, json};
+use tailwater_types::Expiry;
+use tokio::time::{Instant, sleep};
+
+use crate::error::ClientError;
+use crate::incarnation::{INCARNATION_HEADER, METADATA_VERSION_HEADER};
+use crate::listing::{ListedStream, convert_to_addressable_name};
+use crate::message::Request;
+use crate::stream::{Stream, format_expiry_time};
+
+/// The longest random delay before a patch is repeated, after the first conflict with another one.
+const FIRST_CONFLICT_DELAY: Duration = Duration::from_millis(10);
+const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(1);
+
+/// A change of a stream's metadata. An absent field changes nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MetadataPatch {
+    /// A JSON merge patch of the attributes: an object, in which `null` removes a key, or `null` to remove all.
+    pub attributes: Option<Value>,
+    /// The new expiry. An earlier one needs a token that also allows `delete`.
+    pub expiry: Option<Expiry>,
+}
+
+impl Stream {
+    /// Returns the stream as a listing has it, with its attributes. It does not renew `Stream-TTL`.
+    pub async fn get_entry(&self) -> Result<ListedStream, ClientError> {
+        self.complete_barriers().await?;
+        let request = Request {
+            stream: Some(self.name.clone()),
+            ..self.build_resource_request(Method::GET, "metadata")
+        };
+        let mut entry: ListedStream = self.send_request(&request).await?.parse_json()?;
+        convert_to_addressable_name(&mut entry.name);
+        Ok(entry)
+    }
+
+    /// Applies `patch`, also to a closed stream. No attempt takes effect after a later patch has succeeded.
+    ///
+    /// If an answer is lost, the patch can be applied twice during the call.
+    pub async fn update_metadata(&self, patch: &MetadataPatch) -> Result<(), ClientError> {
+        let (request, start_time, mut max_delay) =
+            (self.build_patch(patch)?, Instant::now(), FIRST_CONFLICT_DELAY);
+        let mut name_state = self.fetch_name_state().await?;
+        let request = request.restrict_to_incarnation(name_state.require_incarnation()?);
+        loop {
+            // If the stream is gone or replaced, the answer to any version tells that.
+            let version = name_state.metadata_version.unwrap_or(0.into());
+            let refusal = match self
+                .send_request(&request.clone().add_condition(METADATA_VERSION_HEADER, version))
+                .await
+            {
+                Err(error) if error.has_code("stale_metadata_version") => error,
+                result => return result?.require_no_content(),
+            };
+            let is_outcome_unknown = request.may_have_executed();
+            if max_delay > FIRST_CONFLICT_DELAY && start_time.elapsed() >= self.client.0.config.retry_timeout
+            {
+                return Err(ClientError::Unavailable { cause: refusal.to_string(), is_outcome_unknown });
+            }
+            sleep(max_delay.mul_f64(rand::random())).await;
+            max_delay = MAX_CONFLICT_DELAY.min(2 * max_delay);
+            name_state = self
+                .fetch_name_state()
+                .await
+                .map_err(|error| error.set_unknown_outcome(is_outcome_unknown))?;
+        }
+    }
+
+    /// Applies `patch` at most once, and only if no other patch has followed `entry`. Otherwise fails with the code
+    /// `stale_metadata_version`, or with [`ClientError::Unavailable`] if that patch may have been this one.
+    pub async fn update_metadata_if_unchanged(
+        &self,
+        entry: &ListedStream,
+        patch: &MetadataPatch,
+    ) -> Result<(), ClientError> {
+        let mut request = Request { is_conditional: true, ..self.build_patch(patch)? };
+        request.set_header(INCARNATION_HEADER, &entry.incarnation)?;
+        request.set_header(METADATA_VERSION_HEADER, &entry.metadata_version)?;
+        match self.send_request(&request).await {
+            Err(error) if error.has_code("stale_metadata_version") && request.may_have_executed() => {
+                Err(ClientError::Unavailable { cause: error.to_string(), is_outcome_unknown: true })
+            }
+            result => result?.require_no_content(),
+        }
+    }
+
+    fn build_patch(&self, patch: &MetadataPatch) -> Result<Request, ClientError> {
+        let mut body = match patch.expiry {
+            None => json!({}),
+            Some(Expiry::Retention) => json!({ "ttl_seconds": null, "expires_at": null }),
+            Some(Expiry::IdleSeconds(seconds)) => json!({ "ttl_seconds": seconds }),
+            Some(Expiry::At(time)) => json!({ "expires_at": format_expiry_time(time)? }),
+        };
+        if let Some(attributes) = &patch.attributes {
+            body["attributes"] = attributes.clone();
+        }
+        let mut request = Request { body: body.to_string().into(), ..self.build_request(Method::PATCH) };
+        request.set_header("content-type", "application/merge-patch+json")?;
+        Ok(request)
+    }
+}

@@ -1,0 +1,240 @@
+//! Executes listings, and limits their share of the cluster. See `journal/partition-keys.md`.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use rustc_hash::FxHashMap;
+use tailwater_router::{Listing, NewestStreams, SortError};
+use tailwater_types::{ClientId, ListingOrder, MAX_SORTED_STREAM_COUNT};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::deadline::Deadline;
+use super::extended::{QUEUE_TIMEOUT, respond_with_json};
+use super::{Response, StreamService};
+use crate::protocol::extended::ListRequest;
+use crate::protocol::metadata::{ListingBody, describe_entry};
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::protocol::request::reject_query;
+
+/// Listings of a partition key that one worker executes at a time, so that their answers leave the router's budget
+/// to writes.
+const MAX_CONCURRENT_KEY_LISTING_COUNT: usize = 8;
+/// Beside live traffic, a worker executes cluster-wide listings for one part in this many of its time.
+const BUSY_TIME_DIVISOR: u32 = 20;
+/// The same for a worker without live traffic, whose listings still load the other workers and nodes.
+const IDLE_TIME_DIVISOR: u32 = 2;
+/// The unused share of this much time is saved, so that an occasional listing does not wait.
+const MAX_SAVED_TIME: Duration = Duration::from_secs(2);
+/// A page is charged at most this for each group. Any further latency is a queue or an election.
+const MAX_GROUP_TIME: Duration = Duration::from_micros(50);
+/// Further cluster-wide listings of one client are refused at once.
+const MAX_WAITING_PAGE_COUNT: usize = 16;
+
+/// A semaphore at which clients take turns: each has at most one waiter in its queue.
+struct FairSemaphore {
+    permits: Semaphore,
+    /// Has an entry for each client with a waiter. The one that waits for a permit holds the lock.
+    turns: RefCell<FxHashMap<ClientId, Rc<Mutex<()>>>>,
+}
+
+struct Waiter<'a> {
+    semaphore: &'a FairSemaphore,
+    client_id: ClientId,
+    turn: Rc<Mutex<()>>,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        if Rc::strong_count(&self.turn) == 2 {
+            self.semaphore.turns.borrow_mut().remove(&self.client_id);
+        }
+    }
+}
+
+impl FairSemaphore {
+    fn new(permit_count: usize) -> Self {
+        Self { permits: Semaphore::new(permit_count), turns: RefCell::default() }
+    }
+
+    fn count_waiters(&self, client_id: ClientId) -> usize {
+        self.turns.borrow().get(&client_id).map_or(0, |turn| Rc::strong_count(turn) - 1)
+    }
+
+    /// Each of the two waits has its own timeout. Otherwise a client's backlog would use up the time of its turns.
+    async fn acquire_permit(&self, client_id: ClientId) -> Option<SemaphorePermit<'_>> {
+        let turn = self.turns.borrow_mut().entry(client_id).or_default().clone();
+        let waiter = Waiter { semaphore: self, client_id, turn };
+        let _turn = timeout(QUEUE_TIMEOUT, waiter.turn.lock()).await.ok()?;
+        timeout(QUEUE_TIMEOUT, self.permits.acquire()).await.ok()?.ok()
+    }
+}
+
+/// One worker's queues of listings.
+pub(super) struct ListingQueues {
+    key_listings: FairSemaphore,
+    cluster_listings: FairSemaphore,
+    /// No cluster-wide listing starts before this time.
+    next_start_time: Cell<Instant>,
+}
+
+/// A cluster-wide page in progress. Its drop charges its time, also if its client has gone.
+struct ClusterPage<'a> {
+    queues: &'a ListingQueues,
+    start_time: Instant,
+    max_charged_time: Duration,
+    time_divisor: u32,
+    _permit: SemaphorePermit<'a>,
+}
+
+impl Drop for ClusterPage<'_> {
+    fn drop(&mut self) {
+        let period = self.start_time.elapsed().min(self.max_charged_time) * self.time_divisor;
+        let oldest_time = self.start_time.checked_sub(MAX_SAVED_TIME).unwrap_or(self.start_time);
+        self.queues.next_start_time.update(|time| time.max(oldest_time) + period);
+    }
+}
+
+fn refuse_listing() -> Problem {
+    Problem::new(
+        ErrorCode::Overloaded,
+        "too many listings are waiting; a prefix with a partition key costs far less",
+    )
+}
+
+impl ListingQueues {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            key_listings: FairSemaphore::new(MAX_CONCURRENT_KEY_LISTING_COUNT),
+            cluster_listings: FairSemaphore::new(1),
+            next_start_time: Cell::new(now.checked_sub(MAX_SAVED_TIME).unwrap_or(now)),
+        }
+    }
+
+    async fn start_cluster_page(
+        &self,
+        client_id: ClientId,
+        group_count: u32,
+        has_live_traffic: impl FnOnce() -> bool,
+    ) -> Result<ClusterPage<'_>, Problem> {
+        if self.cluster_listings.count_waiters(client_id) >= MAX_WAITING_PAGE_COUNT {
+            return Err(refuse_listing());
+        }
+        let permit = self.cluster_listings.acquire_permit(client_id).await.ok_or_else(refuse_listing)?;
+        if self.next_start_time.get() > Instant::now() {
+            sleep_until(self.next_start_time.get()).await;
+        }
+        Ok(ClusterPage {
+            queues: self,
+            start_time: Instant::now(),
+            max_charged_time: MAX_GROUP_TIME * group_count,
+            time_divisor: if has_live_traffic() { BUSY_TIME_DIVISOR } else { IDLE_TIME_DIVISOR },
+            _permit: permit,
+        })
+    }
+}
+
+impl StreamService {
+    pub(super) async fn list_streams(
+        &self,
+        request: ListRequest,
+        client_id: ClientId,
+        deadline: Deadline,
+    ) -> Result<Response, Problem> {
+        let ListRequest { prefix, after, limit, includes_deleted, order, allows_read, .. } = request;
+        let (queues, partitioning) = (&self.listing_queues, self.router.get_partitioning());
+        let (_permit, _page);
+        if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
+            let permit = queues.key_listings.acquire_permit(client_id).await;
+            _permit =
+                permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many listings are waiting"))?;
+        } else {
+            let has_live_traffic = || self.worker.scheduler.has_live_traffic();
+            _page = queues.start_cluster_page(client_id, partitioning.group_count, has_live_traffic).await?;
+        }
+        let (streams, next_after, has_more) = match order {
+            ListingOrder::Name => {
+                let listing = self.router.list_streams(prefix, after, limit, includes_deleted).err_into();
+                let Listing { streams, next_after } = deadline.limit_read(listing).await?;
+                (streams, next_after, None)
+            }
+            ListingOrder::NewestFirst => {
+                let listing = self.router.list_newest_streams(prefix, limit, includes_deleted);
+                let listing = listing.map_err(|error| self.describe_sort_error(error));
+                let NewestStreams { streams, has_more } = deadline.limit_read(listing).await?;
+                (streams, None, Some(has_more))
+            }
+        };
+        let streams = streams.iter().map(|stream| describe_entry(stream, allows_read)).collect();
+        Ok(respond_with_json(&ListingBody {
+            streams,
+            next_after: next_after.as_ref(),
+            has_more,
+            includes_deleted,
+        }))
+    }
+
+    fn describe_sort_error(&self, error: SortError) -> Problem {
+        match (error, self.router.get_partitioning().delimiter) {
+            (SortError::NoPartitionKey, Some(delimiter)) => reject_query(format!(
+                "order=-updated requires a prefix that contains the partition delimiter {delimiter}"
+            )),
+            (SortError::NoPartitionKey, None) => reject_query(
+                "order=-updated requires a partition key, and this cluster was created without a partition delimiter",
+            ),
+            (SortError::TooManyStreams, _) => Problem::new(
+                ErrorCode::TooManyStreams,
+                format!(
+                    "order=-updated sorts at most {MAX_SORTED_STREAM_COUNT} streams; use a longer prefix"
+                ),
+            ),
+            (SortError::Route(error), _) => error.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join, join_all};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const PAGE_TIME: Duration = Duration::from_millis(30);
+    const RUN_TIME: Duration = Duration::from_secs(120);
+
+    /// Keeps `request_count` listings of `client_id` in progress. Returns how many pages they got.
+    async fn repeat_listings(
+        queues: &ListingQueues,
+        client_id: u64,
+        request_count: usize,
+        is_busy: bool,
+    ) -> u32 {
+        let (end_time, page_count) = (Instant::now() + RUN_TIME, Cell::new(0));
+        let repeat_listing = |_| async {
+            while Instant::now() < end_time {
+                let page = queues.start_cluster_page(ClientId(client_id), 3072, || is_busy).await;
+                page_count.update(|count| count + u32::from(page.is_ok() && Instant::now() < end_time));
+                sleep(PAGE_TIME).await;
+            }
+        };
+        join_all((0..request_count).map(repeat_listing)).await;
+        page_count.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limit_cluster_listings_to_a_share_that_clients_divide_equally() {
+        for (is_busy, divisor) in [(true, BUSY_TIME_DIVISOR), (false, IDLE_TIME_DIVISOR)] {
+            let queues = ListingQueues::new();
+            let (flood_count, single_count) =
+                join(repeat_listings(&queues, 1, 64, is_busy), repeat_listings(&queues, 2, 2, is_busy)).await;
+            let used_time = PAGE_TIME * (flood_count + single_count) * divisor;
+            assert!(used_time.abs_diff(RUN_TIME) <= 2 * MAX_SAVED_TIME, "{used_time:?}");
+            assert!(flood_count.abs_diff(single_count) <= 2, "{flood_count} and {single_count} pages");
+            assert!(queues.cluster_listings.turns.borrow().is_empty());
+        }
+    }
+}
