@@ -167,11 +167,30 @@ pub enum ReadMode {
     /// One page of a catch-up read of the whole stream.
     ReadBack,
     LongPoll,
+    /// With a tail length, the cursor is not sent. It is then `before`, or else [`Cursor::Now`].
+    Bounded(Bounds),
     /// The client disconnects after `max_event_count` control events.
     Sse {
         is_base64: bool,
         max_event_count: u32,
     },
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub tail_length: Option<TailLength>,
+    pub before: Option<Offset>,
+    pub max_bytes: Option<u64>,
+    pub accepts_gzip: bool,
+    /// Whether it is an SSE read, which ends after one control event.
+    pub uses_sse: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TailLength {
+    Bytes(u64),
+    Messages(u64),
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -189,6 +208,8 @@ pub struct Response {
     pub next_offset: Option<Offset>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_offset: Option<Offset>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_offset: Option<Offset>,
     #[serde(skip_serializing_if = "String::is_empty")]
     pub close_reason: String,
     #[serde(skip_serializing_if = "std::ops::Not::not")]

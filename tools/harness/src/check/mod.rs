@@ -10,6 +10,7 @@ mod forks;
 mod model;
 mod order;
 mod producers;
+mod ranges;
 mod report;
 mod responses;
 mod sequences;
@@ -115,9 +116,11 @@ fn check_family(
 ) {
     operations.sort_by_key(|operation| operation.start_us);
     trims::resolve_start_cursors(&mut operations);
+    ranges::resolve_tail_cursors(&mut operations);
     let source = StreamModel::new(facts.run_id, stream, &operations, Vec::new());
     check_stream(facts, &source, report);
     let Some(mut operations) = fork_operations else { return };
+    ranges::resolve_tail_cursors(&mut operations);
     operations.sort_by_key(|operation| operation.start_us);
     report.current_stream = FORK_NUMBER_BASE + stream;
     let inherited_bytes = forks::check_fork_creation(&source, &operations, &facts.recoveries, report);
@@ -141,6 +144,7 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
         let content = model.build_content(incarnation);
         content::check_returned_bytes(model, number, &content, report);
         content::check_message_boundaries(model, number, &content, report);
+        ranges::check_ranges(model, number, &content, report);
         producers::check_retries(incarnation, report);
         producers::check_producer_order(model, incarnation, report);
         order::check_read_after_acknowledgement(incarnation, report);

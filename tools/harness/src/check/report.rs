@@ -30,6 +30,7 @@ pub enum Promise {
     Trimming,
     StreamSequence,
     MessageBoundaries,
+    Ranges,
     BoundedAnswerTime,
     DocumentedResponses,
     Recovery,

@@ -221,8 +221,13 @@ impl StreamClient {
         }
         let response = timeout(REQUEST_TIMEOUT, client.request(http_request)).await??;
         let is_transient = self.format == StreamFormat::TransientText;
-        let lists_headers = match request {
-            Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } if response.status() == 200 => {
+        let max_event_count = match request {
+            Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } => Some(max_event_count),
+            Request::Read { mode: ReadMode::Bounded(bounds), .. } => bounds.uses_sse.then_some(1),
+            _ => None,
+        };
+        let lists_headers = match (request, max_event_count) {
+            (_, Some(max_event_count)) if response.status() == 200 => {
                 return Ok(sse::read_events(
                     response,
                     max_event_count,
@@ -233,7 +238,7 @@ impl StreamClient {
                 )
                 .await);
             }
-            Request::Read { mode, .. } => Some(mode == ReadMode::ReadBack || is_transient),
+            (Request::Read { mode, .. }, _) => Some(mode == ReadMode::ReadBack || is_transient),
             _ => None,
         };
         timeout(REQUEST_TIMEOUT, http::read_response(response, lists_headers)).await?

@@ -1,9 +1,11 @@
 //! Translates between history requests and HTTP. It shares no code with the server or its client.
 
+use std::io::Read;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use flate2::read::GzDecoder;
 use http::{HeaderMap, Method};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -12,7 +14,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde_json::Value;
 
-use crate::history::{Cursor, FORK_NUMBER_BASE, Offset, ReadMode, Request, Response};
+use crate::history::{Bounds, Cursor, FORK_NUMBER_BASE, Offset, ReadMode, Request, Response, TailLength};
 use crate::payload::{build_payload_bytes, decode_messages, encode_messages, summarize_body};
 
 /// Above the checker's limit, so that a late answer is seen as late.
@@ -87,6 +89,8 @@ pub fn build_request(
             if let Cursor::LastEventId(offset) = cursor {
                 headers.push(("last-event-id", format_offset(offset)));
             }
+            let accepts_gzip = matches!(mode, ReadMode::Bounded(bounds) if bounds.accepts_gzip);
+            headers.extend(accepts_gzip.then(|| ("accept-encoding", "gzip".to_owned())));
             url += &build_read_query(cursor, mode);
             Method::GET
         }
@@ -110,11 +114,23 @@ fn build_read_query(cursor: Cursor, mode: ReadMode) -> String {
     let offset = format_cursor(cursor);
     let live_parameters = match mode {
         ReadMode::CatchUp | ReadMode::ReadBack => "",
+        ReadMode::Bounded(bounds) => return build_bounded_query(&offset, bounds),
         ReadMode::LongPoll => "&live=long-poll",
         ReadMode::Sse { is_base64: false, .. } => "&live=sse",
         ReadMode::Sse { is_base64: true, .. } => "&live=sse&encoding=base64",
     };
     format!("?offset={offset}{live_parameters}")
+}
+
+fn build_bounded_query(offset: &str, bounds: Bounds) -> String {
+    let mut query = match bounds.tail_length {
+        None => format!("?offset={offset}"),
+        Some(TailLength::Bytes(count)) => format!("?tail_bytes={count}"),
+        Some(TailLength::Messages(count)) => format!("?tail_messages={count}"),
+    };
+    query.extend(bounds.before.map(|offset| format!("&before={}", format_offset(offset))));
+    query.extend(bounds.max_bytes.map(|count| format!("&max_bytes={count}")));
+    query + if bounds.uses_sse { "&live=sse" } else { "" }
 }
 
 fn format_offset(offset: Offset) -> String {
@@ -143,11 +159,13 @@ pub fn parse_head<'a>(status: u16, get_value: impl Fn(&str) -> Option<&'a str>, 
         ..Response::default()
     };
     let parse_header = |name| get_value(name).map(parse_offset).transpose();
-    match (parse_header("stream-next-offset"), parse_header("stream-start-offset")) {
-        (Ok(next_offset), Ok(start_offset)) => {
-            (response.next_offset, response.start_offset) = (next_offset, start_offset)
+    match ["stream-next-offset", "stream-start-offset", "stream-first-offset"].map(parse_header) {
+        [Ok(next), Ok(start), Ok(first)] => {
+            (response.next_offset, response.start_offset, response.first_offset) = (next, start, first)
         }
-        (Err(error), _) | (_, Err(error)) => response.syntax_error = Some(error.to_string()),
+        [Err(error), ..] | [_, Err(error), _] | [.., Err(error)] => {
+            response.syntax_error = Some(error.to_string())
+        }
     }
     if status == 503 && get_value("retry-after").is_none() {
         response.syntax_error = Some("503 without Retry-After".into());
@@ -167,11 +185,23 @@ pub async fn read_response(
     let Some(lists_headers) = lists_headers.filter(|_| is_success) else { return Ok(response) };
     let is_array =
         parts.status == 200 && get_header(&parts.headers, "content-type") == Some("application/json");
-    match if is_array { decode_messages(&bytes) } else { Ok(bytes.into()) } {
+    match decode_body(bytes, get_header(&parts.headers, "content-encoding") == Some("gzip"), is_array) {
         Ok(bytes) => response.body = Some(summarize_body(&bytes, lists_headers)),
-        Err(error) => response.syntax_error = Some(format!("the body is not an array of strings: {error}")),
+        Err(error) => {
+            response.syntax_error =
+                Some(format!("the body is not valid gzip or an array of strings: {error}"))
+        }
     }
     Ok(response)
+}
+
+fn decode_body(mut bytes: Bytes, is_gzip: bool, is_array: bool) -> anyhow::Result<Bytes> {
+    if is_gzip {
+        let mut decoded = Vec::new();
+        GzDecoder::new(&bytes[..]).read_to_end(&mut decoded)?;
+        bytes = decoded.into();
+    }
+    Ok(if is_array { decode_messages(&bytes)?.into() } else { bytes })
 }
 
 /// Describes an attempt that got no complete response. No fault explains a breach of HTTP itself.

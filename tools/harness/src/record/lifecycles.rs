@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::Recorder;
 use super::client::{StreamClient, StreamFormat};
-use super::readers::{draw_probe, read_back_stream, run_probes, run_tail};
+use super::readers::{draw_bounded_read, draw_probe, read_back_stream, run_probes, run_tail};
 use super::writers::{
     close_stream, run_plain_writer, run_producer, run_sequenced_writer, run_single_use_producers, run_trimmer,
 };
@@ -235,7 +235,6 @@ async fn run_with_probes<T>(client: &Arc<StreamClient>, task: impl Future<Output
 pub async fn audit_stream(stream: &FinishedStream) {
     let FinishedStream { client, acknowledged_requests } = stream;
     let old_request = acknowledged_requests.choose(&mut *client.lock_rng()).copied();
-    client
-        .send_once(old_request.filter(|_| client.draw_bool(0.5)).unwrap_or_else(|| draw_probe(client)))
-        .await;
+    let request = old_request.filter(|_| client.draw_bool(0.5)).unwrap_or_else(|| draw_probe(client));
+    tokio::join!(client.send_once(request), client.send_once(draw_bounded_read(client)));
 }

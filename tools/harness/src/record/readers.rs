@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::client::StreamClient;
-use crate::history::{Cursor, Offset, ReadMode, Request};
+use crate::history::{Bounds, Cursor, Offset, ReadMode, Request, TailLength};
 use crate::payload::HEADER_BYTES;
 
 /// Follows one incarnation until it is closed or gone, through disconnects, node changes and both live modes.
@@ -55,11 +55,37 @@ pub fn draw_probe(client: &StreamClient) -> Request {
     Request::Read { cursor, mode: ReadMode::CatchUp }
 }
 
-/// Sends probes until it is dropped.
+/// Returns a read from the end, or between positions that responses have shown.
+pub fn draw_bounded_read(client: &StreamClient) -> Request {
+    let draw_count = |max_exponent| client.draw_number(1..=1 << client.draw_number(0..=max_exponent));
+    let uses_sse = client.draw_bool(0.15);
+    let before = client.draw_boundary().filter(|_| !uses_sse && client.draw_bool(0.5));
+    let start = client.draw_boundary().filter(|start| {
+        let precedes_end = before.is_none_or(|end| start.incarnation == end.incarnation && *start <= end);
+        !uses_sse && precedes_end && client.draw_bool(0.4)
+    });
+    let tail_length = start.is_none().then(|| match client.is_json() && client.draw_bool(0.6) {
+        true => TailLength::Messages(draw_count(9)),
+        false => TailLength::Bytes(draw_count(21)),
+    });
+    let needs_bound = start.is_some() && before.is_none();
+    let max_bytes = (needs_bound || (!uses_sse && client.draw_bool(0.3))).then(|| draw_count(21));
+    let bounds = Bounds { tail_length, before, max_bytes, accepts_gzip: client.draw_bool(0.5), uses_sse };
+    Request::Read {
+        cursor: start.or(before).map_or(Cursor::Now, Cursor::Token),
+        mode: ReadMode::Bounded(bounds),
+    }
+}
+
+/// Sends probes and bounded reads until it is dropped.
 pub async fn run_probes(client: &Arc<StreamClient>) {
-    loop {
-        client.send_once(draw_probe(client)).await;
+    let send_requests = async |draw_request: fn(&StreamClient) -> Request| loop {
+        client.send_once(draw_request(client)).await;
         client.sleep_intervals(4.0).await;
+    };
+    tokio::select! {
+        () = send_requests(draw_probe) => {}
+        () = send_requests(draw_bounded_read) => {}
     }
 }
 

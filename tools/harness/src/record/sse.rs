@@ -54,11 +54,13 @@ pub async fn read_events(
     draw_stall: impl Fn(usize) -> Option<Duration>,
 ) -> Response {
     let is_base64 = get_header(response.headers(), "stream-sse-data-encoding") == Some("base64");
+    let first_offset =
+        get_header(response.headers(), "stream-first-offset").and_then(|text| parse_offset(text).ok());
     let (mut reader, mut body) = (
         EventReader { parser: EventParser::new(is_base64), is_json, ..EventReader::default() },
         response.into_body(),
     );
-    let mut response = Response { status: 200, ..Response::default() };
+    let mut response = Response { status: 200, first_offset, ..Response::default() };
     while reader.events.len() < max_event_count as usize && response.syntax_error.is_none() {
         response.code = match timeout(IDLE_TIMEOUT, body.frame()).await {
             Ok(Some(Ok(frame))) => {

@@ -1,6 +1,7 @@
 //! JSON streams, trims, `Stream-Seq` and writer timeouts.
 
 use super::*;
+use crate::history::{Bounds, TailLength};
 
 fn build_offset(payload_count: u64) -> Offset {
     Offset { incarnation: 1, position: payload_count * LENGTH }
@@ -134,4 +135,46 @@ fn detect_wrong_message_boundary() {
         .change_last(|item| item.request = request)
         .finish(&[0])
         .assert_violates(Promise::MessageBoundaries);
+}
+
+#[test]
+fn detect_wrong_range() {
+    let tail = |length| Bounds { tail_length: Some(length), ..Bounds::default() };
+    let limit = |max_bytes| Bounds { max_bytes: Some(max_bytes), ..Bounds::default() };
+    let before = Some(build_offset(2));
+    // Each of the three payloads is one message. Only the listed range of them is valid.
+    for (bounds, expected_range) in [
+        (tail(TailLength::Messages(2)), 1..3),
+        (tail(TailLength::Messages(9)), 0..3),
+        (tail(TailLength::Bytes(1)), 2..3),
+        (tail(TailLength::Bytes(2 * LENGTH)), 1..3),
+        (tail(TailLength::Bytes(3 * LENGTH - 1)), 1..3),
+        (Bounds { before, ..tail(TailLength::Messages(1)) }, 1..2),
+        (Bounds { before, ..limit(3 * LENGTH) }, 0..2),
+        (limit(1), 0..1),
+        (limit(2 * LENGTH), 0..2),
+    ] {
+        let is_one_message = |id: &u32| {
+            let payload = Payload { id: *id, length: LENGTH, is_json: true, stream_sequence: None };
+            build_payload_bytes(0, 0, payload).iter().filter(|&&byte| byte == b';').count() == 1
+        };
+        let ids: Vec<_> = (0..).filter(is_one_message).take(3).collect();
+        let history = History { is_json: true, ..History::create(None) };
+        let history =
+            ids.iter().zip(1..).fold(history, |history, (&id, end)| history.add_append(id, None, 204, end));
+        for range in (0..=3).flat_map(|start| (start..=3).map(move |end| start..end)) {
+            let read =
+                history.clone().add_read(ReadMode::Bounded(bounds), &ids[range.clone()]).set_last_start(0);
+            let read = read.change_last(|Operation { response, .. }| {
+                response.first_offset = Some(build_offset(range.start as u64));
+                response.next_offset = Some(build_offset(range.end as u64));
+                response.is_up_to_date = range.end == 3;
+            });
+            if range == expected_range {
+                read.finish(&ids).assert_valid();
+            } else {
+                read.finish(&ids).assert_violates(Promise::Ranges);
+            }
+        }
+    }
 }
