@@ -59,3 +59,39 @@ fn parse_count(name: &str, text: Option<&str>, range: RangeInclusive<u64>) -> Re
         reject_query(format!("{name} must be an integer from {} to {}", range.start(), range.end()))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::protocol::gzip::is_gzip_accepted;
+
+    const PARAMETER_PATTERN: &str =
+        "((tail_bytes|tail_messages|before|max_bytes|x)=?([0-9]{0,21}|now|-1|%2B1|[0-9_%+.e-]{0,34}|.)&?){0,4}";
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn accept_only_bounds_within_their_limits(query in PARAMETER_PATTERN) {
+            match ReadBounds::parse(&query, ReadMode::CatchUp, false) {
+                Err(problem) => assert_eq!(problem.get_status(), 400),
+                Ok(bounds) => {
+                    let ReadBounds { tail_length, max_bytes, .. } = bounds.unwrap_or_default();
+                    assert!(matches!(max_bytes, None | Some(1..=MAX_TOKEN_NUMBER)));
+                    assert!(matches!(
+                        tail_length,
+                        None | Some(TailLength::Bytes(..=MAX_TOKEN_NUMBER) | TailLength::Messages(..=MAX_TAIL_MESSAGE_COUNT))
+                    ));
+                }
+            }
+        }
+
+        #[test]
+        fn accept_gzip_only_if_it_is_named(value in "(gzip|br|;|,| |q=|[0-9.]|.){0,8}") {
+            assert!(!is_gzip_accepted(value.as_bytes()) || value.to_ascii_lowercase().contains("gzip"));
+        }
+    }
+}
