@@ -68,8 +68,7 @@ mod tests {
     use super::*;
     use crate::protocol::gzip::is_gzip_accepted;
 
-    const PARAMETER_PATTERN: &str =
-        "((tail_bytes|tail_messages|before|max_bytes|x)=?([0-9]{0,21}|now|-1|%2B1|[0-9_%+.e-]{0,34}|.)&?){0,4}";
+    const PARAMETER_PATTERN: &str = "((tail_bytes|tail_messages|before|max_bytes|x)=?([0-9]{0,21}|now|-1|%2B1|[0-9_%+.e-]{0,34}|.)&?){0,4}";
 
     proptest! {
         #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
