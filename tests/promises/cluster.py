@@ -215,6 +215,8 @@ class Cluster(Launcher):
         directory, backup_directory = self.get_data_directory(node), self.directory / "backup"
         with self.stop_nodes([node]):
             shutil.copytree(directory, backup_directory)
+        # Like a snapshot below the file system, the backup is then not recognized as a copy.
+        (backup_directory / "fingerprint").unlink(missing_ok=True)
         self.wait_until_replicated()
         self.kill_process(lagging_node)
         time.sleep(2)

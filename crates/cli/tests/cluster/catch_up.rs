@@ -144,5 +144,7 @@ fn exclude_node_with_old_disk_from_quorum() {
     check_node_with_lost_appends_cannot_vote(|cluster| {
         cluster.erase_node_data(2);
         fs::rename(cluster.get_directory().join("backup"), cluster.get_data_directory(2)).unwrap();
+        // Like a snapshot below the file system, the directory is then not recognized as a copy.
+        fs::remove_file(cluster.get_data_directory(2).join("fingerprint")).unwrap();
     });
 }

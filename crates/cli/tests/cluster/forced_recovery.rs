@@ -92,6 +92,8 @@ fn recover_rolled_back_single_node() {
     RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
     cluster.kill_node(0);
     std::fs::remove_dir_all(&data_directory).unwrap();
+    // Like a snapshot below the file system, the directory is then not recognized as a copy.
+    std::fs::remove_file(backup.join("fingerprint")).unwrap();
     std::fs::rename(backup, data_directory).unwrap();
     cluster.restart_node(0);
 

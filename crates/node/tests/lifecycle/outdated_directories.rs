@@ -221,12 +221,15 @@ fn distrust_backup_of_clean_stop_that_nobody_claimed() {
 }
 
 /// Returns the machines, and a copy of node 2 from between its last periodic publication and 20 new streams.
-async fn copy_after_publication(launcher: &mut Launcher, stops_cleanly: bool) -> ([Machine; 3], Machine) {
+async fn copy_after_publication(
+    launcher: &mut Launcher,
+    stops_cleanly: bool,
+    copy_machine: fn(&Machine) -> Machine,
+) -> ([Machine; 3], Machine) {
     let (machines, mut processes) = launcher.create_cluster().await;
     sleep(Duration::from_secs(3)).await;
     processes.pop();
-    // The position that a clean stop publishes also reveals a snapshot.
-    let copy = if stops_cleanly { snapshot_to_new_machine(&machines[1]) } else { machines[1].copy_files() };
+    let copy = copy_machine(&machines[1]);
     create_streams(&processes[0], 0..20).await;
     if stops_cleanly {
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
@@ -237,7 +240,7 @@ async fn copy_after_publication(launcher: &mut Launcher, stops_cleanly: bool) ->
 #[test]
 fn refuse_to_trust_copy_from_before_clean_stop() {
     run_test(async |mut launcher| {
-        let (machines, copy) = copy_after_publication(&mut launcher, true).await;
+        let (machines, copy) = copy_after_publication(&mut launcher, true, snapshot_to_new_machine).await;
         assert!(!trust_node_2(&mut launcher, &copy, &machines[2]).await.1);
         // The first start has saved its evidence.
         disconnect_store(&mut launcher);
@@ -245,15 +248,26 @@ fn refuse_to_trust_copy_from_before_clean_stop() {
     });
 }
 
+fn assert_copy_from_before_crash_is_not_trusted(copy_machine: fn(&Machine) -> Machine) {
+    run_test(async |mut launcher| {
+        let (machines, copy) = copy_after_publication(&mut launcher, false, copy_machine).await;
+        let ([second, third], is_trusted) = trust_node_2(&mut launcher, &copy, &machines[2]).await;
+        assert_no_quorum(&[&second, &third]).await;
+        assert!(!is_trusted);
+    });
+}
+
 /// See journal/bugs/copy-after-last-publication.md.
 #[test]
 fn refuse_to_trust_copy_from_before_crash() {
-    run_test(async |mut launcher| {
-        let (machines, copy) = copy_after_publication(&mut launcher, false).await;
-        let ([second, third], is_trusted) = trust_node_2(&mut launcher, &copy, &machines[2]).await;
-        assert!(!is_trusted);
-        assert_no_quorum(&[&second, &third]).await;
-    });
+    assert_copy_from_before_crash_is_not_trusted(Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "is_available: true")]
+fn refuse_to_trust_snapshot_from_before_crash() {
+    assert_copy_from_before_crash_is_not_trusted(snapshot_to_new_machine);
 }
 
 /// Node 3 lacks the streams, because it cannot sync its WAL, but it keeps running.

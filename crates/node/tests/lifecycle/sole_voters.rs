@@ -304,16 +304,27 @@ fn lead_no_group_after_claim_on_copy_that_lacks_position_known_to_peer() {
     });
 }
 
-/// See journal/bugs/copy-after-last-publication.md.
-#[test]
-fn lead_no_group_on_copy_from_after_last_publication() {
+fn assert_recent_copy_leads_no_group(copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        let backup = machines[index].copy_files();
+        let backup = copy_machine(&machines[index]);
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
         restart_node(&mut launcher, &mut processes, index, &backup);
         assert_no_quorum(&[&processes[index]]).await;
     });
+}
+
+/// See journal/bugs/copy-after-last-publication.md.
+#[test]
+fn lead_no_group_on_copy_from_after_last_publication() {
+    assert_recent_copy_leads_no_group(Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "is_available: true")]
+fn lead_no_group_on_snapshot_from_after_last_publication() {
+    assert_recent_copy_leads_no_group(snapshot_to_new_machine);
 }
 
 #[test]
@@ -345,18 +356,29 @@ fn refuse_appends_on_old_machine_of_moved_node_without_bucket() {
     });
 }
 
-/// See journal/bugs/copy-outdates-sole-voter.md.
-#[test]
-fn lead_on_original_directory_after_unused_copy_has_run() {
+fn assert_original_leads_after_unused_copy(copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
-        restart_node(&mut launcher, &mut processes, index, &machines[index].copy_files());
+        restart_node(&mut launcher, &mut processes, index, &copy_machine(&machines[index]));
         sleep(PUBLICATION_DELAY).await;
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         sleep(Duration::from_secs(30)).await;
         let statuses = processes[index].node.list_group_statuses().await;
         assert!(statuses.iter().any(|status| status.is_available), "the original leads no group");
     });
+}
+
+/// See journal/bugs/copy-outdates-sole-voter.md.
+#[test]
+fn lead_on_original_directory_after_unused_copy_has_run() {
+    assert_original_leads_after_unused_copy(Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "the original leads no group")]
+fn lead_on_original_directory_after_unused_snapshot_has_run() {
+    assert_original_leads_after_unused_copy(snapshot_to_new_machine);
 }
 
 /// The bucket still shows the removal of the earlier node with that ID.

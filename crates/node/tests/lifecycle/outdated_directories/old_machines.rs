@@ -162,14 +162,35 @@ fn elect_no_voter_that_has_missed_move_of_trusted_disk() {
     check_trusted_move(3, &[2]);
 }
 
+async fn create_cluster_with_isolated_node_1(launcher: &mut Launcher) -> ([Machine; 3], Processes) {
+    let (machines, processes) = launcher.create_cluster().await;
+    sleep(Duration::from_secs(5)).await;
+    launcher.add_faults(|faults| faults.cut_links.extend([(1, 2), (1, 3), (2, 1), (3, 1)]));
+    (machines, (1..).zip(processes).collect())
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "without its acknowledged appends")]
+fn elect_no_voter_that_was_cut_off_during_move_of_trusted_snapshot() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_cluster_with_isolated_node_1(&mut launcher).await;
+        move_nodes(&mut launcher, &machines, &mut processes, &[2]);
+        sleep(Duration::from_secs(10)).await;
+        processes[&2].node.trust_disk(NodeId(2), false).await.unwrap();
+        create_streams(&processes[&2], 0..40).await;
+        processes.retain(|&id, _| id == 1);
+        launcher.clear_faults();
+        processes.extend(start_old_machines(&mut launcher, &machines, &[2], &[2]).0);
+        assert_no_leader(&processes, crate::build_name(0).get_group(8)).await;
+    });
+}
+
 /// See journal/bugs/old-machine-of-trusted-disk-votes.md.
 #[test]
 fn refuse_to_trust_moved_disk_of_crashed_node_while_voter_is_cut_off() {
     run_test(async |mut launcher| {
-        let (machines, processes) = launcher.create_cluster().await;
-        let mut processes: Processes = (1..).zip(processes).collect();
-        sleep(Duration::from_secs(5)).await;
-        launcher.add_faults(|faults| faults.cut_links.extend([(1, 2), (1, 3), (2, 1), (3, 1)]));
+        let (machines, mut processes) = create_cluster_with_isolated_node_1(&mut launcher).await;
         processes.remove(&2);
         processes.insert(2, launcher.start_node(2, &machines[1].copy_files()).unwrap());
         sleep(Duration::from_secs(10)).await;

@@ -16,6 +16,7 @@ use super::{
 use crate::cluster::{Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
+use crate::identity::snapshot_to_new_machine;
 use crate::restore::copy_objects;
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
@@ -41,18 +42,30 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
     });
 }
 
-#[test]
-fn refuse_appends_on_copies_of_running_machines_without_bucket() {
+fn assert_copies_of_running_machines_refuse_appends(copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (machines, originals) = create_tiered_cluster(&mut launcher).await;
         store.state.lock().is_down = true;
         launcher.switch_to_new_network();
         launcher.node_stores.clear();
-        let moved = launcher.start_nodes(&machines.each_ref().map(Machine::copy_files));
-        assert_eq!(append_text(&moved[0], "new").await, None, "an offset has two values");
+        let moved = launcher.start_nodes(&machines.each_ref().map(copy_machine));
+        let end = append_text(&moved[0], "new").await;
         append_text(&originals[0], "old").await.unwrap();
+        assert_eq!(end, None, "an offset has two values");
     });
+}
+
+#[test]
+fn refuse_appends_on_copies_of_running_machines_without_bucket() {
+    assert_copies_of_running_machines_refuse_appends(Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_snapshots_of_running_machines_without_bucket() {
+    assert_copies_of_running_machines_refuse_appends(snapshot_to_new_machine);
 }
 
 #[test]
@@ -67,15 +80,25 @@ fn refuse_appends_on_copies_newer_than_all_evidence_in_bucket() {
     });
 }
 
-#[test]
-fn refuse_appends_on_copy_that_has_replaced_stopped_node_of_original() {
+fn assert_replacement_refuses_appends(contact: Contact) {
     run_test(async |mut launcher| {
-        let (originals, _, copies) =
-            start_copies_with_contact(&mut launcher, Contact::FileCopyReplacesStoppedNode).await;
+        let (originals, _, copies) = start_copies_with_contact(&mut launcher, contact).await;
         let end = append_text(&originals[0], "new").await.unwrap();
         launcher.clear_faults();
         assert_ne!(append_text(&copies[0], "old").await, Some(end), "an offset has two values");
     });
+}
+
+#[test]
+fn refuse_appends_on_copy_that_has_replaced_stopped_node_of_original() {
+    assert_replacement_refuses_appends(Contact::FileCopyReplacesStoppedNode);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_snapshot_that_has_replaced_stopped_node_of_original() {
+    assert_replacement_refuses_appends(Contact::ReplacesStoppedNode);
 }
 
 #[test]
@@ -167,7 +190,7 @@ enum CutEvidence {
     Position,
 }
 
-fn assert_overwritten_append_is_cut(evidence: CutEvidence) {
+fn assert_overwritten_append_is_cut(evidence: CutEvidence, copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
@@ -181,7 +204,7 @@ fn assert_overwritten_append_is_cut(evidence: CutEvidence) {
         let (leader, leader_id) = (processes.remove(leader_index), leader_index as u32 + 1);
         store.state.lock().is_down = evidence == CutEvidence::Resignation;
         let copied_id = processes[0].node.get_config().node_id.0;
-        let copy = machines[copied_id as usize - 1].copy_files();
+        let copy = copy_machine(&machines[copied_id as usize - 1]);
         let links = (1..=3).filter(|&id| id != leader_id).flat_map(|id| [(id, leader_id), (leader_id, id)]);
         launcher.add_faults(|faults| faults.cut_links.extend(links));
         let isolation_ms = if evidence == CutEvidence::Resignation { 5000 } else { 50 };
@@ -207,17 +230,22 @@ fn assert_overwritten_append_is_cut(evidence: CutEvidence) {
 /// See journal/bugs/recovery-beside-undetected-copy.md.
 #[test]
 fn cut_overwritten_append_beside_undetected_copy_of_voter() {
-    assert_overwritten_append_is_cut(CutEvidence::Resignation);
+    assert_overwritten_append_is_cut(CutEvidence::Resignation, Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn cut_overwritten_append_beside_snapshot_of_voter() {
+    assert_overwritten_append_is_cut(CutEvidence::Resignation, snapshot_to_new_machine);
 }
 
 #[test]
 fn cut_overwritten_append_of_crashed_leader_beside_outdated_copy_of_voter() {
-    assert_overwritten_append_is_cut(CutEvidence::Position);
+    assert_overwritten_append_is_cut(CutEvidence::Position, Machine::copy_files);
 }
 
-/// See journal/bugs/copy-after-last-publication.md.
-#[test]
-fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
+fn assert_copy_of_survivor_refuses_appends(copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let (machines, _) = create_tiered_cluster(&mut launcher).await;
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
@@ -226,10 +254,23 @@ fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
         survivor.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
         create_streams(&survivor, 0..1).await;
         sleep(Duration::from_secs(20)).await;
-        let copy = machines[0].copy_files();
+        let copy = copy_machine(&machines[0]);
         let end = append_text(&survivor, "new").await.unwrap();
         drop(survivor);
         let copy = launcher.start_node(1, &copy).unwrap();
         assert_ne!(append_text(&copy, "old").await, Some(end), "an offset has two values");
     });
+}
+
+/// See journal/bugs/copy-after-last-publication.md.
+#[test]
+fn refuse_appends_on_copy_of_survivor_from_after_last_publication() {
+    assert_copy_of_survivor_refuses_appends(Machine::copy_files);
+}
+
+/// Expected to fail: a snapshot has the fingerprint of its source.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn refuse_appends_on_snapshot_of_survivor_from_after_last_publication() {
+    assert_copy_of_survivor_refuses_appends(snapshot_to_new_machine);
 }
