@@ -87,13 +87,16 @@ def read_peak_memory_bytes(pid: int) -> int | None:
 def reserve_ports() -> Iterator[int]:
     """Yields the first port of a range. A listener on its last port keeps other tests out of it."""
     for port in FIRST_PORTS:
-        try:
-            lock = socket.create_server(("127.0.0.1", port + FIRST_PORTS.step - 1))
-        except OSError:
-            continue
-        with lock:
+        with ExitStack() as stack:
+            try:
+                stack.enter_context(socket.create_server(("127.0.0.1", port + FIRST_PORTS.step - 1)))
+                # A node can outlive the test that had the range.
+                for node_port in range(port, port + FIRST_PORTS.step - 1):
+                    socket.create_server(("127.0.0.1", node_port)).close()
+            except OSError:
+                continue
             yield port
-        return
+            return
     raise RuntimeError(f"no free port range in {FIRST_PORTS}")
 
 
