@@ -50,3 +50,13 @@ pub fn apply_patch(attributes: &str, body: &[u8]) -> Option<tailwater_types::Byt
     let patch = protocol::patch::MetadataPatch::parse(body).ok()?;
     protocol::attributes::patch_attributes(attributes, &patch.attributes?).ok()
 }
+
+/// Returns the size of a valid read's first page. The entry point of a fuzz target.
+#[doc(hidden)]
+pub fn decode_read(query: &str, accept_encoding: &[u8]) -> Option<u64> {
+    use protocol::request::{RequestHead, StreamRequest};
+    let mut head = RequestHead { method: "GET", encoded_name: "a", query, ..Default::default() };
+    head.headers.add_header("accept-encoding", accept_encoding).ok()?;
+    let StreamRequest::Read(query) = StreamRequest::parse(&head).ok()? else { return None };
+    Some(query.get_first_page_bytes())
+}
