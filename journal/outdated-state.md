@@ -28,7 +28,7 @@ The first attempt (a01b3923) was reverted (ca3c8c42). With `recover` in place of
 appends. Its author, a model, guessed that this was the unavoidable loss of a majority, and narrowed the swarm's drill and the harness's
 `cluster-copy` fault. The guess was wrong: the claim had kept those bytes, so a recovery could too.
 
-The second attempt left both faults unchanged. The simulated operator also recovers while other faults are active. That found four causes:
+The second attempt (8408c189) left both faults unchanged. The simulated operator also recovers while other faults are active. That found four causes:
 
 | Keep rule, and seeds that failed | Cause | Fix |
 |---|---|---|
@@ -36,6 +36,8 @@ The second attempt left both faults unchanged. The simulated operator also recov
 | The new rule, with outdated logs taken as current: 1 of 1,500 | A disk was rolled back and rebooted. The drill's positions hid that, so its short log seemed to disprove a commit | A superseded group that could elect a leader but for its directories keeps the most complete log, as that election would |
 | 2 of 1,500, and then 1 of 3,000 | The survivor had undetected corruption in `hot/`, and the intact replicas erased themselves | All nodes scrub first, and the command waits for repairs. A repair can need a leader, so an intact majority also outranks a longer, corrupt log |
 | 1 of 600, and 1 of 1,500 | The drill's position of a node outlasted the command. After a crash, that node led nothing as a sole voter | The command makes the nodes publish, and waits for every node that can become a sole voter |
+
+With these fixes, seeds 0 to 1,999 pass.
 
 The second fix has a price. If snapshots hold a leader's unacknowledged entry, and the original later replaced it, its offset gets a second
 value. The claim did the same, and so does any group that elects a leader before the command runs.

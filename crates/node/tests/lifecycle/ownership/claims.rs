@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::ObjectStore;
 use tailwater_node::{BucketClaimError, RecoveryError};
 use tailwater_placement::MemberChange;
 use tailwater_tiering::Ownership;
@@ -198,7 +200,14 @@ fn lead_after_crash_on_node_that_gets_its_first_replica_after_recovery() {
                 }
             }
             if !is_drill {
+                let cluster_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+                let prefix = format!("{cluster_id}/positions/{unused_id}").into();
+                let list_positions =
+                    async || launcher.object_store.list(Some(&prefix)).try_collect::<Vec<_>>().await.unwrap();
+                let drill_positions = list_positions().await;
+                assert!(!drill_positions.is_empty());
                 try_recovery(&processes[0]).await.unwrap();
+                assert_ne!(list_positions().await, drill_positions, "node {unused_id} has published nothing");
             }
             let other_nodes = (1..=3).filter(|&id| id != unused_id).map(NodeId).collect();
             processes[0].node.change_members(MemberChange::Drain(other_nodes)).await.unwrap();
@@ -225,4 +234,28 @@ fn lose_nothing_to_undetected_corruption_of_one_replica_in_recovery() {
             check_streams(&copies[0], STREAM_COUNT).await;
         });
     }
+}
+
+/// Only node 1 has the last writes. The drill's positions hide that node 3 has been rolled back.
+#[test]
+fn keep_writes_of_one_log_in_recovery_after_rollback_and_drill() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(6)).await;
+        processes.remove(1);
+        sleep(Duration::from_secs(6)).await;
+        let [_, _, backup] = snapshot_machines(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        drop(processes);
+        let [first, second, _] = snapshot_machines(&machines);
+        let machines = [first, second, backup];
+        let drill = launcher.start_nodes(&snapshot_machines(&machines));
+        check_streams(&drill[0], STREAM_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        drop(drill);
+        let processes = launcher.start_nodes(&machines);
+        wait_for_ownership(&processes, Ownership::Superseded).await;
+        recover_groups(&processes[0]).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
 }
