@@ -3,7 +3,7 @@
 **Problem.** A read counts toward `Stream-TTL` until it ends. A node that is cut off keeps its tails open for up to 21 s, and a paused one for as long as the pause,
 but neither can renew them. The stream then [expired under an open tail](bugs/ttl-shortened-by-crash-during-read.md), or before its reader could reconnect.
 
-**Decision.** A tail's renewal commits `HoldTtl`, with the time until which that tail may stay open: 25 s after its next renewal is due. The TTL counts from that
+**Decision** (3983a68f). A tail's renewal commits `HoldTtl`, with the time until which that tail may stay open: 25 s after its next renewal is due. The TTL counts from that
 time at the earliest. When a worker unsubscribes, the leader commits a shorter hold, which still covers the other workers and whatever it found in the row. So the
 safe state is the replicated one, and all that a leader forgets or misses delays an expiry by at most 25 s. A download of over 100 ms keeps a tail open.
 

@@ -1,9 +1,10 @@
 //! Compares the latency of tails in one `POST /v1/read` with that of one SSE response for each.
 //!
-//! `many_tails URL shared|separate STREAM_COUNT APPENDS_PER_SECOND SECONDS [REPLAYED_STREAM]`
+//! `many_tails URL shared|separate|both STREAM_COUNT APPENDS_PER_SECOND SECONDS [REPLAYED_STREAM]`
 //!
 //! The load is open-loop, and a stream's share of it is inversely proportional to the square root of its rank. Each
 //! record is checked. The replayed stream is one more tail from its start, and its closure ends the measurement.
+//! With `both`, the two kinds of tails receive the same appends, and only the shared response has the replay.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -42,6 +43,12 @@ fn format_record(stream_index: usize, sequence: u64, send_time: Duration) -> Str
 }
 
 impl Measurement {
+    fn new(start_time: Instant, stream_count: usize) -> Arc<Self> {
+        let (replayed_bytes, has_replay_ended) = Default::default();
+        let records = Mutex::new((vec![0; stream_count], Vec::new()));
+        Arc::new(Self { start_time, records, replayed_bytes, has_replay_ended })
+    }
+
     fn check_records(&self, stream_index: usize, text: &str) {
         let (now, (sequences, latencies)) = (self.start_time.elapsed(), &mut *self.records.lock());
         for record in text.split_inclusive(';') {
@@ -113,7 +120,8 @@ async fn main() -> Result<(), Failure> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [url, mode, stream_count, rate, seconds, replayed_name @ ..] = &arguments[..] else {
         return Err(
-            "expected URL shared|separate STREAM_COUNT APPENDS_PER_SECOND SECONDS [REPLAYED_STREAM]".into()
+            "expected URL shared|separate|both STREAM_COUNT APPENDS_PER_SECOND SECONDS [REPLAYED_STREAM]"
+                .into(),
         );
     };
     let (stream_count, rate, seconds): (usize, u32, u32) =
@@ -126,41 +134,47 @@ async fn main() -> Result<(), Failure> {
     }
     names.extend_from_slice(replayed_name);
 
-    let (replayed_bytes, has_replay_ended) = Default::default();
-    let records = Mutex::new((vec![0; stream_count], Vec::new()));
-    let measurement =
-        Arc::new(Measurement { start_time: Instant::now(), records, replayed_bytes, has_replay_ended });
-    if mode == "shared" {
+    let (start_time, mut measurements) = (Instant::now(), Vec::new());
+    if mode != "separate" {
         let body: String =
             names.iter().map(|name| format!("{{\"stream\":\"{name}\",\"offset\":\"-1\"}}\n")).collect();
         let request = http::Request::post(format!("{url}/v1/read?live=sse")).body(body.into())?;
+        let measurement = Measurement::new(start_time, stream_count);
         measurement.clone().start_reader(request, None).await?;
-    } else {
+        measurements.push(("shared", measurement));
+        names.truncate(stream_count);
+    }
+    if mode != "shared" {
+        let measurement = Measurement::new(start_time, stream_count);
         for (index, name) in names.iter().enumerate() {
             let request = http::Request::get(format!("{url}/v1/stream/{name}?offset=-1&live=sse"));
             measurement.clone().start_reader(request.body(Full::default())?, Some(index)).await?;
         }
+        measurements.push(("separate", measurement));
     }
+    let replay = &measurements[0].1;
     sleep(Duration::from_millis(100)).await;
 
     let (load_start, mut append_count) = (Instant::now(), 0);
     let ranks = WeightedIndex::new((1..=stream_count).map(|rank| (rank as f64).sqrt().recip()))?;
-    while append_count < rate * seconds && !measurement.has_replay_ended.load(Ordering::Relaxed) {
+    while append_count < rate * seconds && !replay.has_replay_ended.load(Ordering::Relaxed) {
         let send_time = load_start + Duration::from_secs(append_count.into()) / rate;
         sleep_until(send_time).await;
-        writers[ranks.sample(&mut rand::rng())].send(send_time - measurement.start_time)?;
+        writers[ranks.sample(&mut rand::rng())].send(send_time - start_time)?;
         append_count += 1;
     }
     let load_seconds = load_start.elapsed().as_secs_f64();
-    let replay_rate = measurement.replayed_bytes.load(Ordering::Relaxed) as f64 / 1e6 / load_seconds;
-    while measurement.records.lock().1.len() < append_count as usize {
-        sleep(Duration::from_millis(10)).await;
+    let replay_rate = replay.replayed_bytes.load(Ordering::Relaxed) as f64 / 1e6 / load_seconds;
+    print!("{append_count} appends in {load_seconds:.1} s, replay {replay_rate:.0} MB/s");
+    for (name, measurement) in measurements {
+        while measurement.records.lock().1.len() < append_count as usize {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let latencies = &mut measurement.records.lock().1;
+        latencies.sort();
+        let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
+        print!("; {name}: p50 {p50:.2?}, p99 {p99:.2?}");
     }
-    let latencies = &mut measurement.records.lock().1;
-    latencies.sort();
-    let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
-    println!(
-        "{mode}: {append_count} appends in {load_seconds:.1} s, p50 {p50:.2?}, p99 {p99:.2?}, replay {replay_rate:.0} MB/s"
-    );
+    println!();
     Ok(())
 }

@@ -178,7 +178,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("change_log_bytes", "Row keys on disk for delta snapshots.", stats.store.change_log_bytes),
         ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
-        ("http_tails", "Open SSE responses and waiting long-polls.", sum_routers(|r| r.open_tail_count)),
+        (
+            "http_tails",
+            "Open SSE tails, waiting long-polls, and long downloads of streams with a TTL.",
+            sum_routers(|r| r.open_tail_count),
+        ),
         ("router_requests", "Requests that wait for a leader's reply.", sum_routers(|r| r.request_count)),
         (
             "router_subscriptions",
