@@ -49,6 +49,10 @@ disk loses data, because it would be a majority. No check of a byte has an excep
 Another guess was wrong: that a restore would treat the discarded copy as it did after a claim. It kept a discarded history in each
 group that had uploaded nothing since, and so returned the drill's bytes. It now drops the histories that a recovery from copies has discarded.
 
+That was not enough, as a seed of the scenario `restore` showed. A new epoch adopts the branches of the heartbeats that it discards, so the drill's objects
+overruled the original's for the same segments, and the restore waited for `--accept-loss`. A coordinator that was superseded by a heartbeat now adopts none.
+It knows that only in memory: if it restarts between the recovery and its first heartbeat, it still adopts them.
+
 ## The outcome of a command
 
 `claim-bucket` used to poll the status for a change, so it could fail and the claim succeed later. The coordinator now commits a claim only before its

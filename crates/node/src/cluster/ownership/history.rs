@@ -23,9 +23,12 @@ impl OwnershipService {
             .filter(|listed| !heartbeat_chain.contains_heartbeat(listed))
             .partition(|listed| listed.epoch < heartbeat.epoch);
         let is_first_in_epoch = heartbeat_chain.get_last_heartbeat().epoch < heartbeat.epoch;
+        // A recovery can lose heartbeats of this cluster. Those that have superseded it are a copy's, whose objects
+        // must not overrule this cluster's in a restore.
+        let adopts_branches = is_first_in_epoch && !self.ownership.is_superseded_by_heartbeat();
         let mut history = heartbeat_chain.history;
         let records = OwnerRecords::new(&self.tiering);
-        for &listed in discarded.into_iter().rev().filter(|_| is_first_in_epoch) {
+        for &listed in discarded.into_iter().rev().filter(|_| adopts_branches) {
             // The second GET tells a corrupt response from a corrupt object.
             match records.load_heartbeat(listed).or_else(|_| records.load_heartbeat(listed)).await {
                 Ok((later, _)) => history.recover_branches(later.history),
