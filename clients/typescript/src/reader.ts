@@ -22,15 +22,13 @@ import {
 } from "./payloads.js";
 import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
-import { SharingRefusedError } from "./shared-reads.js";
+import { isTailError, SharingRefusedError } from "./shared-reads.js";
 import { sleep, throwIfAborted } from "./signals.js";
 
 /** A page is lost with its connection, so its size follows the speed and the failures of the link. */
 const PAGE_BYTES = { min: 1024, initial: 256 * 1024, max: 8 * 1024 * 1024 };
 const FAST_PAGE_DURATION_MS = 500;
 const CREATION_POLL_INTERVAL_MS = { min: 50, max: 1000 };
-/** Another offset could make a node refuse the request of all readers. */
-const VALID_OFFSET = /^(-1|now|(\d{16}_)?\d{1,16})$/;
 
 export interface ReadOptions {
   /** A saved `Chunk.offset`, a byte position, `"-1"` for the start (default) or `"now"` for the tail. */
@@ -67,7 +65,9 @@ class Reader {
   /** Whether the last request has succeeded and reached the tail. */
   #isAtTail = false;
   #pageBytes = PAGE_BYTES.initial;
-  #canShare: boolean;
+  #canShare = true;
+  /** Whether the stream alone has failed in a shared response, which each retry would replace. */
+  #isIsolated = false;
   /** Whether a request for events has timed out, and no catch-up read has yet shown that the node is reachable. */
   #areEventsMissing = false;
   #blockedCount = 0;
@@ -78,7 +78,6 @@ class Reader {
     private readonly isJson: boolean,
   ) {
     this.#offset = `${options.offset ?? "-1"}`;
-    this.#canShare = VALID_OFFSET.test(this.#offset);
     this.#retryState = new RetryState(connection, options.signal);
   }
 
@@ -108,6 +107,7 @@ class Reader {
         this.#isAtTail = false;
         if (kind === "sse" || kind === "shared")
           this.#areEventsMissing = !hasProgress && error instanceof IdleTimeoutError;
+        this.#isIsolated ||= isTailError(error);
         if (hasProgress) this.#resetRetryState(live);
         await this.#prepareRetry(error, endpoint);
       }
@@ -117,7 +117,8 @@ class Reader {
   /** A long-poll follows a catch-up read, whose prompt answer shows that the connection works. */
   #selectKind(live: boolean): RequestKind {
     const mode = this.connection.transport.liveModes.selectMode();
-    if (!live || this.#areEventsMissing || (mode === "long-poll" && !this.#isAtTail)) return "catch-up";
+    if (!live || this.#areEventsMissing || this.#isIsolated || (mode === "long-poll" && !this.#isAtTail))
+      return "catch-up";
     return mode === "shared" && !this.#canShare ? "sse" : mode;
   }
 
@@ -125,7 +126,7 @@ class Reader {
     const { liveModes } = this.connection.transport;
     this.#retryState.reportSuccess();
     if (this.#areEventsMissing) liveModes.reportBlockedEvents(++this.#blockedCount);
-    this.#areEventsMissing = false;
+    this.#areEventsMissing = this.#isIsolated = false;
     if (kind !== "sse" && kind !== "shared") return;
     this.#blockedCount = 0;
     liveModes.reportEvent();

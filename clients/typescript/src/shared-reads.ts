@@ -21,7 +21,7 @@ const MIN_RESPONSE_DURATION_MS = 20;
 /** For a tab without a permit. */
 const POLL_INTERVAL_MS = 1000;
 
-/** The request as a whole is refused, as by an earlier release or for another reader's stream name. */
+/** The request as a whole is refused, as by a proxy that does not know its path. */
 export class SharingRefusedError extends TailwaterError {}
 
 interface TailEvent {
@@ -75,8 +75,17 @@ class Tail {
   }
 }
 
+const tailErrors = new WeakSet<object>();
+
+/** Whether `error` is a retryable failure of one stream in a response that continues. */
+export function isTailError(error: unknown): boolean {
+  return error instanceof ResponseError && tailErrors.has(error) && isRetryable(error);
+}
+
 function buildTailError({ status, problem = {}, index: _, ...headers }: TailEvent): ResponseError {
-  return buildResponseError(status, new Headers(headers as Record<string, string>), problem);
+  const error = buildResponseError(status, new Headers(headers as Record<string, string>), problem);
+  tailErrors.add(error);
+  return error;
 }
 
 class SharedRequest {

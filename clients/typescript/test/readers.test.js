@@ -10,6 +10,7 @@ import {
   collectChunks,
   collectText,
   createRandom,
+  createRecordingClient,
   readNextData,
   startCluster,
   TEST_OPTIONS,
@@ -35,13 +36,6 @@ async function startBufferingProxy(context, targetUrl) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${server.address().port}`;
-}
-
-/** Returns a client, and the URLs of its requests. */
-function createRecordingClient(options) {
-  const urls = [];
-  const recordRequest = (url, request) => urls.push(url) && fetch(url, request);
-  return { client: new Client({ fetch: recordRequest, ...options }), urls };
 }
 
 test("readers", TEST_OPTIONS, async (context) => {

@@ -2,6 +2,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { Client } from "@tailwater/client";
 import { DevCluster, PROGRAM } from "../../../tests/official-client/dev-cluster.js";
 
 export { PROGRAM, TEST_OPTIONS, waitUntil } from "../../../tests/official-client/dev-cluster.js";
@@ -29,6 +30,13 @@ export async function generateKeys(context) {
     stdio: "ignore",
   });
   return directory;
+}
+
+/** Returns a client, and the URLs of its requests. */
+export function createRecordingClient(options) {
+  const urls = [];
+  const recordRequest = (url, request) => urls.push(url) && (options.fetch ?? fetch)(url, request);
+  return { client: new Client({ ...options, fetch: recordRequest }), urls };
 }
 
 /** Returns a seeded generator of integers below its argument. */
