@@ -23,6 +23,7 @@ interface NameState {
   /** `undefined` if the name is free. */
   incarnation: Incarnation | undefined;
   creationToken: string;
+  metadataVersion: string | null;
 }
 
 /** Returns the ID of the incarnation that has issued the token `offset`. */
@@ -45,7 +46,7 @@ function parseNameState(headers: ResultHeaders): NameState {
   const incarnation = parseIncarnation(headers);
   const creationToken = headers.get("stream-creation-token");
   if (creationToken && (incarnation || !headers.get("stream-incarnation")))
-    return { incarnation, creationToken };
+    return { incarnation, creationToken, metadataVersion: headers.get("stream-metadata-version") };
   // A response without a token or an offset is not a node's, and is retried.
   if (!creationToken) parseOffset(headers);
   const cause = "the node is older than release 0.3, or a proxy has changed the request or its answer";
@@ -68,7 +69,10 @@ export async function fetchIncarnation(
   name = connection.name,
   signal?: AbortSignal,
 ): Promise<Incarnation> {
-  const { incarnation } = await fetchNameState(connection, name, signal);
+  return requireIncarnation(await fetchNameState(connection, name, signal), name);
+}
+
+export function requireIncarnation({ incarnation }: NameState, name: string): Incarnation {
   if (incarnation !== undefined) return incarnation;
   const detail = `stream ${JSON.stringify(name)} does not exist`;
   throw new ResponseError("stream_not_found", detail, 404, new Headers());

@@ -6,7 +6,8 @@ export {
   StreamClosedError,
   TailwaterError,
 } from "./errors.js";
-export type { ListOptions, StreamMetadata } from "./metadata.js";
+export type { ListOptions, NewestOptions, NewestStreams, StreamEntry, StreamMetadata } from "./metadata.js";
+export type { MetadataPatch, UpdateOptions } from "./metadata-patch.js";
 export type { ClientOptions, ConnectionState, LiveReadMode, TokenProvider } from "./options.js";
 export type { Page, PageOptions } from "./pages.js";
 export { Producer, type ProducerOptions } from "./producer.js";

@@ -30,6 +30,27 @@ export interface StreamMetadata {
   writerTimeoutSeconds: number | undefined;
 }
 
+/** A stream as a listing shows it. */
+export interface StreamEntry extends StreamMetadata {
+  /** The time of the creation, or of the last append, closure or change of metadata. */
+  updatedAt: Date;
+  attributes: Record<string, unknown>;
+  /** An opaque value that each change of metadata replaces. */
+  metadataVersion: string;
+}
+
+export interface NewestStreams {
+  streams: StreamEntry[];
+  /** Whether `limit` has excluded older streams. */
+  hasMore: boolean;
+}
+
+export interface NewestOptions {
+  /** From 1 to 1,000 (default). */
+  limit?: number;
+  signal?: AbortSignal;
+}
+
 export interface ListOptions {
   prefix?: string;
   /** Lists only the names after this one. */
@@ -48,6 +69,15 @@ interface ListEntry {
   ttl_seconds: number | null;
   expires_at: string | null;
   writer_timeout_seconds: number | null;
+  updated_at: string;
+  attributes: Record<string, unknown> | null;
+  metadata_version: string;
+}
+
+interface ListPage {
+  streams: ListEntry[];
+  next_after: string | null;
+  has_more?: boolean;
 }
 
 const parseSeconds = (value: string | null) => (value === null ? undefined : Number(value));
@@ -82,30 +112,64 @@ export async function fetchMetadata(connection: Connection, signal: AbortSignal 
   }
 }
 
+function convertEntry(entry: ListEntry): StreamEntry {
+  return {
+    name: getAddressableName(entry.name),
+    contentType: entry.content_type,
+    startOffset: entry.start_offset,
+    nextOffset: entry.next_offset,
+    closeReason: entry.close_reason ?? undefined,
+    ttlSeconds: entry.ttl_seconds ?? undefined,
+    expiresAt: parseTime(entry.expires_at),
+    writerTimeoutSeconds: entry.writer_timeout_seconds ?? undefined,
+    updatedAt: new Date(entry.updated_at),
+    attributes: entry.attributes ?? {},
+    metadataVersion: entry.metadata_version,
+  };
+}
+
+export async function fetchEntry(connection: Connection, signal: AbortSignal | undefined) {
+  await completeBarriers(connection, signal);
+  const request = { method: "GET", path: buildStreamPath(connection.name, "metadata"), signal };
+  try {
+    return await connection.sendRequest(request, (_, body) => convertEntry(JSON.parse(body)));
+  } catch (error) {
+    if (isAbsentStream(error)) return undefined;
+    throw error;
+  }
+}
+
+/** The name of `connection` is the prefix. */
+async function fetchListPage(
+  connection: Connection,
+  parameters: Record<string, string>,
+  signal: AbortSignal | undefined,
+): Promise<ListPage> {
+  const query = { prefix: connection.name, ...parameters };
+  await completePrefixBarriers(connection, query.prefix, signal);
+  // Only a listing without a partition key queries every group.
+  const request = { method: "GET", path: "/v1/streams", query, signal, isLongRunning: !parameters.order };
+  return connection.sendRequest(request, (_, body) => JSON.parse(body));
+}
+
 export async function* listStreams(
   connection: Connection,
-  { prefix = "", after, pageSize = 1000, signal }: ListOptions,
-): AsyncGenerator<StreamMetadata> {
+  { after, pageSize = 1000, signal }: ListOptions,
+  parameters: Record<string, string> = {},
+): AsyncGenerator<StreamEntry> {
   let cursor = after?.endsWith("//") ? getStoredName(after) : (after ?? null);
   do {
-    await completePrefixBarriers(connection, prefix, signal);
-    const query = { prefix, limit: `${pageSize}`, ...(cursor && { after: cursor }) };
-    const page: { streams: ListEntry[]; next_after: string | null } = await connection.sendRequest(
-      { method: "GET", path: "/v1/streams", query, signal, isLongRunning: true },
-      (_, body) => JSON.parse(body),
-    );
-    for (const entry of page.streams) {
-      yield {
-        name: getAddressableName(entry.name),
-        contentType: entry.content_type,
-        startOffset: entry.start_offset,
-        nextOffset: entry.next_offset,
-        closeReason: entry.close_reason ?? undefined,
-        ttlSeconds: entry.ttl_seconds ?? undefined,
-        expiresAt: parseTime(entry.expires_at),
-        writerTimeoutSeconds: entry.writer_timeout_seconds ?? undefined,
-      };
-    }
+    const query = { ...parameters, limit: `${pageSize}`, ...(cursor && { after: cursor }) };
+    const page: ListPage = await fetchListPage(connection, query, signal);
+    yield* page.streams.map(convertEntry);
     cursor = page.next_after;
   } while (cursor !== null);
+}
+
+export async function listNewestStreams(
+  connection: Connection,
+  { limit = 1000, signal }: NewestOptions,
+): Promise<NewestStreams> {
+  const page = await fetchListPage(connection, { order: "-updated", limit: `${limit}` }, signal);
+  return { streams: page.streams.map(convertEntry), hasMore: page.has_more === true };
 }

@@ -23,7 +23,7 @@ export function getAddressableName(storedName: string): string {
   return storedName.endsWith("/") ? `${storedName}/` : storedName;
 }
 
-export function buildStreamPath(name: string, resource: "stream" | "trim" = "stream"): string {
+export function buildStreamPath(name: string, resource: "stream" | "trim" | "metadata" = "stream"): string {
   const segments = name.split("/");
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new TypeError(`stream name ${JSON.stringify(name)} has a dot segment, which URL parsers remove`);

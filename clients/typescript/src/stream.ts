@@ -4,7 +4,8 @@ import { Connection } from "./connection.js";
 import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
 import { fetchIncarnation, getIncarnationId, sendCreation, sendToIncarnation } from "./incarnation.js";
-import { fetchMetadata, type StreamMetadata } from "./metadata.js";
+import { fetchEntry, fetchMetadata, type StreamEntry, type StreamMetadata } from "./metadata.js";
+import { type MetadataPatch, sendPatch, type UpdateOptions } from "./metadata-patch.js";
 import { type Page, type PageOptions, readBytePage, readMessagePage, readTextPage } from "./pages.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import {
@@ -75,6 +76,16 @@ export class Stream {
   /** Sends a `HEAD` request, which does not renew the TTL. Returns `undefined` if the stream does not exist. */
   getMetadata({ signal }: { signal?: AbortSignal } = {}): Promise<StreamMetadata | undefined> {
     return fetchMetadata(this.connection, signal);
+  }
+
+  /** Like `getMetadata`, with `attributes` and `updatedAt`. The token must allow reading. */
+  getEntry({ signal }: { signal?: AbortSignal } = {}): Promise<StreamEntry | undefined> {
+    return fetchEntry(this.connection, signal);
+  }
+
+  /** Changes the attributes or the expiry, also of a closed stream. Without `ifUnchanged`, it can apply `patch` twice. */
+  updateMetadata(patch: MetadataPatch, options: UpdateOptions = {}): Promise<void> {
+    return sendPatch(this.connection, patch, options);
   }
 
   /**
@@ -151,7 +162,16 @@ export class Stream {
   }
 
   /** Also succeeds if the stream does not exist, which a retry cannot distinguish from its own deletion. */
-  async delete(): Promise<void> {
+  delete(): Promise<void> {
+    return this.#sendDeletion(undefined);
+  }
+
+  /** Like `delete`, but also deletes the stream's forks and theirs, if the token allows that. */
+  purge(): Promise<void> {
+    return this.#sendDeletion({ purge: "true" });
+  }
+
+  async #sendDeletion(query: Record<string, string> | undefined): Promise<void> {
     const { connection } = this;
     // An earlier producer must not bind itself to the incarnation that the caller creates next.
     if (CAN_SHARE_WORK)
@@ -160,7 +180,7 @@ export class Stream {
     try {
       await sendToIncarnation(
         connection,
-        { method: "DELETE", path: this.#path, expectedStatus: 204 },
+        { method: "DELETE", path: this.#path, query, expectedStatus: 204, isLongRunning: Boolean(query) },
         () => {},
       );
     } catch (error) {

@@ -314,10 +314,12 @@ test("client", TEST_OPTIONS, async (context) => {
     assert.match(await source.trim("now"), /_0*11$/);
     const metadata = [await fork.getMetadata(), await source.getMetadata()];
     assert.deepEqual([metadata[1].closeReason, metadata[1].writerTimeoutSeconds], ["completed", 500]);
-    assert.deepEqual(await collectChunks(client.listStreams({ prefix: "tree/", pageSize: 1 })), metadata);
-    assert.deepEqual(await collectChunks(client.listStreams({ prefix: "tree/", after: fork.name })), [
-      metadata[1],
-    ]);
+    const listMetadata = async (options) =>
+      (await collectChunks(client.listStreams({ prefix: "tree/", ...options }))).map(
+        ({ updatedAt, attributes, metadataVersion, ...fields }) => fields,
+      );
+    assert.deepEqual(await listMetadata({ pageSize: 1 }), metadata);
+    assert.deepEqual(await listMetadata({ after: fork.name }), [metadata[1]]);
     assert.equal(await client.getStream("tree/absent").getMetadata(), undefined);
     await assert.rejects(client.getStream("tree/absent").trim("now"), { code: "stream_not_found" });
   });
