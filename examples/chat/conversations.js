@@ -1,10 +1,11 @@
-// A conversation is the JSON stream `chat/{conversationId}`, with one message `{ turnId, prompt }` for each
-// turn. The turn's response is the text stream `chat/{conversationId}/{turnId}`.
+// Stores conversations and their responses in the streams that public/names.js describes.
 
 import { StreamClosedError } from "@tailwater/client";
+import { getResponseName } from "./public/names.js";
 
 /** If this process dies, the cluster closes its responses after this time, so that pages stop waiting. */
 const WRITER_TIMEOUT_SECONDS = 60;
+const MAX_TITLE_LENGTH = 80;
 
 async function collectData(reader) {
   const parts = [];
@@ -31,26 +32,20 @@ export class Conversations {
     this.generateResponse = generateResponse;
   }
 
-  async createConversation(conversationId) {
-    const conversation = this.client.getStream(`chat/${conversationId}`);
-    await conversation.create({ contentType: "application/json" });
-    return conversation;
-  }
-
   /**
    * Resolves when the turn is durable; its generation continues. A repeated call for `turnId` starts no second
    * generation. Until the turn's append is sent, that call replaces `prompt`, and `signal` withdraws the turn.
    * With several servers, send a conversation's requests to one of them.
    */
-  startTurn(conversationId, turnId, prompt, signal) {
-    const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
+  startTurn(conversationName, turnId, prompt, signal) {
+    const stream = this.client.getStream(getResponseName(conversationName, turnId));
     const turn = this.#activeTurns.get(stream.name) ?? { turnId, cancellation: new AbortController() };
     turn.request = { prompt, signal };
     if (!turn.start) {
-      turn.start = this.#storeTurn(conversationId, stream, turn);
+      turn.start = this.#storeTurn(conversationName, stream, turn);
       this.#activeTurns.set(stream.name, turn);
       turn.start
-        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turn))
+        .then((needsResponse) => needsResponse && this.#writeResponse(conversationName, stream, turn))
         .catch((error) => {
           const isStopped = error instanceof StreamClosedError || turn.cancellation.signal.aborted;
           if (!isStopped) console.error(`${stream.name}: ${error}`);
@@ -61,25 +56,31 @@ export class Conversations {
   }
 
   /** Stops the model at once, also while the cluster is unavailable, and then closes the response. */
-  async cancelResponse(conversationId, turnId) {
-    const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
+  async cancelResponse(conversationName, turnId) {
+    const stream = this.client.getStream(getResponseName(conversationName, turnId));
     this.#activeTurns.get(stream.name)?.cancellation.abort();
     await stream.close("cancelled");
   }
 
   /** Closes a response as `failed` unless this process generates it, which it does not after a restart. */
-  async closeInterruptedResponse(conversationId, turnId) {
-    const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
+  async closeInterruptedResponse(conversationName, turnId) {
+    const stream = this.client.getStream(getResponseName(conversationName, turnId));
     if (!this.#activeTurns.has(stream.name)) await stream.close("failed");
   }
 
   /** Returns whether the response is still empty and open. */
-  async #storeTurn(conversationId, stream, turn) {
+  async #storeTurn(conversationName, stream, turn) {
     const metadata = await stream.getMetadata();
     // The response's stream exists before any page learns of the turn.
     if (!metadata) await stream.create({ writerTimeoutSeconds: WRITER_TIMEOUT_SECONDS });
     else if (metadata.nextOffset !== metadata.startOffset) return false;
-    const conversation = await this.createConversation(conversationId);
+    const conversation = this.client.getStream(conversationName);
+    await conversation.create({ contentType: "application/json" });
+    const { nextOffset, startOffset } = await conversation.getMetadata();
+    if (nextOffset === startOffset) {
+      const title = [...turn.request.prompt.trim()].slice(0, MAX_TITLE_LENGTH).join("");
+      await conversation.updateMetadata({ attributes: { title } });
+    }
     const { prompt, signal } = turn.request;
     if (signal?.aborted) {
       // The writer timeout would close the response before a repeated send.
@@ -91,8 +92,8 @@ export class Conversations {
   }
 
   /** Returns the stored `prompt` of `turnId`, and as `history` the `prompt` and `response` of each earlier turn. */
-  async #readModelInput(conversationId, turnId) {
-    const conversation = this.client.getStream(`chat/${conversationId}`);
+  async #readModelInput(conversationName, turnId) {
+    const conversation = this.client.getStream(conversationName);
     // A repeated send can have appended its turn twice. Pages show the first.
     const promptsByTurnId = new Map();
     for (const turn of await collectData(conversation.readMessages({ live: false }))) {
@@ -100,20 +101,20 @@ export class Conversations {
       if (turn.turnId === turnId) break;
     }
     const readTurn = async ([earlierTurnId, prompt]) => {
-      const stream = this.client.getStream(`${conversation.name}/${earlierTurnId}`);
+      const stream = this.client.getStream(getResponseName(conversationName, earlierTurnId));
       return { prompt, response: await readResponse(stream) };
     };
     const history = await Promise.all([...promptsByTurnId].slice(0, -1).map(readTurn));
     return { history, prompt: promptsByTurnId.get(turnId) };
   }
 
-  async *#generateText(conversationId, turnId, signal) {
-    yield* this.generateResponse({ ...(await this.#readModelInput(conversationId, turnId)), signal });
+  async *#generateText(conversationName, turnId, signal) {
+    yield* this.generateResponse({ ...(await this.#readModelInput(conversationName, turnId)), signal });
   }
 
-  #writeResponse(conversationId, stream, { turnId, cancellation }) {
+  #writeResponse(conversationName, stream, { turnId, cancellation }) {
     const producer = stream.createProducer({ signal: cancellation.signal });
     // The signal aborts after a page has closed the stream.
-    return producer.pipeFrom(this.#generateText(conversationId, turnId, producer.signal));
+    return producer.pipeFrom(this.#generateText(conversationName, turnId, producer.signal));
   }
 }

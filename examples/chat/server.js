@@ -1,16 +1,18 @@
 // The application server. It starts responses, but the page reads them from the cluster directly.
-// It has no authentication: anyone who knows a conversation's address can read and continue it.
+// Each page gets a token that can only read and close the streams of its user.
 
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { readdirSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
 import { Client } from "@tailwater/client";
 import { Conversations } from "./conversations.js";
+import { getConversationName, getUserPrefix } from "./public/names.js";
+import { createTokenSigner } from "./tokens.js";
 
 const MAX_PROMPT_BYTES = 64 * 1024;
 const PAGE_PATH = /^\/c\/[\w-]{1,64}\/?$/;
-const CONVERSATION_PATH = /^\/api\/conversations\/([\w-]{1,64})(?:\/turns\/([\w-]{1,64}))?$/;
+const TURN_PATH = /^\/api\/conversations\/([\w-]{1,64})\/turns\/([\w-]{1,64})$/;
 const CONTENT_TYPES = { ".html": "text/html", ".css": "text/css", ".js": "text/javascript" };
 
 /** Returns pairs of a request path and a file URL. */
@@ -26,45 +28,74 @@ const STATIC_FILES = new Map([
 ]);
 
 function sendJson(response, status, value) {
-  response.writeHead(status, { "Content-Type": "application/json" }).end(JSON.stringify(value));
+  response
+    .writeHead(status, { "Content-Type": "application/json", "Cache-Control": "no-store" })
+    .end(JSON.stringify(value));
 }
 
-/** `pageEndpoints` are the addresses of the cluster as browsers reach it. */
-export function createRequestHandler({ endpoints, pageEndpoints = endpoints, generateResponse }) {
+/** Replace this with your login. It gives each browser an anonymous user, whose ID does not reveal the cookie. */
+function identifyBrowser(request, response) {
+  let [, secret] = /(?:^|;\s*)chat_session=([\w-]{36})/.exec(request.headers.cookie) ?? [];
+  if (!secret) {
+    secret = randomUUID();
+    response.setHeader(
+      "Set-Cookie",
+      `chat_session=${secret}; Path=/; Max-Age=31536000; HttpOnly; SameSite=Lax`,
+    );
+  }
+  return createHash("sha256").update(secret).digest("hex").slice(0, 32);
+}
+
+/** `pageEndpoints` are the addresses of the cluster as browsers reach it. `keysPath` is its `auth.keys_file`. */
+export function createRequestHandler({
+  endpoints,
+  pageEndpoints = endpoints,
+  generateResponse,
+  keysPath,
+  tokenLifetimeSeconds = 900,
+  identifyUser = identifyBrowser,
+}) {
+  const signToken = createTokenSigner(keysPath, tokenLifetimeSeconds);
+  const token = () =>
+    signToken("chat-server", { prefix: "user/", operations: ["read", "write", "close", "delete"] });
   // The writer timeout pauses during an outage of the cluster, so a response can continue after any outage.
-  const client = new Client({ endpoints, retryTimeoutMs: Number.POSITIVE_INFINITY });
+  const client = new Client({ endpoints, token, retryTimeoutMs: Number.POSITIVE_INFINITY });
   const conversations = new Conversations(client, generateResponse);
 
-  async function handlePut(request, response, conversationId, turnId) {
+  async function handlePut(request, response, conversationName, turnId) {
     if (!(Number(request.headers["content-length"]) <= MAX_PROMPT_BYTES)) {
       return sendJson(response, 413, { error: `a message can have at most ${MAX_PROMPT_BYTES} bytes` });
     }
     const prompt = Buffer.concat(await request.toArray()).toString();
-    if (turnId && !prompt.trim()) return sendJson(response, 400, { error: "a message must not be blank" });
+    if (!prompt.trim()) return sendJson(response, 400, { error: "a message must not be blank" });
     const disconnection = new AbortController();
     response.on("close", () => disconnection.abort(new Error("the page has stopped waiting")));
-    if (turnId) await conversations.startTurn(conversationId, turnId, prompt, disconnection.signal);
-    else await conversations.createConversation(conversationId);
+    await conversations.startTurn(conversationName, turnId, prompt, disconnection.signal);
     sendJson(response, 200, {});
   }
 
   async function routeRequest(request, response) {
     const [path] = request.url.split("?");
     const redirectTo = (location) => response.writeHead(307, { Location: location }).end();
-    // The page has one origin, which `http.cors_origins` names and in which the tabs share their connections.
+    // The page has one origin, which `http.cors_origins` names.
     const [, port] = /^localhost(:\d+)$/i.exec(request.headers.host) ?? [];
     if (port) return redirectTo(`http://127.0.0.1${port}${path}`);
     if (path === "/" || path === "/index.html") return redirectTo(`/c/${randomUUID()}`);
-    if (path === "/api/endpoints") return sendJson(response, 200, { endpoints: pageEndpoints });
-    const [, conversationId, turnId] = CONVERSATION_PATH.exec(path) ?? [];
-    if (conversationId && request.method === "PUT")
-      return handlePut(request, response, conversationId, turnId);
+    const userId = identifyUser(request, response);
+    if (path === "/api/session") return sendJson(response, 200, { userId, endpoints: pageEndpoints });
+    if (path === "/api/token") {
+      const token = await signToken(userId, { prefix: getUserPrefix(userId), operations: ["read", "close"] });
+      return sendJson(response, 200, { token, lifetimeSeconds: tokenLifetimeSeconds });
+    }
+    const [, conversationId, turnId] = TURN_PATH.exec(path) ?? [];
+    const conversationName = getConversationName(userId, conversationId);
+    if (turnId && request.method === "PUT") return handlePut(request, response, conversationName, turnId);
     if (turnId && request.method === "POST") {
-      await conversations.closeInterruptedResponse(conversationId, turnId);
+      await conversations.closeInterruptedResponse(conversationName, turnId);
       return sendJson(response, 200, {});
     }
     if (turnId && request.method === "DELETE") {
-      await conversations.cancelResponse(conversationId, turnId);
+      await conversations.cancelResponse(conversationName, turnId);
       return sendJson(response, 200, {});
     }
     const fileUrl = STATIC_FILES.get(PAGE_PATH.test(path) ? "/index.html" : path);

@@ -1,7 +1,7 @@
 // The configuration in deploy/haproxy with the real program, in front of a real cluster.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:http";
@@ -11,19 +11,11 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect as connectTls } from "node:tls";
-import { fileURLToPath } from "node:url";
 import { DurableStream, IdempotentProducer, stream } from "@durable-streams/client";
-import { DevCluster, PROGRAM, reservePorts, TEST_OPTIONS, waitUntil } from "./dev-cluster.js";
+import { DevCluster, PROGRAM, TEST_OPTIONS, waitUntil } from "./dev-cluster.js";
+import { CONFIG_PATH, fetchStatus, startHaproxy } from "./haproxy.js";
 
-const CONFIG_PATH = fileURLToPath(new URL("../../deploy/haproxy/haproxy.cfg", import.meta.url));
 const ROUTE_KEYS = ["n1", "n2", "n3"];
-
-/** Returns the status of a GET request, or 0 if the connection fails. */
-function fetchStatus(url) {
-  return fetch(url)
-    .then((response) => response.text().then(() => response.status))
-    .catch(() => 0);
-}
 
 /** Writes a copy of the configuration that also listens on `TLS_ADDRESS`, with the TLS options of its comment. */
 function writeTlsConfig(context) {
@@ -39,27 +31,9 @@ function writeTlsConfig(context) {
   return { configPath, ca: readKeyFile("ca.pem") };
 }
 
-/** Starts a cluster and HAProxy, which stop when the test of `context` ends. */
-async function startProxiedCluster(context, configPath = CONFIG_PATH) {
+async function startProxiedCluster(context, configPath) {
   const cluster = await DevCluster.start(context);
-  const { port, lock } = await reservePorts();
-  context.after(() => lock.close());
-  const env = { PATH: `${process.env.PATH}:/usr/sbin`, FRONTEND_ADDRESS: `127.0.0.1:${port}` };
-  const tlsPort = port + 1;
-  env.TLS_ADDRESS = `127.0.0.1:${tlsPort}`;
-  for (const { id, url } of cluster.nodes) env[`NODE_${id}_ADDRESS`] = new URL(url).host;
-  const child = spawn("haproxy", ["-db", "-n", "1000", "-f", configPath], {
-    env,
-    stdio: ["ignore", "ignore", "inherit"],
-  });
-  context.after(() => child.kill());
-  await once(child, "spawn");
-  const proxyUrl = `http://${env.FRONTEND_ADDRESS}`;
-  await waitUntil("HAProxy forwards requests", async () => {
-    assert.equal(child.exitCode, null, "haproxy exited");
-    return (await fetchStatus(`${proxyUrl}/readyz`)) === 200;
-  });
-  return { cluster, proxyUrl, tlsPort };
+  return { cluster, ...(await startHaproxy(context, cluster, configPath)) };
 }
 
 async function fetchServerName(url) {

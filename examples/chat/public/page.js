@@ -1,24 +1,31 @@
 import { Client } from "/client/index.js";
-import { followStream, requestPoll } from "/shared-reader.js";
+import { getConversationName, getResponseName } from "/names.js";
+import { callServer, fetchToken, REQUEST_TIMEOUT_MS, RETRY_INTERVAL_MS, sleep } from "/server-api.js";
+import { Sidebar } from "/sidebar.js";
 
-const SEND_TIMEOUT_MS = 10_000;
-const RETRY_INTERVAL_MS = 1000;
+const TURNS_PER_PAGE = 10;
+/** Earlier turns are loaded when the log is scrolled this close to its start. */
+const LOAD_DISTANCE_PIXELS = 200;
 const IDLE_CHECK_INTERVAL_MS = 3000;
 const UNCONFIRMED_NOTICE = "Your message is not confirmed. Send it again: it appears only once.";
 const STATUS_LABELS = { completed: "Completed", cancelled: "Stopped", failed: "The generation failed" };
-const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "template"];
+const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "#turn"];
 const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.map((selector) =>
   document.querySelector(selector),
 );
 
 const conversationId = location.pathname.split("/")[2];
-const conversationName = `chat/${conversationId}`;
+const { userId, endpoints } = await fetchSession();
+const conversationName = getConversationName(userId, conversationId);
 const conversationPath = `/api/conversations/${conversationId}`;
 const client = new Client({
-  endpoints: await fetchEndpoints(),
+  endpoints,
+  token: fetchToken,
   retryTimeoutMs: Number.POSITIVE_INFINITY,
   onConnectionStateChange: () => updatePage(),
 });
+const conversation = client.getStream(conversationName);
+const sidebar = new Sidebar(client, userId, conversationName);
 
 /** By turn ID. Each has the `stream` of its response, its `element` and, after its end, its `finalStatus`. */
 const turns = new Map();
@@ -26,29 +33,20 @@ const turns = new Map();
 let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
 let isSending = false;
 let isConversationLoaded = false;
-let isConversationDeleted = false;
+/** The position of the first turn in the log, if there are earlier ones that are not being loaded. */
+let earlierOffset;
+let endCreationWait = () => {};
 let isAtEnd = true;
 let lastLogSize;
 let errorText = unsentMessage ? UNCONFIRMED_NOTICE : "";
 
-async function callServer(method, path, body) {
-  const response = await fetch(path, { method, body, signal: AbortSignal.timeout(SEND_TIMEOUT_MS) });
-  const answer = await response.json();
-  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
-  return answer;
-}
-
-function waitForRetry() {
-  return new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
-}
-
-async function fetchEndpoints() {
+async function fetchSession() {
   for (;;) {
     try {
-      return (await callServer("GET", "/api/endpoints")).endpoints;
+      return await callServer("GET", "/api/session");
     } catch {
       setText(notice, "Reconnecting…");
-      await waitForRetry();
+      await sleep(RETRY_INTERVAL_MS);
     }
   }
 }
@@ -64,10 +62,15 @@ function recordScrollPosition() {
   lastLogSize = logSize;
 }
 
-/** Applies `change` and the current state. The log follows its end only if the user has not scrolled up. */
+/** Applies `change` and the current state. The log follows its end only if the user has not scrolled up, and
+ * otherwise keeps the visible turns where they are. */
 function updatePage(change = () => {}) {
   recordScrollPosition();
   const isReconnecting = client.connectionState === "reconnecting";
+  const logTop = log.getBoundingClientRect().top;
+  const anchor =
+    [...log.children].find((turn) => turn.getBoundingClientRect().top >= logTop) ?? log.lastElementChild;
+  const anchorTop = anchor?.offsetTop;
   change();
   const openStatus = isReconnecting ? "Reconnecting…" : "Streaming";
   for (const { element, finalStatus, isStopping } of turns.values()) {
@@ -78,7 +81,9 @@ function updatePage(change = () => {}) {
   stopButton.disabled = listOpenTurns().length === 0;
   sendButton.disabled = isSending || !isConversationLoaded || !stopButton.disabled;
   if (isAtEnd) log.scrollTop = log.scrollHeight;
+  else if (anchor && anchor.offsetTop !== anchorTop) log.scrollTop += anchor.offsetTop - anchorTop;
   recordScrollPosition();
+  if (earlierOffset && log.scrollTop < LOAD_DISTANCE_PIXELS) loadEarlierTurns().catch(showError);
 }
 
 /** A screen reader would announce an unchanged text again. */
@@ -131,53 +136,70 @@ function reportIdleResponses() {
   }
 }
 
-function addTurn({ turnId, prompt }) {
-  confirmMessage(turnId, prompt);
-  // A send that is repeated after a restart of the server can append its turn again.
-  if (turns.has(turnId)) return;
-  const element = log.appendChild(template.content.firstElementChild.cloneNode(true));
-  element.querySelector(".prompt").textContent = prompt;
-  const stream = client.getStream(`${conversationName}/${turnId}`);
-  const turn = { turnId, stream, element };
-  turns.set(turnId, turn);
-  if (sessionStorage.getItem(stream.name)) stopResponse(turn);
-  followStream({
-    name: stream.name,
-    readChunks: (options) => stream.readText(options),
-    poolName: "responses",
-    pollIntervalMs: 500,
-    onChunk({ data, closeReason }) {
+async function followResponse(turn) {
+  try {
+    for await (const { data, closeReason } of turn.stream.readText()) {
       if (data) turn.isIdle = false;
       turn.finalStatus = STATUS_LABELS[closeReason];
-      updatePage(() => data && element.querySelector(".response").append(data));
-    },
-  }).catch((error) => {
+      updatePage(() => data && turn.element.querySelector(".response").append(data));
+    }
+  } catch (error) {
     turn.finalStatus = error.code === "stream_not_found" ? "Expired" : `Error: ${error.message}`;
     updatePage();
-  });
+  }
 }
 
+/** Adds a turn at the end of the log, or at its start if it `isEarlier`. */
+function addTurn({ turnId, prompt }, isEarlier = false) {
+  confirmMessage(turnId, prompt);
+  // A send that is repeated after a restart of the server can append its turn again. The first one counts.
+  if (turns.has(turnId) && !isEarlier) return;
+  if (!turns.has(turnId)) {
+    const stream = client.getStream(getResponseName(conversationName, turnId));
+    const turn = { turnId, stream, element: template.content.firstElementChild.cloneNode(true) };
+    turns.set(turnId, turn);
+    if (sessionStorage.getItem(stream.name)) stopResponse(turn);
+    void followResponse(turn);
+  }
+  const { element } = turns.get(turnId);
+  element.querySelector(".prompt").textContent = prompt;
+  log.insertBefore(element, isEarlier ? log.firstChild : null);
+}
+
+/** Shows the turns before `earlierOffset`, or the last ones. Returns the offset after them. */
+async function loadEarlierTurns() {
+  const before = earlierOffset;
+  earlierOffset = undefined;
+  const page = await conversation.readMessagePage({ tailMessages: TURNS_PER_PAGE, before });
+  earlierOffset = page.hasEarlierData ? page.firstOffset : undefined;
+  isConversationLoaded = true;
+  updatePage(() => {
+    for (const turn of page.data.reverse()) addTurn(turn, true);
+  });
+  return page.offset;
+}
+
+/** The first message creates the conversation, also after its deletion. */
 async function followConversation() {
-  const stream = client.getStream(conversationName);
-  let metadata = await stream.getMetadata();
-  for (; !metadata; metadata = await stream.getMetadata())
-    await (isConversationDeleted ? waitForRetry() : callServer("PUT", conversationPath).catch(waitForRetry));
-  await followStream({
-    name: stream.name,
-    readChunks: (options) => stream.readMessages(options),
-    poolName: "conversations",
-    pollIntervalMs: 2000,
-    onChunk({ data, offset }) {
-      isConversationLoaded ||= offset >= metadata.nextOffset;
-      updatePage(() => data.forEach(addTurn));
-    },
-  }).catch((error) => {
-    if (error.status !== 404 && error.status !== 410) throw error;
-    [isConversationDeleted, errorText] = [true, "This conversation was deleted. A message starts it again."];
+  for (;;) {
+    try {
+      for await (const { data } of conversation.readMessages({ offset: await loadEarlierTurns() }))
+        updatePage(() => {
+          for (const turn of data) addTurn(turn);
+        });
+      return;
+    } catch (error) {
+      if (error.status !== 404 && error.status !== 410) throw error;
+    }
+    if (turns.size > 0) errorText = "This conversation was deleted. A message starts it again.";
+    [isConversationLoaded, earlierOffset] = [true, undefined];
     turns.clear();
     updatePage(() => log.replaceChildren());
-    return followConversation();
-  });
+    await new Promise((resolve) => {
+      endCreationWait = resolve;
+      setTimeout(resolve, RETRY_INTERVAL_MS);
+    });
+  }
 }
 
 // The text stays in the input until the conversation's stream confirms it.
@@ -192,7 +214,10 @@ form.addEventListener("submit", async (event) => {
   updatePage();
   try {
     await callServer("PUT", `${conversationPath}/turns/${turnId}`, prompt);
-    requestPoll(conversationName);
+    endCreationWait();
+    sidebar.refreshList().catch(showError);
+    // The turn is stored, but a repeated one can precede the turns that the log has loaded.
+    setTimeout(() => updatePage(() => confirmMessage(turnId, prompt)), REQUEST_TIMEOUT_MS);
   } catch (error) {
     if (unsentMessage?.turnId !== turnId) return;
     const isTooLong = error.status === 413;
@@ -213,3 +238,4 @@ setInterval(reportIdleResponses, IDLE_CHECK_INTERVAL_MS);
 if (unsentMessage) input.value = unsentMessage.prompt;
 updatePage();
 followConversation().catch(showError);
+sidebar.followListing().catch(showError);

@@ -208,36 +208,28 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
     await waitUntil("the tool is aborted", () => toolSignal.aborted);
   });
 
-  const todo = "journal/bugs/six-tails-block-cancellation.md";
-  for (const tailCount of [5, 6]) {
-    await context.test(
-      `cancelResponse beside ${tailCount} tails`,
-      { todo: tailCount === 6 && todo },
-      async () => {
-        const stream = client.getStream(crypto.randomUUID());
-        await stream.create({ contentType: "application/json" });
-        await page.reload();
-        await page.evaluate(
-          async (endpoint, name, tailCount) => {
-            const client = new Client({
-              endpoints: [endpoint],
-              retryTimeoutMs: tailCount === 6 ? 0 : undefined,
-            });
-            const transport = new TailwaterChatTransport({
-              client,
-              fetch: async () => Response.json({ stream: name }),
-            });
-            await transport.sendMessages({ chatId: name, messages: [] });
-            window.tails = Array.from({ length: tailCount }, () => client.getStream(name).readMessages());
-            for (const tail of tails) await tail.next();
-            await transport.cancelResponse(name);
-          },
-          endpoints[0],
-          stream.name,
-          tailCount,
-        );
-        assert.equal((await stream.getMetadata()).closeReason, "cancelled");
-      },
-    );
+  for (const tailCount of [5, 6, 200]) {
+    await context.test(`cancelResponse beside ${tailCount} tails`, async () => {
+      const stream = client.getStream(crypto.randomUUID());
+      await stream.create({ contentType: "application/json" });
+      await page.reload();
+      await page.evaluate(
+        async (endpoint, name, tailCount) => {
+          const client = new Client({ endpoints: [endpoint] });
+          const transport = new TailwaterChatTransport({
+            client,
+            fetch: async () => Response.json({ stream: name }),
+          });
+          await transport.sendMessages({ chatId: name, messages: [] });
+          window.tails = Array.from({ length: tailCount }, () => client.getStream(name).readMessages());
+          for (const tail of tails) await tail.next();
+          await transport.cancelResponse(name);
+        },
+        endpoints[0],
+        stream.name,
+        tailCount,
+      );
+      assert.equal((await stream.getMetadata()).closeReason, "cancelled");
+    });
   }
 });

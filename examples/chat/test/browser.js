@@ -23,7 +23,7 @@ const LAUNCH_OPTIONS = {
 };
 
 /** Registers a test for each browser, with a cluster that allows the origin of a new HTTP `server`. */
-export function testInBrowsers(name, runTest) {
+export function testInBrowsers(name, runTest, createSettings = () => []) {
   for (const [browserName, getOptions] of Object.entries(LAUNCH_OPTIONS)) {
     test(`${name} in ${browserName}`, TEST_OPTIONS, async (context) => {
       const defaultViewport = { width: 620, height: 340 };
@@ -49,7 +49,8 @@ export function testInBrowsers(name, runTest) {
         await page.goto(url);
         return page;
       };
-      const { cluster, endpoints } = await startCluster(context, [`http.cors_origins=${origin}`]);
+      const settings = [`http.cors_origins=${origin}`, ...(await createSettings(context))];
+      const { cluster, endpoints } = await startCluster(context, settings);
       await runTest(context, { cluster, endpoints, server, origin, openPage, pageErrors });
     });
   }

@@ -31,11 +31,13 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
   let isRefusingEndpoints = false;
   server.on("request", (request, response) => {
     if (request.method === "PUT" && request.url.includes("/turns/")) sends.push(request);
-    if (request.url === "/api/endpoints" && isRefusingEndpoints) response.writeHead(502).end();
+    if (request.url === "/api/session" && isRefusingEndpoints) response.writeHead(502).end();
     else handleRequest(request, response);
   });
   const getLastResponse = () =>
-    client.getStream(sends.at(-1).url.replace("/api/conversations", "chat").replace("/turns", ""));
+    client.getStream(
+      sends.at(-1).url.replace("/api/conversations", "user/test/~/response").replace("/turns", ""),
+    );
 
   function startServer() {
     const serverModel = new GatedModel();
@@ -45,6 +47,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
       endpoints: [serverProxy.url],
       pageEndpoints: [pageProxy.url],
       generateResponse,
+      identifyUser: () => "test",
     });
   }
 
@@ -167,7 +170,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
   await testPage("starts a deleted conversation again", async (page) => {
     await startResponse(page);
     await completeResponse(page);
-    await client.getStream(`chat/${page.url().split("/").at(-1)}`).delete();
+    await client.getStream(`user/test/~/chat/${page.url().split("/").at(-1)}`).delete();
     await waitForText(page, "#notice", "This conversation was deleted");
     await sendPrompt(page, "Second");
     await waitForText(page, ".prompt", "Second");

@@ -12,7 +12,12 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
   const pageEndpoints = [proxies[0].url];
   const model = new GatedModel();
   const generateResponse = (options) => model.generateResponse(options);
-  const handleRequest = createRequestHandler({ endpoints, pageEndpoints, generateResponse });
+  const handleRequest = createRequestHandler({
+    endpoints,
+    pageEndpoints,
+    generateResponse,
+    identifyUser: () => "test",
+  });
   let isRefusingTurns = false;
   const turnUrls = [];
   server.on("request", (request, response) => {
@@ -133,13 +138,12 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
   });
 
   await context.test("resumes an earlier unfinished response, also across kill -9", async () => {
-    const turnId = turnUrls.at(-1).split("/").at(-1);
     await fetch(turnUrls.at(-1).replace(/[^/]+$/, "other-device"), { method: "PUT", body: "Later" });
     pageEndpoints.push(proxies[1].url, proxies[2].url);
     const readOrigins = [];
     page.on("request", (request) => {
-      const { origin, pathname, search } = new URL(request.url());
-      if (pathname.includes(turnId) && search.includes("live=sse")) readOrigins.push(origin);
+      const { origin, pathname } = new URL(request.url());
+      if (pathname === "/v1/read") readOrigins.push(origin);
     });
     await page.reload();
     await waitForText(page, ".prompt", "Later");

@@ -1,0 +1,12 @@
+// The names of a user's streams, for the server and the page. They share the partition key `user/{userId}/~/`, so
+// listing them is one query, and one token covers them.
+
+export const getUserPrefix = (userId) => `user/${userId}/~/`;
+
+/** A conversation is a JSON stream with one message `{ turnId, prompt }` for each turn, and the attribute `title`. */
+export const getConversationName = (userId, conversationId) =>
+  `${getUserPrefix(userId)}chat/${conversationId}`;
+
+/** A turn's response is a text stream. Its own prefix keeps it out of the listing of conversations. */
+export const getResponseName = (conversationName, turnId) =>
+  `${conversationName.replace("/~/chat/", "/~/response/")}/${turnId}`;
