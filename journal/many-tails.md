@@ -53,3 +53,6 @@ All of these used loopback. On a slow link, a live event waits for the bytes of 
 
 Half of the harness's SSE reads without `Last-Event-ID` share a response, and each is checked like a read of its own. Two fault runs with 516 such reads had no violation. A planted bug that
 dropped about one event in a hundred broke the promise `TailContinuity` six times in 10 s. The body's parser survived 8.7 million fuzz inputs.
+
+None of those checks found that a node missed the disconnection of an HTTP/1.1 client. It still answers a `POST` whose client has shut down its sending side, so the tails
+stayed open until a heartbeat failed. A stream with a TTL of 2 s showed it, by expiring 25 s or more after its reader had left. Only writes are now answered after the input has ended.

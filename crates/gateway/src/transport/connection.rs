@@ -325,11 +325,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 Poll::Ready(()) if buffer.filled().len() > previous_length => {}
                 Poll::Ready(()) if previous_length == 0 => {
                     self.is_input_closed = true;
-                    return self
-                        .session
-                        .end_input(&mut self.exchanges)
-                        .then_some(false)
-                        .ok_or(Disconnect::Closed);
+                    // A read can wait indefinitely, also if it is a `POST`, so only a write is still answered.
+                    let is_answer_due =
+                        self.session.end_input(&mut self.exchanges) && self.exchanges.has_write();
+                    return is_answer_due.then_some(false).ok_or(Disconnect::Closed);
                 }
                 // The bytes before the end get their turn first.
                 Poll::Ready(()) => break,

@@ -109,6 +109,10 @@ impl ExchangeTable {
         self.admission = Admission::BeyondLimit;
     }
 
+    pub fn has_write(&self) -> bool {
+        self.write_count > 0
+    }
+
     pub fn has_bulk_work(&self) -> bool {
         !self.bulk_keys.is_empty()
     }

@@ -9,6 +9,7 @@ use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, rotate_keys}
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{OffsetToken, ReadStart, Request, StreamError};
+use tokio::io::AsyncWriteExt;
 
 use crate::backpressure::{connect_with_window, generate_text, read_text};
 use crate::client::{CLOSED, Client, JSON, Reply, TEXT};
@@ -371,4 +372,21 @@ fn count_each_item_as_a_live_read_and_end_at_a_drain() {
             wait_until(|| server.gateway.get_metrics().budgets.get_tail_count() == 0).await;
         },
     );
+}
+
+#[test]
+fn release_tails_as_soon_as_an_http1_client_has_gone() {
+    let sse_heartbeat_interval = Duration::from_secs(3600);
+    let config =
+        GatewayConfig { sse_heartbeat_interval, sse_rotation_interval: None, ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let (metrics, body) = (server.gateway.get_metrics(), build_body(&[("s", "now")]));
+        server.create_http1_client().create_stream("s", &[TEXT], "").await;
+        let head = format!("POST {PATH} HTTP/1.1\r\nhost: test\r\ncontent-length: {}\r\n\r\n", body.len());
+        let mut socket = server.send_raw(head + &body).await;
+        wait_until(|| server.router.get_stats().open_tail_count == 1).await;
+        // Closing a socket that has no unread bytes looks the same to the server.
+        socket.shutdown().await.unwrap();
+        wait_until(|| metrics.budgets.get_tail_count() == 0).await;
+    });
 }
