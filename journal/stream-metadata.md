@@ -1,0 +1,52 @@
+# Attributes, `PATCH` and the time of the last update
+
+**Problem.** An independent tester (a model) built a chat sidebar on release 0.2, and needed an index stream beside the listing: entries had no
+title and no time, and came only in the order of their names. That index took a second write, and stayed at "generating" after the writer timeout
+had closed a response. "Keep this chat" needed a copy under a new name, because no expiry could change.
+
+The decisions landed in 5c143dfb. None of the rejected options was built.
+
+## Where attributes are
+
+| Option | Result |
+|---|---|
+| In the stream's row | Each checkpoint after an append would rewrite up to 1 KiB more, and the row cache would hold it |
+| A row keyed by stream ID | One user's 200 rows would be scattered among the group's, and cost 200 lookups |
+| **A row keyed by name** | A listing reads them with one more scan. The stream's row gains a version and a segment |
+
+Apply writes that row and never reads it. The gateway reads the metadata, merges the patch, and proposes the result on the condition that the version is
+unchanged. So apply parses no JSON, whose number formats and key order could differ between releases. The price is a second round trip, and a retry when two
+patches collide. The same condition makes a late attempt harmless.
+
+A query is planned on the shard and reads the checkpointed rows later, so it can pair an unsaved stream row with newer attributes. Both rows therefore
+have the version, and on a mismatch the query takes both from the checkpoint.
+
+## Restore and erasure
+
+A run's descriptor is how a restore learns about a stream, and when runs merge the last one wins. Repeating the attributes in every descriptor would need them
+in memory for each append. So only the run that sets them has them, as a prefix that a merge carries forward.
+
+The first design erased attributes only with their stream. That misses a soft-deleted stream, whose runs stay for as long as it has forks, and a title that a user has
+replaced because it was sensitive. Each replacement now leaves a tombstone with the old value's segment, and erasure strips every earlier version.
+
+The simulator's scenario `metadata` found one mistake in 700 seeds (seed 318): an interrupted restore applies runs again, which wrote one tombstone twice and
+counted its bytes twice, so the group's garbage never reached zero. A restore now ignores a version that it has seen.
+
+## The time of the last update
+
+| Option | Result |
+|---|---|
+| The row's time of the last append | It is on the service clock, so its wall-clock value drifts with each outage. Keep-alives and postponements move it, and a restore resets it for all streams |
+| The entry's wall-clock time | Writes within one millisecond tie, and a new leader's clock can be behind |
+| The log index | It is exact, but starts again after a restore, and is no time |
+| **Microseconds, at least one more than the group's previous update** | The order is that of the log, and survives a restore. It is stored as a difference from the time of the last append |
+
+There is no index by that time, because each append would move its row. A listing that is newest first scans its prefix, and is refused above 100,000 streams.
+
+## Other decisions
+
+- A forced recovery or a restore can lose patches, after which one version could have two meanings. The version is therefore at least the first stream ID of the epoch,
+  and no object has to record it.
+- A router caches the expiry of a tailed stream, and renews by it. A change of the expiry ends the subscription, so the existing handling of lost subscriptions covers all its races.
+- A client cannot tell its own lost success from another's patch. Treating an equal patch at the previous version as a duplicate would let two clients both increment a
+  counter from 5 to 6. So a conditional update reports an unknown outcome, and a plain one repeats the patch.
