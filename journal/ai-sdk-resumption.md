@@ -81,5 +81,10 @@ request, and its route named a finished response until the page had read it. The
 Afterwards, 0 of 1,035 chats differed in the tester's script, with a `sessionStorage` added to it. Its workload is now `test/ai-sdk/stress.js`,
 where 13 of 40 chats differed before the change. `AI_SDK_STRESS_SEED_COUNT` lengthens it.
 
-The same commit restores two behaviors of release 0.2 that the controller had dropped. A resumption during a read follows a later response once
+A longer run of that test found a fifth cause (b3d01767). A tool's output arrived between the unmount and the next chat's resumption, and the
+stopped chat sent its truncated message, as the manual then allowed. That was 11 of 200 chats with ten remounts each. Such a request now waits for a
+resumption. Another 39 came from the test, which took an outdated snapshot for the end of a regeneration. The test also acted before the effects
+of a mount had run, which no user can, and two single differences were not traced. Then 0 of those 200 differed, and 0 of 1,000 mixed chats with 3,290 remounts and 2,104 reloads.
+
+Commit e023b128 also restores two behaviors of release 0.2 that the controller had dropped. A resumption during a read follows a later response once
 the read has ended, and `cancelResponse` also closes a response that a resumption has found.

@@ -10,6 +10,7 @@ import type { Endpoint } from "./endpoints.js";
 import { hasErrorCode } from "./errors.js";
 import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
 import { fetchMetadata } from "./metadata.js";
+import { hasNodeModules } from "./node-modules.js";
 import { DEFAULT_IDLE_TIMEOUT_MS, type LiveReadMode } from "./options.js";
 import { readRawChunk } from "./pages.js";
 import {
@@ -29,6 +30,8 @@ import { sleep, throwIfAborted } from "./signals.js";
 const PAGE_BYTES = { min: 1024, initial: 256 * 1024, max: 8 * 1024 * 1024 };
 const FAST_PAGE_DURATION_MS = 500;
 const CREATION_POLL_INTERVAL_MS = { min: 50, max: 1000 };
+/** A backend is usually near the cluster, where compression halves the speed. See journal/typescript-readers.md. */
+const READ_HEADERS: Record<string, string> = hasNodeModules ? { "Accept-Encoding": "identity" } : {};
 
 export interface ReadOptions {
   /** A saved `Chunk.offset`, a byte position, `"-1"` for the start (default) or `"now"` for the tail. */
@@ -174,7 +177,12 @@ class Reader {
 
   #fetchResponse(endpoint: Endpoint, attempt: Attempt, query: Record<string, string>) {
     const { name, token, transport } = this.connection;
-    const request = { method: "GET", path: buildStreamPath(name), query: { ...query, offset: this.#offset } };
+    const request = {
+      method: "GET",
+      path: buildStreamPath(name),
+      query: { ...query, offset: this.#offset },
+      headers: READ_HEADERS,
+    };
     return transport.fetchResponse(endpoint, request, token, attempt);
   }
 

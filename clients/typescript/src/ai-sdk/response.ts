@@ -3,7 +3,7 @@
 import type { UIMessageChunk } from "ai";
 import { RetryTimeoutError } from "../errors.js";
 import type { Chunk } from "../reader.js";
-import { sleep } from "../signals.js";
+import { sleep, throwIfAborted } from "../signals.js";
 import type { Stream } from "../stream.js";
 import { canDetermineHeader, type Header, isHeaderChunk } from "./header.js";
 import { ToolResults } from "./tool-results.js";
@@ -120,7 +120,7 @@ export class ChatResponse {
     for await (const page of this.#readPages(signal, storedPage)) {
       const firstMessageId = this.recordPage(page, chunkIndex + 1);
       for (const chunk of page.data) {
-        signal?.throwIfAborted();
+        throwIfAborted(signal);
         chunkIndex++;
         if (isHeaderChunk(chunk)) continue;
         if (messageId === undefined && changesMessage(chunk)) {
@@ -146,11 +146,12 @@ export class ChatResponse {
         }
         yield chunk;
       }
-      signal?.throwIfAborted();
+      throwIfAborted(signal);
       if (page.closeReason === "failed") yield { type: "error", errorText: "The response failed." };
     }
     // Only an error of this name gives `onFinish` its `isAbort`.
-    if (this.isCancelled) throw new DOMException("The response was cancelled.", "AbortError");
+    if (this.isCancelled)
+      throw Object.assign(new Error("The response was cancelled."), { name: "AbortError" });
   }
 
   #getDefaultMessageId(): string {
