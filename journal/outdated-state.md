@@ -51,7 +51,7 @@ group that had uploaded nothing since, and so returned the drill's bytes. It now
 
 That was not enough, as a seed of the scenario `restore` showed. A new epoch adopts the branches of the heartbeats that it discards, so the drill's objects
 overruled the original's for the same segments, and the restore waited for `--accept-loss`. A coordinator that was superseded by a heartbeat now adopts none.
-It knows that only in memory: if it restarts between the recovery and its first heartbeat, it still adopts them.
+It first knew that only in memory, and adopted them if it restarted before its first heartbeat. The recovery record now holds that epoch.
 
 ## The outcome of a command
 

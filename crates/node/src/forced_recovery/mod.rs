@@ -30,7 +30,7 @@ pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
-pub(crate) use self::record::{find_group_epochs, find_last_epoch};
+pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_takeover_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
@@ -278,6 +278,9 @@ impl ForcedRecovery {
             record.last_epoch = last_epoch + 1;
             if plan.is_superseded || has_outdated_directory {
                 record.last_copy_epoch = record.last_epoch;
+            }
+            if self.ownership.is_superseded_by_heartbeat() {
+                record.last_takeover_epoch = record.last_epoch;
             }
             for GroupRecovery { group, last_entry, .. } in &plan.groups {
                 let parent_epoch = (last_entry.index > LogIndex::ZERO).then(|| get_epoch(last_entry.term));

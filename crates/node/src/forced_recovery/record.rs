@@ -23,7 +23,7 @@ use crate::forced_recovery::RecoveryRecords;
 
 /// The format of [`tailwater_types::ClusterVersion::FIRST_GATED`], which a node adopts before it runs any command.
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "it is damaged" };
-/// Has no `last_copy_epoch`.
+/// Has neither `last_copy_epoch` nor `last_takeover_epoch`.
 const FORMAT_2: FileFormat = FileFormat { version: 2, ..FORMAT };
 /// Has no `parent_epochs` either.
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
@@ -43,6 +43,8 @@ pub(super) struct RecoveryRecord {
     pub parent_epochs: BTreeMap<GroupId, BTreeMap<u32, Option<u32>>>,
     /// The last epoch that has started from copied or outdated directories, or zero. Saved with `last_epoch`.
     pub last_copy_epoch: u32,
+    /// The last epoch that has discarded another copy's heartbeats, or zero. Saved with `last_epoch`.
+    pub last_takeover_epoch: u32,
 }
 
 impl RecoveryRecord {
@@ -52,7 +54,7 @@ impl RecoveryRecord {
             return FORMAT.decode(bytes);
         };
         let (version_count, last_epoch, group_epochs, epoch_starts) = fields;
-        Ok(Self { version_count, last_epoch, group_epochs, epoch_starts, parent_epochs, last_copy_epoch: 0 })
+        Ok(Self { version_count, last_epoch, group_epochs, epoch_starts, parent_epochs, ..Self::default() })
     }
 }
 
@@ -76,6 +78,14 @@ pub(crate) async fn find_last_epoch(
     cluster_id: ClusterId,
 ) -> Result<u32, RecoveryError> {
     Ok(load_record_of(store, cluster_id).await?.last_epoch)
+}
+
+/// Returns the epoch below which a heartbeat that the cluster does not know is another copy's.
+pub(crate) async fn find_last_takeover_epoch(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+) -> Result<u32, RecoveryError> {
+    Ok(load_record_of(store, cluster_id).await?.last_takeover_epoch)
 }
 
 pub(crate) async fn find_group_epochs(
@@ -178,11 +188,14 @@ mod tests {
     /// These bytes change only with a new cluster version.
     #[test]
     fn match_golden_encoding_of_first_gated_version() {
-        // As below, and epoch 1 has started from copies.
-        let fields = [2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5, 1, 7, 1, 1, 1, 0, 1];
+        // As below, and epoch 1 has started from copies and discarded another copy.
+        let fields = [2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5, 1, 7, 1, 1, 1, 0, 1, 1];
         let bytes = FileFormat { version: 3, ..FORMAT }.encode(&fields);
         let record = RecoveryRecord::decode(&bytes).unwrap();
-        assert_eq!((record.last_copy_epoch, FORMAT.encode(&record)), (1, bytes));
+        assert_eq!(
+            (record.last_copy_epoch, record.last_takeover_epoch, FORMAT.encode(&record)),
+            (1, 1, bytes)
+        );
     }
 
     #[test]

@@ -17,6 +17,7 @@ use crate::ownership::{
     STREAM_COUNT, create_tiered_cluster, snapshot_machines, start_copy_during_pause, wait_for_ownership,
 };
 use crate::restore::{UPLOAD_DELAY, copy_objects, delete_objects};
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
 pub async fn append_and_upload(process: &Process, indexes: std::ops::Range<usize>, text: &'static str) {
@@ -145,6 +146,52 @@ fn restore_chosen_copy_before_recovery_and_original_after_it() {
         let processes = run_restore(&mut launcher, default_options).await.unwrap();
         check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-original").await;
         check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
+    });
+}
+
+#[test]
+fn discard_objects_of_drill_although_recovered_cluster_restarts_before_first_heartbeat() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        let default_options = build_options(&originals[0], None);
+        let snapshots = snapshot_machines(&machines);
+        // No heartbeat or WAL position outdates the snapshots, so both copies upload the next segments.
+        store.state.lock().failed_list_path = Some("/owners");
+        store.state.lock().dropped_put_path = Some("/positions");
+        append_and_upload(&originals[0], 0..STREAM_COUNT, "-original").await;
+        drop(originals);
+        store.state.lock().failed_list_path = None;
+        store.state.lock().dropped_put_path = None;
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Waiting).await;
+        append_and_upload(&copies[0], 0..STREAM_COUNT, "-copy").await;
+        drop(copies);
+
+        let originals = launcher.start_nodes(&machines);
+        wait_for_ownership(&originals, Ownership::Superseded).await;
+        let block_heartbeats = async {
+            while !store.state.lock().puts.iter().any(|(path, _)| path.as_ref().contains("/recoveries/")) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            store.state.lock().failed_list_path = Some("/owners");
+            sleep(Duration::from_secs(5)).await;
+        };
+        tokio::select! {
+            biased;
+            () = block_heartbeats => {}
+            result = try_recovery(&originals[0]) => panic!("the recovery ended without a heartbeat: {result:?}"),
+        }
+        drop(originals);
+        store.state.lock().failed_list_path = None;
+
+        let originals = launcher.start_nodes(&machines);
+        wait_for_ownership(&originals, Ownership::Owner).await;
+        drop(originals);
+        let processes = run_restore(&mut launcher, default_options).await.unwrap();
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "-original").await;
     });
 }
 

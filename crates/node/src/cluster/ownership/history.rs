@@ -8,6 +8,7 @@ use tailwater_tiering::{
 };
 
 use super::OwnershipService;
+use crate::forced_recovery::find_last_takeover_epoch;
 
 impl OwnershipService {
     /// Returns the history for `heartbeat`, which follows the last one of `heartbeat_chain`.
@@ -19,16 +20,23 @@ impl OwnershipService {
         continuity: Continuity,
         ownership: Ownership,
     ) -> Result<UploadHistory, CatalogError> {
-        let (discarded, conflicting): (Vec<&OwnerHeartbeat>, Vec<_>) = (listing.heartbeats.iter())
+        let (mut discarded, conflicting): (Vec<&OwnerHeartbeat>, Vec<_>) = (listing.heartbeats.iter())
             .filter(|listed| !heartbeat_chain.contains_heartbeat(listed))
             .partition(|listed| listed.epoch < heartbeat.epoch);
-        let is_first_in_epoch = heartbeat_chain.get_last_heartbeat().epoch < heartbeat.epoch;
         // A recovery can lose heartbeats of this cluster. Those that have superseded it are a copy's, whose objects
         // must not overrule this cluster's in a restore.
-        let adopts_branches = is_first_in_epoch && !self.ownership.is_superseded_by_heartbeat();
+        if heartbeat_chain.get_last_heartbeat().epoch < heartbeat.epoch {
+            let store = &*self.node.environment.object_store;
+            let takeover_epoch = find_last_takeover_epoch(store, self.cluster.descriptor.cluster_id)
+                .await
+                .map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+            discarded.retain(|listed| listed.epoch >= takeover_epoch);
+        } else {
+            discarded.clear();
+        }
         let mut history = heartbeat_chain.history;
         let records = OwnerRecords::new(&self.tiering);
-        for &listed in discarded.into_iter().rev().filter(|_| adopts_branches) {
+        for &listed in discarded.into_iter().rev() {
             // The second GET tells a corrupt response from a corrupt object.
             match records.load_heartbeat(listed).or_else(|_| records.load_heartbeat(listed)).await {
                 Ok((later, _)) => history.recover_branches(later.history),
