@@ -32,7 +32,9 @@ async def run_seed(
 ) -> list[str]:
     """Returns the violations."""
     url = f"{endpoints[0]}/v1/stream/{name}"
-    async with aiohttp.ClientSession(skip_auto_headers=["Content-Type"]) as session:
+    async with aiohttp.ClientSession(
+        skip_auto_headers=["Content-Type", "Accept-Encoding"], auto_decompress=False
+    ) as session:
         await session.put(url, headers={"Content-Type": "text/plain"}, raise_for_status=True)
         proxy = FaultProxy(session, endpoints, seed, counts)
         scenario = Scenario(proxy, seed)
