@@ -76,6 +76,7 @@ impl KeySet {
     /// Parses a JWK Set. It ignores unusable public keys, as RFC 7517 recommends, because an identity
     /// provider's set also serves other programs. An unusable secret is an error.
     pub fn parse(text: &[u8]) -> Result<Self, KeyError> {
+        crate::provider::install_provider();
         let (mut keys, mut ignored_keys) = (Vec::new(), Vec::new());
         let values = parse_json::<KeyFile>(text)?.keys.into_iter().enumerate();
         for (index, value) in values.filter(|(_, value)| value["use"] != "enc") {
@@ -118,6 +119,13 @@ impl KeySet {
         };
         Ok(jsonwebtoken::encode(&Header { kid, ..Header::default() }, &claims, secret)
             .expect("an HS256 secret signs any claims"))
+    }
+
+    /// Returns whether verifying `token` can take a public-key operation, which costs as much as dozens of appends.
+    pub(crate) fn needs_public_key(&self, token: &[u8]) -> bool {
+        self.keys.iter().any(|key| key.encoding_key.is_none())
+            && token.len() <= MAX_TOKEN_BYTES
+            && jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg != Algorithm::HS256)
     }
 
     /// Checks everything except the expiry time.

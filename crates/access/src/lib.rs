@@ -4,11 +4,14 @@
 //! Each worker thread has a [`TokenVerifier`], which caches grants. Nothing here does I/O.
 
 mod grant;
+mod issuer;
 mod keys;
 mod origin;
+mod provider;
 mod verifier;
 
 pub use grant::{Action, Denial, Grant, Scope, Selector};
+pub use issuer::TokenIssuer;
 pub use keys::{KeyError, KeySet, rotate_keys};
 pub use origin::{AllowedOrigins, is_local_host};
 pub use verifier::{SharedKeys, TokenVerifier};

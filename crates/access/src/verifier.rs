@@ -73,6 +73,18 @@ impl TokenVerifier {
 
     /// Returns what `token` allows at the Unix time `now_ms`.
     pub fn verify_token(&mut self, token: &[u8], now_ms: u64) -> Result<Rc<Grant>, Denial> {
+        self.find_grant(token, now_ms).unwrap_or_else(|| self.verify_signature(token, now_ms))
+    }
+
+    /// Like [`Self::verify_token`], but returns `None` instead of verifying a public-key signature.
+    pub fn try_verify_token(&mut self, token: &[u8], now_ms: u64) -> Option<Result<Rc<Grant>, Denial>> {
+        self.find_grant(token, now_ms).or_else(|| {
+            let needs_public_key = self.keys.keys.read().needs_public_key(token);
+            (!needs_public_key).then(|| self.verify_signature(token, now_ms))
+        })
+    }
+
+    fn find_grant(&mut self, token: &[u8], now_ms: u64) -> Option<Result<Rc<Grant>, Denial>> {
         let keys_version = self.keys.get_version();
         if keys_version != self.keys_version {
             *self = Self { keys_version, ..Self::new(self.keys.clone(), self.capacity_bytes) };
@@ -80,35 +92,41 @@ impl TokenVerifier {
         let hash = xxh3_64_with_seed(token, self.hash_seed);
         let grant = match self.new_entries.get(&hash) {
             Some(entry) if *entry.token == *token => entry.grant.clone(),
-            _ => self.insert_token(hash, token)?,
-        };
-        if now_ms < grant.expiry_time_ms { Ok(grant) } else { Err(Denial::Expired) }
-    }
-
-    fn insert_token(&mut self, hash: u64, token: &[u8]) -> Result<Rc<Grant>, Denial> {
-        let entry = match self.old_entries.remove(&hash) {
-            Some(entry) if *entry.token == *token => entry,
             _ => {
-                CacheEntry { grant: Rc::new(self.keys.keys.read().verify_token(token)?), token: token.into() }
+                let entry = self.old_entries.remove(&hash).filter(|entry| *entry.token == *token)?;
+                self.insert_entry(entry)
             }
         };
+        Some(check_expiry(grant, now_ms))
+    }
+
+    fn verify_signature(&mut self, token: &[u8], now_ms: u64) -> Result<Rc<Grant>, Denial> {
+        let grant = Rc::new(self.keys.keys.read().verify_token(token)?);
+        check_expiry(self.insert_entry(CacheEntry { grant, token: token.into() }), now_ms)
+    }
+
+    fn insert_entry(&mut self, entry: CacheEntry) -> Rc<Grant> {
         if self.new_entry_bytes >= self.capacity_bytes / 2 {
             self.old_entries = std::mem::take(&mut self.new_entries);
             self.new_entry_bytes = 0;
         }
         // The grant's names take less space than the token that encodes them.
-        self.new_entry_bytes += 2 * token.len() + ENTRY_OVERHEAD_BYTES;
+        self.new_entry_bytes += 2 * entry.token.len() + ENTRY_OVERHEAD_BYTES;
         let grant = entry.grant.clone();
-        self.new_entries.insert(hash, entry);
-        Ok(grant)
+        self.new_entries.insert(xxh3_64_with_seed(&entry.token, self.hash_seed), entry);
+        grant
     }
+}
+
+fn check_expiry(grant: Rc<Grant>, now_ms: u64) -> Result<Rc<Grant>, Denial> {
+    if now_ms < grant.expiry_time_ms { Ok(grant) } else { Err(Denial::Expired) }
 }
 
 #[cfg(test)]
 mod tests {
     use base64::Engine;
     use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-    use jsonwebtoken::{Algorithm, EncodingKey, Header};
+    use ring::hmac;
     use serde_json::{Value, json};
 
     use super::*;
@@ -124,16 +142,20 @@ mod tests {
         TokenVerifier::new(SharedKeys::new(KeySet::parse(key_file.as_bytes()).unwrap()), 16 << 10)
     }
 
-    fn sign_claims(algorithm: Algorithm, claims: &Value) -> Vec<u8> {
-        jsonwebtoken::encode(&Header::new(algorithm), claims, &EncodingKey::from_secret(&SECRET).unwrap())
-            .unwrap()
-            .into()
+    fn sign_claims((name, algorithm): (&str, hmac::Algorithm), claims: &Value) -> Vec<u8> {
+        let parts =
+            [&json!({ "alg": name }), claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string()));
+        let signature = hmac::sign(&hmac::Key::new(algorithm, &SECRET), parts.join(".").as_bytes());
+        format!("{}.{}", parts.join("."), BASE64_URL_SAFE_NO_PAD.encode(signature)).into()
     }
 
     #[test]
     fn refuse_cached_token_from_its_expiry_time() {
         let mut verifier = create_verifier(&build_key_file(&SECRET));
-        let token = sign_claims(Algorithm::HS256, &json!({ "exp": 10.5, "sub": "user", "tailwater": [] }));
+        let token = sign_claims(
+            ("HS256", hmac::HMAC_SHA256),
+            &json!({ "exp": 10.5, "sub": "user", "tailwater": [] }),
+        );
         assert!(verifier.verify_token(&token, 10_499).is_ok());
         assert_eq!(verifier.verify_token(&token, 10_500), Err(Denial::Expired));
     }
@@ -141,7 +163,7 @@ mod tests {
     #[test]
     fn refuse_every_modified_or_truncated_token() {
         let mut verifier = create_verifier(&build_key_file(&SECRET));
-        let token = sign_claims(Algorithm::HS256, &json!({ "exp": 10, "tailwater": [] }));
+        let token = sign_claims(("HS256", hmac::HMAC_SHA256), &json!({ "exp": 10, "tailwater": [] }));
         assert!(verifier.verify_token(&token, 0).is_ok());
         for index in 0..token.len() {
             let mut modified_token = token.clone();
@@ -157,7 +179,7 @@ mod tests {
         let claims = json!({ "exp": 10, "tailwater": [] });
         let parts =
             [r#"{"alg":"none"}"#, &claims.to_string(), ""].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part));
-        let mut tokens = vec![parts.join(".").into(), sign_claims(Algorithm::HS384, &claims)];
+        let mut tokens = vec![parts.join(".").into(), sign_claims(("HS384", hmac::HMAC_SHA384), &claims)];
         for claims in [
             json!({ "tailwater": [] }),
             json!({ "exp": 10 }),
@@ -166,7 +188,7 @@ mod tests {
             json!({ "exp": 10, "tailwater": [], "nbf": 1_u64 << 40 }),
             json!({ "exp": 10, "tailwater": [], "padding": "x".repeat(8 << 10) }),
         ] {
-            tokens.push(sign_claims(Algorithm::HS256, &claims));
+            tokens.push(sign_claims(("HS256", hmac::HMAC_SHA256), &claims));
         }
         for (index, token) in tokens.iter().enumerate() {
             assert!(matches!(verifier.verify_token(token, 0), Err(Denial::Invalid(_))), "token {index}");
@@ -203,7 +225,8 @@ mod tests {
     fn bound_the_cache() {
         let mut verifier = create_verifier(&build_key_file(&SECRET));
         for expiry_seconds in 1..1000 {
-            let token = sign_claims(Algorithm::HS256, &json!({ "exp": expiry_seconds, "tailwater": [] }));
+            let token =
+                sign_claims(("HS256", hmac::HMAC_SHA256), &json!({ "exp": expiry_seconds, "tailwater": [] }));
             assert_eq!(verifier.verify_token(&token, 0).unwrap().expiry_time_ms, expiry_seconds * 1000);
             assert!(verifier.new_entries.len() + verifier.old_entries.len() < 50);
         }

@@ -41,6 +41,10 @@ pub struct ClientBudgets {
     pub(crate) queued_reads: Budget,
     /// In `requests`: refusals that are delayed, to slow down clients that retry at once.
     pub(crate) refusals: Budget,
+    /// In `requests`: requests other than reads whose token waits for its verification.
+    pub(crate) unverified_writes: Budget,
+    /// The same for reads. Most become tails, so its capacity follows theirs.
+    pub(crate) unverified_reads: Budget,
     /// Stream bytes on their way to readers.
     responses: Budget,
     /// In `responses`: the first and the small pages in flight.
@@ -76,6 +80,8 @@ impl ClientBudgets {
             queued_uploads: create_child(&requests, 50),
             queued_reads: create_child(&requests, 25),
             refusals: create_child(&requests, 50),
+            unverified_writes: create_child(&requests, 25),
+            unverified_reads: root.create_child(download_bytes),
             small_reads: create_child(&responses, 25),
             bulk_reads: create_child(&responses, 10),
             read_ahead: create_child(&responses, 30),
@@ -99,6 +105,7 @@ impl ClientBudgets {
                 &self.upload_credit,
                 &self.spare_upload_credit,
                 &self.refusals,
+                &self.unverified_reads,
                 &self.read_ahead,
             ] {
                 budget.set_restricted(is_restricted);
@@ -117,7 +124,7 @@ impl ClientBudgets {
 
     /// Returns the bytes held for requests and their bodies.
     pub fn get_request_bytes(&self) -> usize {
-        self.requests.get_used_bytes()
+        self.requests.get_used_bytes() + self.unverified_reads.get_used_bytes()
     }
 
     /// Returns the bytes held for the pages of responses.

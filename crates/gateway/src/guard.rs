@@ -86,6 +86,19 @@ impl<'a> Credentials<'a> {
     }
 }
 
+/// The verified sender of a request.
+pub(crate) struct Identity {
+    pub grant: Rc<Grant>,
+    /// Read before the verification, so that a tail notices every later change of the keys.
+    pub key_version: u64,
+}
+
+pub(crate) enum Authentication<'a> {
+    Complete(Result<Identity, Problem>),
+    /// This token needs [`AccessGuard::verify_token`].
+    Deferred(&'a [u8]),
+}
+
 /// One thread's checks of origins and tokens.
 pub struct AccessGuard {
     keys: Option<Arc<SharedKeys>>,
@@ -108,35 +121,32 @@ impl AccessGuard {
         }
     }
 
-    /// Every path needs `admin` on the whole cluster, except those named here.
-    pub(crate) fn authorize_admin_path(
-        &self,
-        path: &str,
-        credentials: &Credentials<'_>,
-    ) -> Result<(), Problem> {
-        if is_health_path(path) {
-            return Ok(());
-        }
-        let grant = self.authenticate_request(credentials)?;
-        if path.trim_end_matches('/') == "/metrics" && grant.authorize_prefix("", Action::Metrics).is_ok() {
-            return Ok(());
-        }
-        Ok(grant.authorize_prefix("", Action::Admin)?)
+    /// Returns who has sent a request, unless that takes a public-key operation.
+    pub(crate) fn authenticate_request<'a>(&self, credentials: &Credentials<'a>) -> Authentication<'a> {
+        let key_version = self.get_key_version();
+        let result = match (&self.verifier, credentials.find_token()) {
+            // A browser attaches no token by itself, so only a node without keys must refuse foreign pages.
+            (None, _) => self.refuse_foreign_page(credentials).map(|()| self.unrestricted_grant.clone()),
+            (Some(_), None) => Err(Denial::Missing.into()),
+            (Some(verifier), Some(token)) => {
+                match verifier.borrow_mut().try_verify_token(token, read_unix_time_ms()) {
+                    Some(result) => result.map_err(Problem::from),
+                    None => return Authentication::Deferred(token),
+                }
+            }
+        };
+        Authentication::Complete(result.map(|grant| Identity { grant, key_version }))
+    }
+
+    /// Completes an [`Authentication::Deferred`].
+    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Identity, Problem> {
+        let (key_version, verifier) =
+            (self.get_key_version(), self.verifier.as_ref().ok_or(Denial::Missing)?);
+        Ok(Identity { grant: verifier.borrow_mut().verify_token(token, read_unix_time_ms())?, key_version })
     }
 
     pub(crate) fn get_key_version(&self) -> u64 {
         self.keys.as_ref().map_or(0, |keys| keys.get_version())
-    }
-
-    /// Returns what the sender of a request may do.
-    pub(crate) fn authenticate_request(&self, credentials: &Credentials<'_>) -> Result<Rc<Grant>, Problem> {
-        let Some(verifier) = &self.verifier else {
-            // A browser attaches no token by itself, so only a node without keys must refuse foreign pages.
-            self.refuse_foreign_page(credentials)?;
-            return Ok(self.unrestricted_grant.clone());
-        };
-        let token = credentials.find_token().ok_or(Denial::Missing)?;
-        Ok(verifier.borrow_mut().verify_token(token, read_unix_time_ms())?)
     }
 
     fn refuse_foreign_page(&self, credentials: &Credentials<'_>) -> Result<(), Problem> {
@@ -166,6 +176,14 @@ impl AccessGuard {
 /// Returns whether `path` is a health check, which needs no token.
 pub(crate) fn is_health_path(path: &str) -> bool {
     matches!(path.trim_end_matches('/'), "/healthz" | "/readyz")
+}
+
+/// Every path but a health check needs `admin` on the whole cluster. `metrics` also allows `/metrics`.
+pub(crate) fn authorize_admin_path(grant: &Grant, path: &str) -> Result<(), Denial> {
+    if path.trim_end_matches('/') == "/metrics" && grant.authorize_prefix("", Action::Metrics).is_ok() {
+        return Ok(());
+    }
+    grant.authorize_prefix("", Action::Admin)
 }
 
 /// Returns when a tail that `grant` authorized must end.

@@ -13,6 +13,7 @@ mod backlog;
 mod budgets;
 mod client;
 mod config;
+mod fair_share;
 mod guard;
 mod metrics;
 mod protocol;

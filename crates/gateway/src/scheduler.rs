@@ -41,18 +41,23 @@ pub enum WorkClass {
     Delivery,
     /// The input of high-rate connections that carry only reads, such as resumes and long-polls.
     Read,
-    /// Handshakes, large bodies and long replays.
+    /// TLS handshakes.
+    Handshake,
+    /// The verification of new tokens with a public key.
+    Signature,
+    /// Large bodies, long replays and compression.
     Bulk,
 }
 
 impl WorkClass {
-    const ALL: [Self; 4] = [Self::Append, Self::Delivery, Self::Read, Self::Bulk];
+    const ALL: [Self; 6] =
+        [Self::Append, Self::Delivery, Self::Read, Self::Handshake, Self::Signature, Self::Bulk];
 
     const fn get_weight(self) -> u32 {
         match self {
             Self::Append => 4,
-            Self::Delivery | Self::Read => 2,
-            Self::Bulk => 1,
+            Self::Delivery | Self::Read | Self::Handshake => 2,
+            Self::Signature | Self::Bulk => 1,
         }
     }
 
@@ -100,7 +105,7 @@ pub struct Scheduler(Rc<SchedulerState>);
 
 struct SchedulerState {
     /// Indexed by [`WorkClass`].
-    queues: [RefCell<ClassQueue>; 4],
+    queues: [RefCell<ClassQueue>; WorkClass::ALL.len()],
     task_queued: Notify,
     bulk_writes: Budget,
     /// The live events since `live_check_time`. The hot path reads no clock.
@@ -181,7 +186,9 @@ impl Scheduler {
         match class {
             // The excess of an overload must not stay in the sockets, where the router cannot measure it.
             WorkClass::Append => other_time.clamp(slice_time, MAX_SLICE_TIME),
-            WorkClass::Bulk if !self.has_live_traffic() => IDLE_BULK_FACTOR * slice_time,
+            WorkClass::Handshake | WorkClass::Signature | WorkClass::Bulk if !self.has_live_traffic() => {
+                IDLE_BULK_FACTOR * slice_time
+            }
             _ => slice_time,
         }
     }
@@ -224,7 +231,7 @@ impl Scheduler {
     pub async fn run_slices(self) {
         loop {
             self.0.task_queued.notified().await;
-            let mut slice_ends = [Instant::now(); 4];
+            let mut slice_ends = [Instant::now(); WorkClass::ALL.len()];
             while self.0.queues.iter().any(|queue| !queue.borrow().waiting_tasks.is_empty()) {
                 // This resumes after the runtime's next poll of the sockets.
                 tokio::task::yield_now().await;

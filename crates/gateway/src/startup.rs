@@ -4,6 +4,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use tailwater_types::ByteString;
 
+use crate::guard::{Authentication, authorize_admin_path, is_health_path};
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::response::{CachePolicy, Header, HeaderSink, ResponseHead};
 use crate::{AccessGuard, AdminResponse, Credentials};
@@ -20,7 +21,15 @@ fn collect_credentials(request: &Parts) -> Credentials<'_> {
 impl AccessGuard {
     /// Authorizes a request for the [`crate::AdminHandler`].
     pub fn check_admin_request(&self, request: &Parts) -> Result<(), AdminResponse> {
-        self.authorize_admin_path(request.uri.path(), &collect_credentials(request)).map_err(|problem| {
+        let path = request.uri.path();
+        if is_health_path(path) {
+            return Ok(());
+        }
+        let identity = match self.authenticate_request(&collect_credentials(request)) {
+            Authentication::Complete(result) => result,
+            Authentication::Deferred(token) => self.verify_token(token),
+        };
+        identity.and_then(|identity| Ok(authorize_admin_path(&identity.grant, path)?)).map_err(|problem| {
             let (head, body) = problem.into_parts();
             AdminResponse { status: head.status, content_type: "application/problem+json", body }
         })

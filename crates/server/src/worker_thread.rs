@@ -207,7 +207,7 @@ async fn serve_clients(
                 let gateway = gateway.clone();
                 spawn_local(async move {
                     if let Some(stream) =
-                        Box::pin(gateway.run_bulk_work(accept_tls_client(&config, stream))).await
+                        Box::pin(gateway.run_handshake(accept_tls_client(&config, stream))).await
                     {
                         gateway.serve_tls_connection(stream).await;
                     }

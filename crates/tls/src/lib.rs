@@ -1,5 +1,7 @@
 //! TLS configurations for clients, the client port and the peer port. All arguments are PEM text.
 
+mod tickets;
+
 use std::sync::Arc;
 
 pub use rustls;
@@ -100,12 +102,14 @@ impl HttpServerConfig {
 
 /// Configures the client port, for TLS 1.2 and 1.3.
 pub fn build_http_server_config(certificate_chain: &[u8], key: &[u8]) -> Result<HttpServerConfig, TlsError> {
+    let ticketer = Arc::new(tickets::Ticketer::new(&parse_key(key)?)?);
     let build_config = |provider| -> Result<_, TlsError> {
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(parse_certificates(certificate_chain)?, parse_key(key)?)?;
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        config.ticketer = ticketer.clone();
         Ok(Arc::new(config))
     };
     Ok(HttpServerConfig {

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use clap::Subcommand;
 use tailwater_bench::{
-    ClientOptions, OperationOptions, Report, WorkloadOptions, run_operations, run_workload, verify_record,
+    ClientOptions, OperationOptions, Report, ResumeOptions, WorkloadOptions, create_signing_key,
+    run_operations, run_resumes, run_workload, verify_record,
 };
 use tailwater_client::Credentials;
 
@@ -43,6 +44,18 @@ enum Command {
         #[command(flatten)]
         client: ClientOptions,
     },
+    /// Resume many readers at once; run it beside a workload to see how they affect that
+    Resume {
+        #[command(flatten)]
+        options: ResumeOptions,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Create a private key for `resume --signing-key`, and print the public key to add to auth.keys_file
+    SigningKey {
+        /// File to create
+        path: PathBuf,
+    },
     /// Combine the reports of all shards of a run
     Merge {
         /// Files written by --json
@@ -62,6 +75,14 @@ pub fn run_benchmark(args: Args) -> anyhow::Result<()> {
         None => run_workload(&add_credentials(&args.client), &args.workload)?,
         Some(Command::Verify { record, client }) => verify_record(&add_credentials(client), record)?,
         Some(Command::Merge { reports }) => Report::merge_files(reports)?,
+        Some(Command::SigningKey { path }) => {
+            return Ok(writeln!(std::io::stdout(), "{}", create_signing_key(path)?)?);
+        }
+        Some(Command::Resume { options, client }) => {
+            let report = run_resumes(&add_credentials(client), options)?;
+            write!(std::io::stdout(), "{report}")?;
+            return Ok(args.json.as_deref().map_or(Ok(()), |path| report.save(path))?);
+        }
         Some(Command::Operations { options, client }) => {
             let report = run_operations(&add_credentials(client), options)?;
             write!(std::io::stdout(), "{report}")?;

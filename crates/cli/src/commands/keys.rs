@@ -136,7 +136,7 @@ fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
         let path = directory.join(name);
         ensure!(!path.exists(), "{path:?} exists; use `keys renew`, `keys rotate` or another --directory");
     }
-    let authority_key = KeyPair::generate()?;
+    let authority_key = generate_key()?;
     let authority = build_authority_parameters().self_signed(&authority_key)?;
     write_private_file(&directory.join(AUTHORITY_KEY_FILE), &authority_key.serialize_pem())?;
     write_private_file(&directory.join(AUTHORITY_FILE), &authority.pem())?;
@@ -159,6 +159,11 @@ fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
     };
     eprintln!("Copy every file except {AUTHORITY_KEY_FILE} to each node, and add these settings:");
     Ok(write!(std::io::stdout(), "{settings}")?)
+}
+
+/// A handshake with the library's default, P-384, takes several times the CPU time.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
@@ -195,7 +200,7 @@ fn issue_certificates(
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = purposes;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         write_private_file(&directory.join(format!("{port_name}-key.pem")), &key.serialize_pem())?;
         write_private_file(&directory.join(format!("{port_name}.pem")), &certificate.pem())?;

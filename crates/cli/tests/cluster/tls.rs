@@ -42,6 +42,35 @@ fn run_every_command_over_tls_and_replace_certificates() {
 }
 
 #[test]
+fn resume_readers_with_their_own_tokens_and_the_sessions_of_other_nodes() {
+    let keys = KeyDirectory::generate();
+    let (signing_key, key_file) = (keys.get_path("signing-key"), keys.get_path("token-keys.json"));
+    let public_key = run_tailwater(&["bench", "signing-key", &signing_key], b"").expect_success();
+    let mut key_set: serde_json::Value = serde_json::from_slice(&fs::read(&key_file).unwrap()).unwrap();
+    key_set["keys"].as_array_mut().unwrap().push(serde_json::from_slice(&public_key).unwrap());
+    fs::write(key_file, key_set.to_string()).unwrap();
+    let key = rcgen::KeyPair::from_pem(&fs::read_to_string(keys.get_path("http-key.pem")).unwrap()).unwrap();
+    assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+
+    let (mut options, ca_file) = (keys.build_options(&["auth", "http"]), keys.get_path("ca.pem"));
+    options.arguments.extend(["--ca-file".into(), ca_file.clone()]);
+    let (cluster, token) = (start_cluster(options), keys.sign_token("--all --allow read,write"));
+    let endpoints = [0, 1, 2].map(|index| cluster.get_node_url(index)).join(",");
+    for (options, expected_text) in [
+        ("--connection-per-reader --resume-sessions", "200 resumed TLS sessions"),
+        ("--connection-per-reader", "\n0 resumed TLS sessions"),
+        ("--gzip --initial-bytes 8KiB", "200 compressed responses"),
+    ] {
+        let command = format!("bench resume --reader-count 200 --streams 10 {options}");
+        let mut arguments: Vec<_> = command.split(' ').collect();
+        arguments.extend(["--signing-key", &signing_key, "--endpoint", &endpoints]);
+        arguments.extend(["--token", &token, "--ca-file", &ca_file]);
+        let report = String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap();
+        assert!(report.starts_with("200 resumes") && report.contains(expected_text), "{options}: {report}");
+    }
+}
+
+#[test]
 fn admit_only_nodes_with_a_certificate_of_the_cluster() {
     let (keys, other_keys) = (KeyDirectory::generate(), KeyDirectory::generate());
     let mut cluster = start_cluster(keys.build_options(&["peer"]));

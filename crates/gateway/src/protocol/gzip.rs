@@ -9,7 +9,7 @@ use flate2::{Compress, Compression, Crc, FlushCompress};
 
 const LEVEL: u32 = 2;
 /// A shorter body fits into one packet.
-const MIN_BODY_BYTES: u64 = 1 << 10;
+pub const MIN_BODY_BYTES: u64 = 1 << 10;
 /// The prefix of a body that decides whether it is compressible.
 const SAMPLE_BYTES: usize = 2 << 10;
 /// Deflate, without a name or a time, from an unknown system.
@@ -28,12 +28,9 @@ pub fn is_gzip_accepted(value: &[u8]) -> bool {
     })
 }
 
-/// Returns whether a body of `byte_count` bytes that starts with `prefix` is likely to shrink by an eighth.
-pub fn is_compressible(prefix: &[u8], byte_count: u64) -> bool {
+/// Returns whether a body that starts with `prefix` is likely to shrink by an eighth.
+pub fn is_compressible(prefix: &[u8]) -> bool {
     let sample = &prefix[..prefix.len().min(SAMPLE_BYTES)];
-    if byte_count < MIN_BODY_BYTES {
-        return false;
-    }
     // A page can be too short to show a gain.
     if (sample.len() as u64) < MIN_BODY_BYTES {
         return true;

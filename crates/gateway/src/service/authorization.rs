@@ -6,42 +6,43 @@ use tailwater_access::{Action, Denial, Grant};
 use tailwater_types::{ClientId, Partitioning};
 
 use super::dispatch::Route;
-use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
+use crate::guard::{Identity, authorize_admin_path, get_tail_deadline, is_health_path};
 use crate::protocol::batch::BatchItem;
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::multi_tail::TailRequest;
-use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// Refuses `route` unless `credentials` allow it, and limits it to what they allow. Returns whether
+/// Returns whether `route` is answered without a token.
+pub(super) fn is_public_route(route: &Route) -> bool {
+    matches!(route, Route::Stream(StreamRequest::Preflight))
+        || matches!(route, Route::Admin(request) if is_health_path(&request.path))
+}
+
+/// Refuses `route` unless `identity` allows it, and limits it to what that allows. Returns whether
 /// the response may name a node's URL.
 pub(super) fn authorize_route(
-    guard: &AccessGuard,
-    credentials: &Credentials<'_>,
+    Identity { grant, key_version }: Identity,
     route: &mut Route,
     partitioning: Partitioning,
-) -> Result<bool, Problem> {
+) -> Result<bool, Denial> {
     match route {
-        Route::Stream(StreamRequest::Preflight) => Ok(false),
         Route::Stream(request) => {
             if let StreamRequest::Read(query) = request {
-                query.key_version = guard.get_key_version();
+                query.key_version = key_version;
             }
-            let grant = guard.authenticate_request(credentials)?;
             authorize_stream_request(&grant, request, partitioning)?;
             Ok(grant.authorize_routes().is_ok())
         }
-        Route::Routes(_) => Ok(guard.authenticate_request(credentials)?.authorize_routes().map(|()| true)?),
-        Route::Batch(grant) => {
-            *grant = Some(guard.authenticate_request(credentials)?);
+        Route::Routes(_) => grant.authorize_routes().map(|()| true),
+        Route::Batch(batch_grant) => {
+            *batch_grant = Some(grant);
             Ok(false)
         }
         Route::MultiTail(query) => {
-            query.key_version = guard.get_key_version();
-            query.grant = Some(guard.authenticate_request(credentials)?);
+            (query.key_version, query.grant) = (key_version, Some(grant));
             Ok(false)
         }
-        Route::Admin(request) => guard.authorize_admin_path(&request.path, credentials).map(|()| false),
+        Route::Admin(request) => authorize_admin_path(&grant, &request.path).map(|()| false),
     }
 }
 

@@ -17,7 +17,7 @@ use super::ttl_renewal::TtlRenewal;
 use super::{Response, ResponseBody, StreamService};
 use crate::client::Client;
 use crate::protocol::entity_tag::{ConditionalHeaders, format_entity_tag};
-use crate::protocol::gzip::is_compressible;
+use crate::protocol::gzip::{MIN_BODY_BYTES, is_compressible};
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{ReadMode, ReadQuery};
@@ -84,7 +84,12 @@ impl StreamService {
         let mut head = build_read_head(self.config.cluster_id, query, &info, &range);
         self.metrics.reads.add(1);
         query.conditions.evaluate_stream_read(&mut head, self.config.cluster_id, &info)?;
-        let is_gzip = head.varies_by_encoding && query.accepts_gzip && is_compressible(&data, byte_count);
+        let is_gzip = head.varies_by_encoding
+            && query.accepts_gzip
+            && byte_count >= MIN_BODY_BYTES
+            && (!self.worker.scheduler.has_live_traffic()
+                || self.compression_share.try_charge_body(byte_count))
+            && is_compressible(&data);
         if is_gzip {
             // The compressed bytes depend on how the body is divided into parts.
             head.entity_tag.iter_mut().for_each(|tag| tag.insert_str(0, "W/"));

@@ -7,18 +7,19 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_access::Grant;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ByteString, ClusterId, GroupId};
+use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
 
-use super::authorization::{authorize_batch, authorize_route};
+use super::authorization::{authorize_batch, authorize_route, is_public_route};
 use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
 use super::routes::ROUTES_PATH;
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
+use super::token_queue::Verification;
 use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
-use crate::guard::is_health_path;
+use crate::guard::{Authentication, Identity, is_health_path};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
@@ -48,11 +49,13 @@ pub struct RawHead<'a> {
 /// What remains of a request's head while its body arrives.
 pub struct ParsedRequest {
     route: Result<Route, Problem>,
+    /// Absent without a token.
+    pub subject_id: Option<ClientId>,
     /// The connection's other writes in progress.
     write_count: usize,
     /// Present if the request is shed.
     refusal_delay: Option<Duration>,
-    /// The part of the deadline that the upload has used.
+    /// The part of the deadline that the token's verification and the upload have used.
     pub queue_time: Duration,
     trace: Option<Rc<TraceOptions>>,
     options: ResponseOptions,
@@ -102,6 +105,7 @@ impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
         Self {
             route: Err(problem),
+            subject_id: None,
             write_count: 0,
             refusal_delay: None,
             queue_time: Duration::ZERO,
@@ -118,35 +122,57 @@ pub struct RequestDispatcher {
 }
 
 impl RequestDispatcher {
-    /// Parses a head. The names in `headers` are in lower case.
+    /// Parses and authorizes a head. The names in `headers` are in lower case.
     pub fn parse_request<'a>(
-        &self,
+        self: &Rc<Self>,
         head: RawHead<'a>,
         headers: impl Iterator<Item = (&'a str, &'a [u8])> + Clone,
-    ) -> ParsedRequest {
+        client: &Client,
+    ) -> (ParsedRequest, Option<Verification>) {
         let guard = &self.service.guard;
         let credentials = Credentials::collect(head.authority, head.query, headers.clone());
-        let mut route = parse_route(head, headers.clone(), self.service.config.cluster_id);
-        let mut allows_routes = false;
-        if let Ok(valid_route) = &mut route {
-            match authorize_route(guard, &credentials, valid_route, self.service.router.get_partitioning()) {
-                Ok(is_allowed) => allows_routes = is_allowed,
-                Err(problem) => route = Err(problem),
-            }
-        }
+        let route = parse_route(head, headers.clone(), self.service.config.cluster_id);
         let is_sse =
             matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
-        ParsedRequest {
+        let needs_token = route.as_ref().is_ok_and(|route| !is_public_route(route));
+        let mut request = ParsedRequest {
             trace: TraceOptions::parse(headers.clone()),
             route,
             options: ResponseOptions {
                 origin_index: guard.find_origin(&credentials),
                 is_event_source: is_sse && is_event_source(headers),
-                allows_routes,
+                allows_routes: false,
             },
+            subject_id: None,
             write_count: 0,
             refusal_delay: None,
             queue_time: Duration::ZERO,
+        };
+        match needs_token.then(|| guard.authenticate_request(&credentials)) {
+            None => {}
+            Some(Authentication::Complete(identity)) => self.authorize_request(&mut request, identity),
+            Some(Authentication::Deferred(token)) => {
+                let is_read = head.method == "GET" || request.is_live_read();
+                match self.queue_token(token, client.connection_id, is_read) {
+                    Ok(verification) => return (request, Some(verification)),
+                    Err(problem) => request.route = Err(problem),
+                }
+            }
+        }
+        (request, None)
+    }
+
+    /// Turns `request` into a refusal unless `identity` allows it. A request for which [`Self::parse_request`] has
+    /// returned a verification must pass this before anything else.
+    pub(crate) fn authorize_request(&self, request: &mut ParsedRequest, identity: Result<Identity, Problem>) {
+        let Ok(route) = &mut request.route else { return };
+        let result = identity.and_then(|identity| {
+            request.subject_id = identity.grant.subject_hash.map(ClientId);
+            Ok(authorize_route(identity, route, self.service.router.get_partitioning())?)
+        });
+        match result {
+            Ok(allows_routes) => request.options.allows_routes = allows_routes,
+            Err(problem) => request.route = Err(problem),
         }
     }
 

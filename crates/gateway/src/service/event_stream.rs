@@ -5,7 +5,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tokio::time::Instant;
 
@@ -14,6 +13,7 @@ use super::response_timer::{ResponseTimer, TimerEvent};
 use super::tail_reader::TailReader;
 use crate::GatewayConfig;
 use crate::client::Client;
+use crate::fair_share::FairReservation;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::request::ReadQuery;
 use crate::protocol::sse::{EventEncoder, HEARTBEAT};
@@ -46,14 +46,14 @@ pub struct EventStream {
     cursors: CursorGenerator,
     timer: ResponseTimer,
     earliest_end: Instant,
-    _reservation: Reservation,
+    _reservation: FairReservation,
 }
 
 impl EventStream {
     pub(super) fn new(
         config: &GatewayConfig,
         client: Rc<Client>,
-        (tail, reservation): (Tail, Reservation),
+        (tail, reservation): (Tail, FairReservation),
         encoder: EventEncoder,
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,

@@ -1,18 +1,17 @@
 //! Executes listings, and limits their share of the cluster. See `journal/partition-keys.md`.
 
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use rustc_hash::FxHashMap;
 use tailwater_router::{Listing, NewestStreams, SortError};
 use tailwater_types::{ClientId, ListingOrder, MAX_SORTED_STREAM_COUNT};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, sleep_until};
 
 use super::deadline::Deadline;
 use super::extended::{QUEUE_TIMEOUT, respond_with_json};
+use super::fair_semaphore::FairSemaphore;
 use super::{Response, StreamService};
 use crate::protocol::extended::ListRequest;
 use crate::protocol::metadata::{ListingBody, describe_entry};
@@ -32,45 +31,6 @@ const MAX_SAVED_TIME: Duration = Duration::from_secs(2);
 const MAX_GROUP_TIME: Duration = Duration::from_micros(50);
 /// Further cluster-wide listings of one client are refused at once.
 const MAX_WAITING_PAGE_COUNT: usize = 16;
-
-/// A semaphore at which clients take turns: each has at most one waiter in its queue.
-struct FairSemaphore {
-    permits: Semaphore,
-    /// Has an entry for each client with a waiter. The one that waits for a permit holds the lock.
-    turns: RefCell<FxHashMap<ClientId, Rc<Mutex<()>>>>,
-}
-
-struct Waiter<'a> {
-    semaphore: &'a FairSemaphore,
-    client_id: ClientId,
-    turn: Rc<Mutex<()>>,
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        if Rc::strong_count(&self.turn) == 2 {
-            self.semaphore.turns.borrow_mut().remove(&self.client_id);
-        }
-    }
-}
-
-impl FairSemaphore {
-    fn new(permit_count: usize) -> Self {
-        Self { permits: Semaphore::new(permit_count), turns: RefCell::default() }
-    }
-
-    fn count_waiters(&self, client_id: ClientId) -> usize {
-        self.turns.borrow().get(&client_id).map_or(0, |turn| Rc::strong_count(turn) - 1)
-    }
-
-    /// Each of the two waits has its own timeout. Otherwise a client's backlog would use up the time of its turns.
-    async fn acquire_permit(&self, client_id: ClientId) -> Option<SemaphorePermit<'_>> {
-        let turn = self.turns.borrow_mut().entry(client_id).or_default().clone();
-        let waiter = Waiter { semaphore: self, client_id, turn };
-        let _turn = timeout(QUEUE_TIMEOUT, waiter.turn.lock()).await.ok()?;
-        timeout(QUEUE_TIMEOUT, self.permits.acquire()).await.ok()?.ok()
-    }
-}
 
 /// One worker's queues of listings.
 pub(super) struct ListingQueues {
@@ -108,8 +68,8 @@ impl ListingQueues {
     pub fn new() -> Self {
         let now = Instant::now();
         Self {
-            key_listings: FairSemaphore::new(MAX_CONCURRENT_KEY_LISTING_COUNT),
-            cluster_listings: FairSemaphore::new(1),
+            key_listings: FairSemaphore::new(MAX_CONCURRENT_KEY_LISTING_COUNT, QUEUE_TIMEOUT),
+            cluster_listings: FairSemaphore::new(1, QUEUE_TIMEOUT),
             next_start_time: Cell::new(now.checked_sub(MAX_SAVED_TIME).unwrap_or(now)),
         }
     }
@@ -234,7 +194,7 @@ mod tests {
             let used_time = PAGE_TIME * (flood_count + single_count) * divisor;
             assert!(used_time.abs_diff(RUN_TIME) <= 2 * MAX_SAVED_TIME, "{used_time:?}");
             assert!(flood_count.abs_diff(single_count) <= 2, "{flood_count} and {single_count} pages");
-            assert!(queues.cluster_listings.turns.borrow().is_empty());
+            assert!(queues.cluster_listings.is_idle());
         }
     }
 }

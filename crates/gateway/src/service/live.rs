@@ -4,9 +4,8 @@ use std::future::poll_fn;
 use std::rc::Rc;
 
 use futures::FutureExt;
-use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
+use tailwater_types::{ClientId, MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout_at};
 
 use super::deadline::Deadline;
@@ -15,6 +14,7 @@ use super::page_reader::start_read;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
+use crate::fair_share::FairReservation;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::json;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -48,15 +48,14 @@ pub fn reject_trimmed_start() -> Problem {
 }
 
 impl StreamService {
-    pub(super) fn reserve_tail(&self) -> Result<Reservation, Problem> {
-        self.reserve_tail_bytes(TAIL_BYTES)
-    }
-
-    pub(super) fn reserve_tail_bytes(&self, byte_count: usize) -> Result<Reservation, Problem> {
-        self.metrics.budgets.tails.try_reserve_bytes(byte_count).ok_or_else(|| {
-            let detail =
-                format!("the limit of {} live reads per worker is reached", self.config.max_tail_count);
-            Problem::new(ErrorCode::Overloaded, detail)
+    pub(super) fn reserve_tail_bytes(
+        &self,
+        subject_id: Option<ClientId>,
+        byte_count: usize,
+    ) -> Result<FairReservation, Problem> {
+        self.tails.try_reserve_bytes(subject_id, byte_count).map_err(|shortage| {
+            let limit = format_args!("{} live reads per worker", self.config.max_tail_count);
+            Problem::new(ErrorCode::Overloaded, shortage.describe_limit(limit))
         })
     }
 
@@ -95,7 +94,7 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let _reservation = self.reserve_tail()?;
+        let _reservation = self.reserve_tail_bytes(query.subject_id, TAIL_BYTES)?;
         let mut tail = deadline.limit_read(self.open_tail(query, deadline, client)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_distance_from(offset) as usize {
@@ -139,7 +138,7 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let reservation = self.reserve_tail()?;
+        let reservation = self.reserve_tail_bytes(query.subject_id, TAIL_BYTES)?;
         let mut tail = start_read(client, self.open_tail(query, deadline, client)).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);

@@ -6,11 +6,13 @@ mod boundary_search;
 mod bounded_read;
 mod bulk_write;
 mod catch_up;
+mod compression_share;
 mod deadline;
 mod delays;
 pub mod dispatch;
 mod event_stream;
 mod extended;
+mod fair_semaphore;
 pub mod fan_out;
 mod fork;
 mod listing;
@@ -27,6 +29,7 @@ mod routes;
 pub mod shedding;
 mod tail_reader;
 pub mod timing;
+pub mod token_queue;
 mod ttl_renewal;
 mod write;
 
@@ -48,6 +51,7 @@ use self::multi_tail::MultiTailStream;
 use self::page_stream::PageStream;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
+use crate::fair_share::FairBudget;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{ReadMode, ReadQuery, StreamRequest, WriteConditions};
 use crate::protocol::response::ResponseHead;
@@ -64,8 +68,12 @@ pub struct StreamService {
     pub metrics: Arc<GatewayMetrics>,
     pub router: RouterHandle,
     pub worker: Rc<WorkerResources>,
+    pub tail_connections: FairBudget,
+    tails: FairBudget,
+    token_queues: token_queue::TokenQueues,
     listing_queues: listing::ListingQueues,
     inspection_permits: tokio::sync::Semaphore,
+    compression_share: compression_share::CompressionShare,
     copy_limiter: fork::CopyLimiter,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
@@ -84,8 +92,12 @@ impl StreamService {
                 page_cache,
                 backlog,
             }),
+            tail_connections: FairBudget::new(&metrics.budgets.tail_connections),
+            tails: FairBudget::new(&metrics.budgets.tails),
+            token_queues: token_queue::TokenQueues::new(&metrics.budgets),
             listing_queues: listing::ListingQueues::new(),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
+            compression_share: compression_share::CompressionShare::new(),
             copy_limiter: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
@@ -211,6 +223,11 @@ impl ResponseBody {
             Self::Tails(tails) => tails.needs_bulk_turn(),
             Self::Complete(_) | Self::Results(_) => false,
         }
+    }
+
+    /// Returns whether each part is compressed, which takes a whole bulk turn.
+    pub fn is_compressed(&self) -> bool {
+        matches!(self, Self::Pages(pages) if pages.is_compressed())
     }
 
     /// Replaces [`Self::poll_next`] while nothing can be sent, so that the body holds only evictable memory.

@@ -141,7 +141,11 @@ impl PageReader {
 
     /// The turn that requests a page also covers its first part, so no page is evicted unused while it waits.
     pub fn needs_bulk_turn(&self, unread: &Range<StreamOffset>) -> bool {
-        unread.end - unread.start > SMALL_BODY_BYTES as u64 && !matches!(self.state, State::Loading(_))
+        unread.end - unread.start > SMALL_BODY_BYTES as u64 && !self.is_loading()
+    }
+
+    pub fn is_loading(&self) -> bool {
+        matches!(self.state, State::Loading(_))
     }
 
     /// Takes `page`, unless it is empty, as the next bytes. Pages that were requested in its stead are dropped.

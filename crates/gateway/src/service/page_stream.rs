@@ -14,6 +14,9 @@ use crate::budgets::DOWNLOAD_BYTES;
 use crate::protocol::gzip::GzipEncoder;
 use crate::protocol::json;
 
+/// Compressing this much takes about one slice of bulk work.
+const MAX_COMPRESSED_PART_BYTES: usize = 32 << 10;
+
 /// Converts stored bytes to a body: to an array for a JSON stream, and then to gzip on request.
 pub struct BodyEncoder {
     is_json: bool,
@@ -74,6 +77,11 @@ impl PageStream {
 
     pub fn needs_bulk_turn(&self) -> bool {
         self.pages.needs_bulk_turn(&self.unsent)
+            || (self.is_compressed() && !self.unsent.is_empty() && !self.pages.is_loading())
+    }
+
+    pub fn is_compressed(&self) -> bool {
+        self.encoder.gzip.is_some()
     }
 
     pub fn poll_next(
@@ -85,6 +93,8 @@ impl PageStream {
             return Poll::Ready(None);
         }
         self.pages.hold_page(std::mem::take(&mut self.first_page), context);
+        let max_bytes =
+            if self.is_compressed() { max_bytes.min(MAX_COMPRESSED_PART_BYTES) } else { max_bytes };
         let Page { offset, data: stored } =
             ready!(self.pages.poll_part(self.unsent.clone(), max_bytes, context))?;
         if offset != self.unsent.start || stored.len() as u64 > self.unsent.end - offset {

@@ -1,8 +1,9 @@
 //! Which requests a connection may carry when the worker is near its connection limit.
 
-use tailwater_budget::Reservation;
+use tailwater_types::ClientId;
 
 use crate::GatewayConfig;
+use crate::fair_share::FairReservation;
 use crate::guard::is_health_path;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
@@ -15,7 +16,7 @@ pub enum Admission {
     Ordinary,
     /// The connection counts against [`GatewayConfig::get_max_tail_connection_count`] until it closes, so that
     /// a reader keeps its slot between two long-polls.
-    Tailing { _slot: Reservation },
+    Tailing { _slot: FairReservation },
     /// A live read has found no slot. The connection closes, so that it occupies no reserved one either.
     TailRefused,
     /// The connection exceeds `max_connection_count`. It gets one health check, metrics request or refusal.
@@ -23,29 +24,32 @@ pub enum Admission {
 }
 
 impl Admission {
-    /// Returns the refusal of a request for `path`, if the connection may not carry it.
-    pub fn admit_request(
+    /// Returns the refusal of a request for `path`, if the connection is beyond the limit.
+    pub fn admit_path(&self, config: &GatewayConfig, path: &str) -> Result<(), Problem> {
+        let is_exempt = || is_health_path(path) || path.trim_end_matches('/') == "/metrics";
+        if matches!(self, Self::BeyondLimit) && !is_exempt() {
+            Err(refuse_connection(config))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the refusal of a live read, if the connection gets no slot. It counts for its first reader's subject.
+    pub fn admit_live_read(
         &mut self,
         service: &StreamService,
-        path: &str,
-        is_live_read: bool,
+        subject_id: Option<ClientId>,
     ) -> Result<(), Problem> {
-        match self {
-            Self::BeyondLimit if is_health_path(path) || path.trim_end_matches('/') == "/metrics" => Ok(()),
-            Self::BeyondLimit => Err(refuse_connection(&service.config)),
-            Self::Ordinary | Self::TailRefused if is_live_read => {
-                let Some(slot) = service.metrics.budgets.tail_connections.try_reserve_bytes(1) else {
-                    *self = Self::TailRefused;
-                    let limit = service.config.get_max_tail_connection_count();
-                    let detail =
-                        format!("the limit of {limit} connections with live reads per worker is reached");
-                    return Err(Problem::new(ErrorCode::Overloaded, detail));
-                };
-                *self = Self::Tailing { _slot: slot };
-                Ok(())
-            }
-            Self::Ordinary | Self::TailRefused | Self::Tailing { .. } => Ok(()),
+        if matches!(self, Self::Ordinary | Self::TailRefused) {
+            *self = Self::TailRefused;
+            let slot = service.tail_connections.try_reserve_bytes(subject_id, 1).map_err(|shortage| {
+                let count = service.config.get_max_tail_connection_count();
+                let limit = format_args!("{count} connections with live reads per worker");
+                Problem::new(ErrorCode::Overloaded, shortage.describe_limit(limit))
+            })?;
+            *self = Self::Tailing { _slot: slot };
         }
+        Ok(())
     }
 
     /// Returns whether the connection closes after its current requests.

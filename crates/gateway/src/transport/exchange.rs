@@ -4,18 +4,21 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
 use tailwater_types::cpu_cache::prefetch_value;
 
 use super::admission::Admission;
 use super::response_head::{DateCache, write_response_head};
+use super::unverified::UnverifiedRequest;
 use super::upload::{Upload, UploadMemory};
 use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::dispatch::{ParsedRequest, RawHead, RequestDispatcher};
+use crate::service::token_queue::refuse_token;
 use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
@@ -67,9 +70,18 @@ pub struct RequestContext {
 pub enum Exchange {
     /// The key is not in use.
     Vacant,
+    Verifying(Box<UnverifiedRequest>),
     Receiving(Box<IncomingRequest>),
     Executing(LocalBoxFuture<'static, Response>),
     Sending(OutgoingBody),
+}
+
+/// What a request's head says about its body.
+#[derive(Clone, Copy)]
+pub struct BodyHead {
+    pub is_ignored: bool,
+    declared_length: Option<u64>,
+    expects_continue: bool,
 }
 
 pub struct IncomingRequest {
@@ -106,24 +118,83 @@ impl Exchange {
             }
         };
         let RequestHead { method, path, query, authority, is_http10, .. } = *head;
-        let mut request = dispatcher.parse_request(
+        let (mut request, verification) = dispatcher.parse_request(
             RawHead { method, path, query, authority, is_tls, is_http10 },
             head.fields.iter_fields(),
+            &shared.client,
         );
-        if let Err(problem) = admission.admit_request(&dispatcher.service, path, request.is_live_read()) {
+        if let Err(problem) = admission.admit_path(&dispatcher.service.config, path) {
+            if verification.is_none() {
+                return Self::execute_request(shared, request, Err(problem), None);
+            }
+            // An unverified request must not count as a delay of its stream.
+            dispatcher.authorize_request(&mut request, Err(problem));
+            return Self::execute_request(shared, request, Ok(Bytes::new()), None);
+        }
+        let body_head = BodyHead {
+            // Health checks and metrics need no budget.
+            is_ignored: matches!(method, "GET" | "HEAD"),
+            declared_length: head.content_length,
+            expects_continue: head.expects_continue,
+        };
+        match verification {
+            None => Self::admit_request(shared, admission, request, body_head, write_count),
+            Some(verification) => {
+                let budgets = shared.client.get_budgets();
+                Self::Verifying(Box::new(UnverifiedRequest::new(
+                    (request, verification),
+                    body_head,
+                    write_count,
+                    budgets,
+                )))
+            }
+        }
+    }
+
+    /// Continues with a request that is authorized or denied.
+    #[inline]
+    fn admit_request(
+        shared: &RequestContext,
+        admission: &mut Admission,
+        mut request: ParsedRequest,
+        BodyHead { is_ignored, declared_length, expects_continue }: BodyHead,
+        write_count: usize,
+    ) -> Self {
+        if request.is_live_read()
+            && let Err(problem) = admission.admit_live_read(&shared.dispatcher.service, request.subject_id)
+        {
             return Self::execute_request(shared, request, Err(problem), None);
         }
-        dispatcher.admit_request(&mut request, write_count);
-        // Health checks and metrics need no budget.
-        let Some(limit_bytes) = request.get_body_limit().filter(|_| !matches!(method, "GET" | "HEAD")) else {
+        shared.dispatcher.admit_request(&mut request, write_count);
+        let Some(limit_bytes) = request.get_body_limit().filter(|_| !is_ignored) else {
             return Self::execute_request(shared, request, Ok(Bytes::new()), None);
         };
-        match Upload::new(&shared.client, head.content_length, limit_bytes) {
-            Ok(upload) => {
-                let expects_continue = head.expects_continue;
-                Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue }))
-            }
+        match Upload::new(&shared.client, declared_length, limit_bytes) {
+            Ok(upload) => Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue })),
             Err(problem) => Self::execute_request(shared, request, Err(problem), None),
+        }
+    }
+
+    /// Leaves [`Self::Verifying`] once the token is verified or refused.
+    pub fn poll_verification(
+        &mut self,
+        shared: &RequestContext,
+        admission: &mut Admission,
+        context: &mut Context<'_>,
+    ) {
+        let Self::Verifying(unverified) = self else { return };
+        let Poll::Ready((identity, queue_time)) = unverified.verification.poll_unpin(context) else { return };
+        let Self::Verifying(unverified) = std::mem::replace(self, Self::Vacant) else { unreachable!() };
+        let UnverifiedRequest { mut request, body_head, write_count, body, body_result, .. } = *unverified;
+        request.queue_time = queue_time;
+        shared.dispatcher.authorize_request(&mut request, identity);
+        *self = Self::admit_request(shared, admission, request, body_head, write_count);
+        match body {
+            Some((bytes, _reservation)) => self.receive_body(shared, &bytes),
+            None => self.finish_upload(shared, Err(refuse_token())),
+        }
+        if let Some(result) = body_result {
+            self.end_body(shared, result);
         }
     }
 
@@ -145,7 +216,7 @@ impl Exchange {
         match self {
             Self::Vacant | Self::Sending(_) => false,
             Self::Receiving(incoming) => incoming.expects_continue || incoming.upload.needs_credit(),
-            Self::Executing(_) => true,
+            Self::Verifying(_) | Self::Executing(_) => true,
         }
     }
 
@@ -164,9 +235,15 @@ impl Exchange {
         }
     }
 
-    /// Returns whether the request's body waits for memory.
+    /// Returns whether the request's body waits for memory, or for the verification of its token.
     pub fn is_upload_paused(&self) -> bool {
-        matches!(self, Self::Receiving(incoming) if incoming.upload.is_paused())
+        match self {
+            Self::Verifying(unverified) => {
+                !unverified.body_head.is_ignored && unverified.body_result.is_none()
+            }
+            Self::Receiving(incoming) => incoming.upload.is_paused(),
+            Self::Vacant | Self::Executing(_) | Self::Sending(_) => false,
+        }
     }
 
     pub fn receive_body(&mut self, shared: &RequestContext, bytes: &[u8]) {
@@ -174,19 +251,25 @@ impl Exchange {
             && let Err(problem) = incoming.upload.add_bytes(bytes, shared.client.get_budgets())
         {
             self.finish_upload(shared, Err(problem));
+        } else if let Self::Verifying(unverified) = self {
+            unverified.add_bytes(bytes);
         }
     }
 
     pub fn end_body(&mut self, shared: &RequestContext, result: Result<(), Malformed>) {
         let reject_body =
             |cause| Problem::new(ErrorCode::IncompleteBody, format!("the upload was aborted: {cause}"));
-        self.finish_upload(shared, result.map_err(reject_body));
+        match self {
+            Self::Verifying(unverified) => unverified.body_result = Some(result),
+            _ => self.finish_upload(shared, result.map_err(reject_body)),
+        }
     }
 
     fn finish_upload(&mut self, shared: &RequestContext, result: Result<(), Problem>) {
         *self = match (std::mem::replace(self, Self::Vacant), result) {
             (Self::Receiving(mut incoming), Ok(())) => {
-                incoming.request.queue_time = incoming.upload.get_counted_time();
+                incoming.request.queue_time =
+                    incoming.request.queue_time.max(incoming.upload.get_counted_time());
                 let (body, memory) = incoming.upload.into_body();
                 if (1..=SMALL_BODY_BYTES).contains(&body.len()) {
                     shared.client.worker.scheduler.record_live_work();
@@ -221,7 +304,7 @@ impl Exchange {
                 let is_stalled = outgoing.is_blocked && !session.is_waiting_for_turn(key);
                 outgoing.stall.count_tick(is_stalled, TICKS_PER_TIMEOUT)
             }
-            Self::Vacant | Self::Executing(_) => false,
+            Self::Vacant | Self::Verifying(_) | Self::Executing(_) => false,
         }
     }
 
@@ -235,7 +318,7 @@ impl Exchange {
         responder: &mut Responder<'_>,
     ) -> Progress {
         match self {
-            Self::Vacant => Progress::Pending,
+            Self::Vacant | Self::Verifying(_) => Progress::Pending,
             Self::Receiving(incoming) => {
                 if std::mem::take(&mut incoming.expects_continue) {
                     responder.session.send_continue(key, responder.output);
@@ -323,7 +406,10 @@ impl OutgoingBody {
                     let max_bytes = if is_framed { window_bytes / 3 * 2 } else { window_bytes };
                     match self.body.poll_next(max_bytes.min(responder.part_limit_bytes), context) {
                         Poll::Pending => return Ok(Progress::Pending),
-                        Poll::Ready(Some(part)) => part.map_err(|_| Aborted)?,
+                        Poll::Ready(Some(part)) => {
+                            responder.allows_bulk &= !self.body.is_compressed();
+                            part.map_err(|_| Aborted)?
+                        }
                         Poll::Ready(None) => {
                             responder.session.send_data(key, &[], true, responder.output);
                             return Ok(Progress::Finished);

@@ -169,7 +169,11 @@ impl ExchangeTable {
     /// Polls the responses that have waited for this bulk turn.
     pub fn advance_bulk_exchanges(&mut self, responder: &mut Responder<'_>) {
         for _ in 0..MAX_TURN_POLL_COUNT {
-            let Some(key) = self.bulk_keys.pop_front_if(|_| responder.has_capacity()) else { break };
+            let Some(key) =
+                self.bulk_keys.pop_front_if(|_| responder.allows_bulk && responder.has_capacity())
+            else {
+                break;
+            };
             self.slots[key as usize].needs_bulk_turn = false;
             self.advance_exchange(key as usize, responder);
         }
@@ -177,12 +181,10 @@ impl ExchangeTable {
 
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
         let Slot { exchange, waker, needs_capacity, needs_bulk_turn, .. } = &mut self.slots[key];
-        match exchange.advance_response(
-            key,
-            &self.shared,
-            &mut Context::from_waker(&waker_ref(waker)),
-            responder,
-        ) {
+        let waker = waker_ref(waker);
+        let context = &mut Context::from_waker(&waker);
+        exchange.poll_verification(&self.shared, &mut self.admission, context);
+        match exchange.advance_response(key, &self.shared, context, responder) {
             Progress::NeedsCapacity if !std::mem::replace(needs_capacity, true) => {
                 self.capacity_keys.push_back(key as u32)
             }

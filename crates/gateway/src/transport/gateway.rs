@@ -88,9 +88,9 @@ impl Gateway {
         self.serve_socket(socket, false)
     }
 
-    /// Runs `work`, such as a TLS handshake, in the share of the worker's time that bulk work gets.
-    pub fn run_bulk_work<T>(&self, work: impl Future<Output = T>) -> impl Future<Output = T> {
-        self.get_service().worker.scheduler.run_in_turns(WorkClass::Bulk, work)
+    /// Runs the TLS handshake `work` in the share of the worker's time that handshakes get.
+    pub fn run_handshake<T>(&self, work: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.get_service().worker.scheduler.run_in_turns(WorkClass::Handshake, work)
     }
 
     /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.

@@ -10,6 +10,7 @@ mod exchange;
 mod exchange_table;
 mod gateway;
 mod response_head;
+mod unverified;
 mod upload;
 mod write_delay;
 

@@ -15,5 +15,6 @@ mod multi_tail;
 mod positions;
 mod reads;
 mod server;
+mod token_queue;
 mod write_delay;
 mod writes;

@@ -110,6 +110,13 @@ impl Client {
         Some(RequestHandle { connection_index: index as u32, stream_id })
     }
 
+    /// Returns whether the connection of a request in progress has resumed a TLS session.
+    pub fn is_session_resumed(&self, handle: RequestHandle) -> bool {
+        let connection = self.connections.get(handle.connection_index as usize);
+        let kind = connection.and_then(|connection| connection.socket.tls.as_ref()?.handshake_kind());
+        kind == Some(rustls::HandshakeKind::Resumed)
+    }
+
     /// Returns how long an endpoint has sent nothing since it was sent a request.
     pub fn get_silence(&self, endpoint_index: usize) -> Duration {
         self.unanswered_since[endpoint_index].map_or(Duration::ZERO, |time| time.elapsed())

@@ -1,7 +1,7 @@
 //! Closed-loop timing of the requests that the workloads do not measure, one operation after another.
 
-mod operation;
-mod runner;
+pub(crate) mod operation;
+pub(crate) mod runner;
 
 use std::fmt;
 use std::num::{NonZeroU64, NonZeroUsize};

@@ -67,11 +67,11 @@ impl StreamSet {
     }
 
     /// The number in a name is `index + 1`, so that a name precedes the first stream.
-    fn format_name(&self, number: u64) -> String {
+    pub fn format_name(&self, number: u64) -> String {
         format!("{}{number:012}", self.format_name_prefix())
     }
 
-    fn get_seed(&self, index: u64) -> u64 {
+    pub fn get_seed(&self, index: u64) -> u64 {
         mix_seed(self.run_id.into(), index)
     }
 

@@ -5,12 +5,12 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use tailwater_budget::Reservation;
 use tailwater_router::{Tail, TailItem};
 use tailwater_types::{ClientId, ReadStart, StreamName};
 
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
+use crate::fair_share::FairReservation;
 use crate::protocol::multi_tail::ItemEncoder;
 use crate::protocol::problem::Problem;
 use crate::service::deadline::Deadline;
@@ -67,7 +67,7 @@ pub struct Item {
     state: Option<State>,
     /// Whether the last event has reached the tail.
     is_up_to_date: bool,
-    reservation: Reservation,
+    reservation: FairReservation,
 }
 
 impl Item {
@@ -75,7 +75,7 @@ impl Item {
         request: Result<(StreamName, ReadStart), Problem>,
         shared: &Rc<ItemContext>,
         deadline: Deadline,
-        reservation: Reservation,
+        reservation: FairReservation,
     ) -> Self {
         let state = match request {
             Ok((name, start)) => {
@@ -138,7 +138,7 @@ impl Item {
             }
             Poll::Ready(item) => extract_chunk(item, reader.get_tail())?,
         };
-        let (reservation, previous_length) = (&mut self.reservation, output.len());
+        let (reservation, previous_length) = (&mut self.reservation.reservation, output.len());
         let try_reserve = |held_bytes: usize| {
             let byte_count = TAIL_BYTES + held_bytes.saturating_sub(INCLUDED_HELD_BYTES);
             byte_count == reservation.get_byte_count() || reservation.try_resize(byte_count)

@@ -13,7 +13,6 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures::task::waker_ref;
 use tailwater_access::Denial;
-use tailwater_budget::Reservation;
 use tailwater_types::ClientId;
 
 use self::item::{Item, ItemContext, ItemProgress, Priority};
@@ -23,7 +22,9 @@ use super::dispatch::RequestDispatcher;
 use super::live::TEXT_EVENT_HEADERS;
 use super::response_timer::{ResponseTimer, TimerEvent};
 use super::{Response, ResponseBody};
+use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
+use crate::fair_share::FairReservation;
 use crate::guard::get_tail_deadline;
 use crate::protocol::multi_tail::{MultiTailQuery, parse_tail_requests, write_problem_event};
 use crate::protocol::problem::Problem;
@@ -58,7 +59,7 @@ pub struct MultiTailStream {
     queues: [VecDeque<u32>; 3],
     timer: ResponseTimer,
     is_ended: bool,
-    _slot_reservation: Reservation,
+    _slot_reservation: FairReservation,
 }
 
 impl RequestDispatcher {
@@ -72,9 +73,11 @@ impl RequestDispatcher {
     ) -> Result<Response, Problem> {
         let (service, grant) = (&self.service, query.grant.as_ref().ok_or(Denial::Missing)?);
         let requests = authorize_tails(grant, parse_tail_requests(body)?);
+        let subject_id = grant.subject_hash.map(ClientId);
         let reserve_memory = || {
-            let reservations: Result<Vec<_>, _> = requests.iter().map(|_| service.reserve_tail()).collect();
-            Ok((reservations?, service.reserve_tail_bytes(requests.len() * SLOT_BYTES)?))
+            let reservations: Result<Vec<_>, _> =
+                requests.iter().map(|_| service.reserve_tail_bytes(subject_id, TAIL_BYTES)).collect();
+            Ok((reservations?, service.reserve_tail_bytes(subject_id, requests.len() * SLOT_BYTES)?))
         };
         let (reservations, slot_reservation) = reserve_memory().inspect_err(|_: &Problem| {
             requests.iter().flatten().for_each(|(name, _)| service.router.record_delay(name, false))
@@ -83,7 +86,7 @@ impl RequestDispatcher {
         let shared = Rc::new(ItemContext {
             dispatcher: self.clone(),
             client: client.clone(),
-            client_id: client.choose_client_id(grant.subject_hash.map(ClientId)),
+            client_id: client.choose_client_id(subject_id),
             requests_base64: query.requests_base64,
         });
         let wake_queue = WakeQueue::default();
