@@ -52,12 +52,7 @@ fn require_changed_stream_row_for_fences() {
 
 #[test]
 fn require_rules_for_expiry() {
-    let rules = [
-        (EvictionLowersDueTime, "expiry"),
-        (DueTimeWithoutEviction, "expiry"),
-        (PostponementOfArchivedStreams, "resolution"),
-        (PostponementStart, "resolution"),
-    ];
+    let rules = [(EvictionLowersDueTime, "expiry"), (DueTimeWithoutEviction, "expiry")];
     check_rules(&create_model(Expiry, 2, 2), &rules);
 }
 

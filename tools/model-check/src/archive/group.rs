@@ -124,8 +124,6 @@ pub struct Group {
     /// Stays zero without [`ArchiveFeature::Expiry`].
     eviction_count: u8,
     pub due_time: Option<u8>,
-    /// The archived deadlines between these times have moved to the second.
-    postponement: (u8, u8),
 }
 
 /// The deadline that the plan of a scan revives at the latest, beyond the current time.
@@ -148,24 +146,8 @@ impl Group {
         record.copied().filter(|record| !self.has_marker(record.id))
     }
 
-    fn apply_postponement(&self, record: Row) -> Row {
-        let (start, end) = self.postponement;
-        if start < record.deadline && record.deadline < end {
-            Row { deadline: end, ..record }
-        } else {
-            record
-        }
-    }
-
     pub fn resolve_name(&self) -> Option<Row> {
-        self.local_row.or_else(|| Some(self.apply_postponement(self.find_live_record(usize::MAX)?)))
-    }
-
-    pub fn postpone_archived_deadlines(&mut self, end: u8, model: &ArchiveModel) {
-        if self.postponement.1 <= self.time && model.has_rule(ArchiveRule::PostponementStart) {
-            self.postponement.0 = self.time;
-        }
-        self.postponement.1 = end;
+        self.local_row.or_else(|| self.find_live_record(usize::MAX))
     }
 
     pub fn replace_local_row(&mut self, row: Option<Row>, model: &ArchiveModel) {
@@ -212,7 +194,7 @@ impl Group {
                 let markers = if may_purge { self.markers } else { 0 };
                 Entry::CommitRun {
                     run_id,
-                    record: self.find_live_record(replaced_count),
+                    record: self.find_live_record(replaced_count).filter(|_| self.local_row.is_none()),
                     replaced_count,
                     markers,
                 }
@@ -300,7 +282,7 @@ impl Group {
                 }
             }
             Entry::SetDueTime { due_time, .. } => self.due_time = due_time,
-            Entry::Revive { record, .. } => self.local_row = Some(self.apply_postponement(record)),
+            Entry::Revive { record, .. } => self.local_row = Some(record),
             Entry::Create { .. } => {}
         }
     }

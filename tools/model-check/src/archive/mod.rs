@@ -14,7 +14,7 @@ use self::group::{Entry, Group, Row, Visibility};
 
 /// The time at which the clock stops.
 const MAX_TIME: u8 = 3;
-/// A creation, a renewal and a postponement put the deadline this far ahead.
+/// A creation and a renewal put the deadline this far ahead.
 const TTL: u8 = 2;
 
 /// A rule of the archive. Each has a counterexample when it is omitted.
@@ -50,10 +50,6 @@ pub enum ArchiveRule {
     EvictionLowersDueTime,
     /// A scan raises that bound only if no stream was evicted since its start.
     DueTimeWithoutEviction,
-    /// A delayed request postpones the deadlines of archived streams.
-    PostponementOfArchivedStreams,
-    /// That postponement spares the deadlines that had passed before it.
-    PostponementStart,
     /// The release of a pin needs a lookup, like any other write.
     LookupBeforeUnpin,
     /// A soft deletion already writes the marker.
@@ -71,7 +67,7 @@ pub enum ArchiveFeature {
     Patch,
     /// Fences of a producer that has a row of its own.
     Fence,
-    /// A TTL with renewals and postponements.
+    /// A TTL with renewals.
     Expiry,
     /// Pins and soft deletion.
     Fork,
@@ -129,9 +125,7 @@ pub enum Request {
 pub enum ArchiveAction {
     /// Applies a request, unless it needs the archive.
     Send(Request),
-    /// A node delays a request that would renew the TTL.
-    Postpone,
-    /// Advances the clock.
+    /// Advances the service clock, which stops while a request for a due, archived stream is delayed.
     Tick,
     /// Starts a run, and abandons the open one.
     BeginRun,
@@ -187,18 +181,6 @@ impl Replica {
             self.create_stream(model);
         }
     }
-
-    fn postpone_deadline(&mut self, model: &ArchiveModel) {
-        let time = self.group.time;
-        for row in self.expected_row.iter_mut().chain(&mut self.group.local_row) {
-            if row.deadline > time {
-                row.deadline = row.deadline.max(time + TTL);
-            }
-        }
-        if self.group.local_row.is_none() && model.has_rule(ArchiveRule::PostponementOfArchivedStreams) {
-            self.group.postpone_archived_deadlines(time + TTL, model);
-        }
-    }
 }
 
 impl Model for ArchiveModel {
@@ -223,7 +205,7 @@ impl Model for ArchiveModel {
                 ArchiveFeature::Fence => actions.push(Send(Request::Fence)),
                 ArchiveFeature::Fork => actions.extend([Send(Request::Pin), Send(Request::Unpin)]),
                 ArchiveFeature::Expiry => {
-                    actions.extend([Send(Request::Renew), Postpone]);
+                    actions.push(Send(Request::Renew));
                     actions.extend((group.time < MAX_TIME).then_some(Tick));
                 }
                 ArchiveFeature::Recovery if state.survivor.is_some() => actions.push(Recover),
@@ -240,12 +222,11 @@ impl Model for ArchiveModel {
     fn next_state(&self, state: &ArchiveState, action: ArchiveAction) -> Option<ArchiveState> {
         use ArchiveAction::*;
         let mut state = state.clone();
-        if matches!(action, Send(_) | Postpone | Apply(Entry::Create { .. })) {
+        if matches!(action, Send(_) | Apply(Entry::Create { .. })) {
             state.request_count = state.request_count.checked_sub(1)?;
         }
         match action {
             Send(request) => state.replica.apply_request(request, self)?,
-            Postpone => state.replica.postpone_deadline(self),
             Tick => state.replica.group.time += 1,
             BeginRun => state.replica.group.begin_run(),
             Plan(entry) => state.pending_entries.insert(entry).then_some(())?,
