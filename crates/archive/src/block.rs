@@ -1,7 +1,7 @@
 //! Blocks: the unit of compression, of checksums and of requests.
 
 use bytes::Bytes;
-use tailwater_types::codec::{self, compute_checksum};
+use tailwater_types::codec;
 use tailwater_types::limits::MAX_NAME_BYTES;
 
 use crate::{BlockEntry, TableError};
@@ -44,10 +44,7 @@ pub(crate) fn compress_records(encoded_records: &[u8]) -> Vec<u8> {
 impl Block {
     /// Verifies and decodes `encoded`, the bytes of [`BlockEntry::get_byte_range`].
     pub fn decode(entry: &BlockEntry, encoded: &[u8]) -> Result<Self, TableError> {
-        let actual = compute_checksum(encoded);
-        if actual != entry.checksum {
-            return Err(TableError::Checksum { expected: entry.checksum, actual });
-        }
+        entry.verify_checksum(encoded)?;
         let decoded_byte_count = entry.decoded_byte_count as usize;
         let decoded = zstd::bulk::decompress(encoded, decoded_byte_count).ok();
         let decoded = Bytes::from(decoded.filter(|bytes| bytes.len() == decoded_byte_count).ok_or(

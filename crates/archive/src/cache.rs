@@ -1,7 +1,7 @@
 //! Whole tables on local disk, within a budget.
 //!
 //! The bucket has every table, so the cache syncs nothing and reports no I/O error: a file that cannot be read, or
-//! whose block fails its checksum, is removed. All methods block.
+//! whose block fails its checksum, is removed. The methods that use files block.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -116,11 +116,16 @@ impl TableCache {
         self.state.lock().byte_count
     }
 
-    /// Returns whether the table `id` is not cached, and its `byte_count` bytes fit without an eviction.
-    pub fn has_space_for(&self, id: TableId, byte_count: u64) -> bool {
+    /// Returns whether the table `id` is cached. It does not block.
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.state.lock().tables.contains_key(&id)
+    }
+
+    /// Returns whether a table of `byte_count` bytes fits beside the others or, if `may_evict`, without them.
+    pub fn has_space_for(&self, byte_count: u64, may_evict: bool) -> bool {
         let state = self.state.lock();
-        !state.tables.contains_key(&id)
-            && state.byte_count + byte_count.next_multiple_of(ALLOCATION_BYTES) <= state.budget_bytes
+        let kept_bytes = if may_evict { 0 } else { state.byte_count };
+        kept_bytes + byte_count.next_multiple_of(ALLOCATION_BYTES) <= state.budget_bytes
     }
 
     /// Returns all cached tables, in ascending order.

@@ -26,6 +26,12 @@ impl BlockEntry {
     pub fn get_byte_range(&self) -> Range<u64> {
         u64::from(self.offset)..u64::from(self.offset) + u64::from(self.byte_count)
     }
+
+    /// Fails unless `encoded` is the block.
+    pub fn verify_checksum(&self, encoded: &[u8]) -> Result<(), TableError> {
+        let (expected, actual) = (self.checksum, codec::compute_checksum(encoded));
+        if actual == expected { Ok(()) } else { Err(TableError::Checksum { expected, actual }) }
+    }
 }
 
 /// Consecutive blocks of one table, and the filter of their names.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tailwater_replica_store::{ReplicaStore, StagedSnapshot};
+use tailwater_replica_store::{GroupView, ReplicaStore, StagedSnapshot};
 use tailwater_replication::{
-    FetchedSnapshot, Job, QueryTicket, ReadTicket, ReceiptTicket, StoredReadFailure,
+    FetchedSnapshot, Job, LookupTicket, QueryTicket, ReadTicket, ReceiptTicket, StoredReadFailure,
 };
-use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
+use tailwater_streams::archive::ArchiveLookup;
+use tailwater_streams::{ReceiptQuery, RowLoad, StoredQuery, StoredRead};
 use tailwater_tiering::{StoredReadError, StoredReader};
 use tailwater_types::{Answer, Bytes, GroupId, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -27,6 +28,8 @@ const ROW_LOADS_PER_TASK: usize = 64;
 pub(crate) enum ReadJob {
     Read(GroupId, StoredRead, ReadTicket),
     FindReceipt(GroupId, ReceiptQuery, ReceiptTicket),
+    LookUpArchive(LookupTicket),
+    QueryArchive(GroupId, GroupView, Box<StoredQuery>, QueryTicket),
 }
 
 pub(crate) enum MaintenanceJob {
@@ -46,6 +49,8 @@ pub enum JobResult {
     Read(ReadTicket, Result<ReadPage, StoredReadFailure>),
     Receipt(ReceiptTicket, Result<Outcome, StoredReadFailure>),
     Query(QueryTicket, Option<Answer>),
+    QueryFailed(QueryTicket, StoredReadFailure),
+    Lookup(LookupTicket, Result<ArchiveLookup, StoredReadFailure>),
     Snapshot(GroupId, Option<StagedSnapshot>),
 }
 
@@ -58,6 +63,8 @@ impl JobResult {
             Self::Read(ticket, result) => shard.complete_stored_read(ticket, result),
             Self::Receipt(ticket, result) => shard.complete_receipt_lookup(ticket, result),
             Self::Query(ticket, answer) => shard.complete_query(ticket, answer),
+            Self::QueryFailed(ticket, failure) => shard.fail_query(ticket, failure),
+            Self::Lookup(ticket, result) => shard.complete_archive_lookup(ticket, result),
             Self::Snapshot(group, staged) => {
                 // The base cannot change after this check: the shard refuses a snapshot during a replacement.
                 let staged = staged.filter(|staged| store.can_install(staged));
@@ -90,8 +97,13 @@ pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
             Job::FindReceipt { group, query, ticket } => {
                 drop(shared.read_jobs.send(ReadJob::FindReceipt(group, query, ticket)));
             }
+            Job::LookUpArchive(ticket) => drop(shared.read_jobs.send(ReadJob::LookUpArchive(ticket))),
             Job::RunQuery { group, query, ticket } => {
                 let (workers, view) = (node.workers.clone(), shared.store.open_view(group));
+                if query.needs_archive(view.get_header()) {
+                    drop(shared.read_jobs.send(ReadJob::QueryArchive(group, view, query, ticket)));
+                    continue;
+                }
                 let run_query = move || {
                     let answer = query.execute(&view, |segment_id| view.is_segment_local(segment_id));
                     let answer =
@@ -165,6 +177,21 @@ impl ReadJob {
             Self::FindReceipt(group, query, ticket) => {
                 let result = reader.find_receipt(group, query).await;
                 (group, JobResult::Receipt(ticket, check_read_result(monitor, group, result)?))
+            }
+            Self::LookUpArchive(ticket) => {
+                let (group, result) =
+                    (ticket.group, reader.look_up_name(ticket.group, &ticket.name, ticket.min_version).await);
+                (group, JobResult::Lookup(ticket, check_read_result(monitor, group, result)?))
+            }
+            Self::QueryArchive(group, view, query, ticket) => {
+                match check_read_result(
+                    monitor,
+                    group,
+                    reader.run_query_with_archive(group, view, query).await,
+                )? {
+                    Ok(answer) => (group, JobResult::Query(ticket, Some(answer))),
+                    Err(failure) => (group, JobResult::QueryFailed(ticket, failure)),
+                }
             }
         };
         workers.send_job_result(workers.get_owner(group), result);

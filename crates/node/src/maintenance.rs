@@ -77,6 +77,7 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
         let space = DiskSpace { available_bytes, reserved_bytes, rows, hot_file_bytes };
         let is_full = space.is_full();
         shared.tiering.set_disk_full(is_full);
+        shared.tiering.set_free_disk_bytes(available_bytes, space.get_append_limit_bytes().saturating_mul(2));
         if is_store_local {
             // Only erasure frees the bucket's space, so it may use all of the reserve but what checkpoints need.
             shared

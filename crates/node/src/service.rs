@@ -123,13 +123,17 @@ fn create_tiering_context(
         ..node.config.tuning.tiering.clone()
     };
     let environment = &node.environment;
-    TieringContext::new(
+    let context = TieringContext::new(
         config,
         descriptor.cluster_id,
         environment.object_store.clone(),
         store,
         environment.executor.clone(),
-    )
+    );
+    if node.config.tuning.supported_versions.newest >= tailwater_types::ClusterVersion::ROW_ARCHIVE {
+        context.enable_archive(environment.disk.clone());
+    }
+    context
 }
 
 impl Service {

@@ -145,6 +145,15 @@ impl ReplicaStore {
         GroupView::new(group, &self.get_committed_state(), self.hot_files.clone())
     }
 
+    /// Returns the groups whose last checkpoint has a row archive. Does not block.
+    pub fn list_archiving_groups(&self) -> Vec<GroupId> {
+        let state = self.get_committed_state();
+        let has_archive = |record: &GroupRecord| {
+            record.machine.as_ref().is_some_and(|machine| machine.header.archive.is_some())
+        };
+        state.groups.iter().filter(|(_, record)| has_archive(record)).map(|&(group, _)| group).collect()
+    }
+
     /// Returns the space usage. Does not block.
     pub fn get_stats(&self) -> StoreStats {
         self.committed.lock().stats

@@ -220,7 +220,10 @@ impl Group {
         let proposal = self.leader.proposals.pop_first().expect("the applied entry has a proposal");
         match proposal.content {
             Proposed::Write(time, write) => {
-                if let Ok(applied) = context.machines.apply_write(self.id, position, time, &write.command) {
+                let (command, lookup) = (&write.command, write.lookup.as_deref());
+                if let Ok(applied) =
+                    context.machines.apply_write_after_lookup(self.id, position, time, command, lookup)
+                {
                     let result = self.publish_event(applied, context);
                     let commit_time = context.proposals.record_commit(
                         proposal.proposed_at,

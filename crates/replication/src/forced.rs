@@ -49,10 +49,7 @@ pub struct UncommittedPage {
 
 fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
     let Payload::Command(record) = &entry.payload else { return None };
-    match LogRecord::decode(record).ok()?.command {
-        Command::Stream(command) => Some(command),
-        _ => None,
-    }
+    LogRecord::decode(record).ok()?.get_stream_command().cloned()
 }
 
 /// What forced recovery needs to know about one replica.

@@ -13,6 +13,7 @@ use tailwater_types::{Fitness, GroupId, NodeId, RaftMessage, Reply};
 
 use crate::admission::Admission;
 use crate::apply::ApplyProgress;
+use crate::archive_lookups::ArchiveLookups;
 use crate::catch_up::ReservationSlot;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::checkpoint::CheckpointState;
@@ -57,6 +58,7 @@ pub(crate) struct Context {
     pub(crate) postponement_budget: PostponementBudget,
     pub(crate) page_windows: PageWindows,
     pub(crate) stored_requests: StoredRequests,
+    pub(crate) archive_lookups: ArchiveLookups,
     pub(crate) directory: DirectoryDependents,
     pub(crate) output: Output,
     pub(crate) stats: ShardStats,
@@ -83,6 +85,7 @@ impl Context {
             postponement_budget: PostponementBudget::default(),
             page_windows: PageWindows::default(),
             stored_requests: StoredRequests::default(),
+            archive_lookups: ArchiveLookups::default(),
             directory: DirectoryDependents::default(),
             output: Output::default(),
             stats: ShardStats::default(),

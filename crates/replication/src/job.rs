@@ -38,6 +38,8 @@ pub enum Job {
         /// Passed back on completion.
         ticket: crate::QueryTicket,
     },
+    /// Look a name up in the row archive, then call [`crate::Shard::complete_archive_lookup`].
+    LookUpArchive(crate::LookupTicket),
     /// Fetch the last checkpoint of `group` from `source`, then call [`crate::Shard::complete_snapshot_fetch`].
     FetchSnapshot {
         /// The group.

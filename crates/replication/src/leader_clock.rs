@@ -402,7 +402,10 @@ impl Group {
         let can_postpone = |budget: &mut PostponementBudget| {
             due_names.is_empty() || (can_propose && budget.try_reserve_entries(due_names.len()))
         };
-        if names.is_empty() || !can_postpone(&mut context.postponement_budget) {
+        // No entry can postpone the TTL of a stream without a local row.
+        let has_archived_name =
+            names.iter().any(|name| context.machines.may_time_out_in_archive(self.id, name, horizon));
+        if names.is_empty() || has_archived_name || !can_postpone(&mut context.postponement_budget) {
             return clock.stop_until(context.now + DELAY_REPORT_PAUSE);
         }
         for name in due_names {

@@ -1,6 +1,6 @@
 //! What a replica has only while it leads.
 
-use tailwater_types::{ClusterVersion, Term};
+use tailwater_types::{ClusterVersion, LogIndex, Term};
 
 use crate::catch_up::CatchUp;
 use crate::group::{Context, Group};
@@ -22,6 +22,8 @@ pub(crate) struct LeaderState {
     pub(crate) subscriptions: Subscriptions,
     /// The term and version of the last activation that this replica has proposed.
     pub(crate) last_activation: (Option<Term>, ClusterVersion),
+    /// The term and index of the last eviction that this replica has proposed.
+    pub(crate) last_eviction: (Option<Term>, LogIndex),
     pub(crate) clock: LeaderClock,
     pub(crate) catch_up: Option<Box<CatchUp>>,
 }

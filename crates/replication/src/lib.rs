@@ -17,6 +17,7 @@ mod activation;
 mod admission;
 mod appends;
 mod apply;
+mod archive_lookups;
 mod catch_up;
 mod catch_up_budget;
 mod checkpoint;
@@ -58,6 +59,7 @@ mod wal;
 mod wall_clocks;
 mod writes;
 
+pub use archive_lookups::LookupTicket;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use directory::DependentCounts;

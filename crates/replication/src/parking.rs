@@ -222,7 +222,10 @@ impl Group {
                     // This is another attempt of the append that has reached the limit.
                     context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 } else {
-                    self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
+                    self.propose_write(
+                        ProposedWrite { command, requester, may_park: true, lookup: None },
+                        context,
+                    );
                 }
             }
         }
@@ -240,7 +243,10 @@ impl Group {
                 None if !context.parking_budget.try_reserve_gap_bytes(count_bytes(&command)) => {
                     context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
-                None => self.propose_write(ProposedWrite { command, requester, may_park: false }, context),
+                None => self.propose_write(
+                    ProposedWrite { command, requester, may_park: false, lookup: None },
+                    context,
+                ),
             }
         }
     }

@@ -1,8 +1,10 @@
 //! A leader's entries from their proposal until they are applied.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
@@ -24,6 +26,8 @@ pub(crate) struct ProposedWrite {
     pub(crate) requester: Requester,
     /// Whether an append that is applied before its predecessor waits for it.
     pub(crate) may_park: bool,
+    /// What the row archive has for a name without a local row.
+    pub(crate) lookup: Option<Arc<ArchiveLookup>>,
 }
 
 /// The content of a proposal, and who waits for its result.
@@ -179,6 +183,7 @@ impl Group {
         let is_activity =
             matches!(command, Command::Stream(_) | Command::Renew { .. } | Command::HoldTtl { .. });
         let record = LogRecord { time: self.assign_entry_time(is_activity, context), command };
+        self.record_eviction(&record.command, self.replica.get_log().get_last().index + 1);
         self.append_proposal(Proposed::Maintenance { record, proposal_id }, context)
     }
 
@@ -187,6 +192,10 @@ impl Group {
         let buffer = &mut context.proposals.encode_buffer;
         buffer.clear();
         match &content {
+            Proposed::Write(time, ProposedWrite { command, lookup: Some(lookup), .. }) => {
+                let command = Command::StreamAfterLookup(Box::new((command.clone(), (**lookup).clone())));
+                LogRecord { time: *time, command }.encode_into(buffer);
+            }
             Proposed::Write(time, write) => LogRecord::encode_write_into(*time, &write.command, buffer),
             Proposed::Maintenance { record, .. } => record.encode_into(buffer),
         }

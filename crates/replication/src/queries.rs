@@ -1,18 +1,24 @@
 //! Queries of a group's metadata. Like a read, each waits for a quorum round that began after it arrived.
 
+use std::sync::Arc;
+
+use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{QueryPlan, RowMiss};
 use tailwater_types::{Answer, GroupId, LogIndex, Query, Reply, Term, Unavailability};
 
+use crate::archive_lookups::LookupRequest;
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::{Job, Shard};
+use crate::{Job, Shard, StoredReadFailure};
 
 const MAX_PENDING_QUERY_COUNT: usize = 4096;
 
-#[derive(Debug)]
-struct PendingQuery {
-    requester: Requester,
+#[derive(Debug, Clone)]
+pub(crate) struct PendingQuery {
+    pub(crate) requester: Requester,
     query: Box<Query>,
+    /// What the row archive has for a name without a local row.
+    lookup: Option<Arc<ArchiveLookup>>,
     round: u64,
     index: LogIndex,
 }
@@ -45,10 +51,15 @@ impl Group {
                 if query.is_listing() {
                     index = index.max(self.save_time_for_listing(context));
                 }
-                self.leader.queries.0.push(PendingQuery { requester, query, round, index })
+                self.leader.queries.0.push(PendingQuery { requester, query, lookup: None, round, index })
             }
             None => context.send_reply(requester, self.build_not_leader_reply()),
         }
+    }
+
+    /// The query's round is confirmed in the current term.
+    pub(crate) fn queue_query_after_lookup(&mut self, pending: PendingQuery, lookup: Arc<ArchiveLookup>) {
+        self.leader.queries.0.push(PendingQuery { lookup: Some(lookup), ..pending });
     }
 
     #[inline]
@@ -83,7 +94,15 @@ impl Group {
             let saved_time = context.machines.get_header(self.id).service_time;
             time.service = time.service.map(|_| saved_time.unwrap_or_default());
         }
-        match context.machines.plan_query(self.id, &pending.query, time)? {
+        match context.machines.plan_query_after_lookup(
+            self.id,
+            &pending.query,
+            pending.lookup.as_deref(),
+            time,
+        )? {
+            QueryPlan::NeedsArchive(name) => {
+                self.wait_for_lookup(name, LookupRequest::Query(pending.clone()), context)
+            }
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
             QueryPlan::Stored(query) if is_exempt || context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =
@@ -123,6 +142,14 @@ impl Shard {
             None => Reply::Refused(Unavailability::StorageUnavailable),
         };
         context.send_reply(ticket.requester, reply);
+    }
+
+    /// Completes a [`Job::RunQuery`] that could not read the row archive.
+    pub fn fail_query(&mut self, ticket: QueryTicket, failure: StoredReadFailure) {
+        self.context.release_read_bytes(ticket.reserved_bytes);
+        let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
+        let reply = group.build_lookup_failure_reply(failure, &mut self.context);
+        self.context.send_reply(ticket.requester, reply);
     }
 
     /// Returns the led groups that have timers or queued pin releases.

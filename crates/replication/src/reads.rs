@@ -1,8 +1,10 @@
 //! Linearizable reads: each waits for a quorum round that began after it arrived.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
@@ -10,6 +12,7 @@ use tailwater_types::{
     TailEvent, Unavailability,
 };
 
+use crate::archive_lookups::LookupRequest;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::subscriptions::HoldOutcome;
@@ -31,6 +34,8 @@ pub(crate) struct PendingRead {
     holds_ttl: bool,
     /// The incarnation whose TTL hold is applied by `index`.
     held_stream_id: Option<StreamId>,
+    /// What the row archive has for a name without a local row.
+    lookup: Option<Arc<ArchiveLookup>>,
     pub(crate) request_context: RequestContext,
     /// The round that confirms leadership.
     round: u64,
@@ -79,6 +84,7 @@ impl Group {
             requester,
             holds_ttl: request.subscribes && request.renews_ttl,
             held_stream_id: None,
+            lookup: None,
             request,
             request_context,
             round: 0,
@@ -89,6 +95,15 @@ impl Group {
             deadline: context.now + request_context.get_remaining_time(),
         };
         self.queue_read(read, context);
+    }
+
+    pub(crate) fn queue_read_after_lookup(
+        &mut self,
+        read: PendingRead,
+        lookup: Arc<ArchiveLookup>,
+        context: &mut Context,
+    ) {
+        self.queue_read(PendingRead { lookup: Some(lookup), ..read }, context);
     }
 
     fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
@@ -134,7 +149,13 @@ impl Group {
             );
         }
         let time = self.read_time(context);
-        let plan = context.machines.plan_read(self.id, &read.request, time);
+        let plan =
+            context.machines.plan_read_after_lookup(self.id, &read.request, read.lookup.as_deref(), time);
+        if let Some(index) = self.find_pending_eviction()
+            && (read.holds_ttl || matches!(plan, Ok(ReadPlan::Propose(_))))
+        {
+            return Some(PendingRead { index, ..read });
+        }
         if read.holds_ttl
             && time.service.is_some()
             && matches!(
@@ -175,6 +196,9 @@ impl Group {
                 context.send_reply(read.requester, Reply::Read(result));
             }
             Ok(ReadPlan::Stored(stored)) => self.start_stored_read(read, stored, context),
+            Ok(ReadPlan::NeedsArchive) => {
+                self.wait_for_lookup(read.request.name.clone(), LookupRequest::Read(read), context);
+            }
         }
         None
     }

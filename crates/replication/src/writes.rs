@@ -9,6 +9,7 @@ use tailwater_types::{
     LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Term, Unavailability,
 };
 
+use crate::archive_lookups::LookupRequest;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::proposals::{Proposed, ProposedWrite};
@@ -24,10 +25,22 @@ impl Group {
         command: StreamCommand,
         context: &mut Context,
     ) {
+        self.admit_write(ProposedWrite { command, requester, may_park: true, lookup: None }, context);
+    }
+
+    #[inline]
+    pub(crate) fn admit_write(&mut self, write: ProposedWrite, context: &mut Context) {
+        let ProposedWrite { ref command, requester, .. } = write;
         if !self.replica.accepts_proposals() {
             return context.send_reply(requester, self.build_not_leader_reply());
         }
-        if let Some(refusal) = self.check_budgets(&command.operation, context) {
+        // The budget of lookups bounds the writes that have waited for one. Refusing them for the memory that their first
+        // entries hold could go on indefinitely.
+        let is_exempt =
+            |refusal: &Unavailability| *refusal == Unavailability::Overloaded && write.lookup.is_some();
+        if let Some(refusal) =
+            self.check_budgets(&command.operation, context).filter(|refusal| !is_exempt(refusal))
+        {
             context.stats.refused_write_count += 1;
             // Bulk writes are deferred routinely, and one client must not stop the timers of all others.
             if command.operation.get_byte_count() <= SMALL_BODY_BYTES {
@@ -38,11 +51,14 @@ impl Group {
             }
             return context.send_reply(requester, Reply::Refused(refusal));
         }
-        if self.is_out_of_order(&command, context) {
-            return self.park_write(command, requester, None, context);
+        if write.lookup.is_none() && context.machines.needs_lookup(self.id, command) {
+            return self.wait_for_lookup(command.name.clone(), LookupRequest::Write(write), context);
+        }
+        if write.may_park && self.is_out_of_order(command, context) {
+            return self.park_write(write.command, requester, None, context);
         }
         let predecessor = (!self.leader.parked_writes.is_empty()).then(|| command.clone());
-        self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
+        self.propose_write(write, context);
         if let Some(predecessor) = predecessor {
             self.propose_successors(&predecessor, context);
         }
@@ -87,7 +103,7 @@ impl Group {
     /// Answers `write`, which was applied at `index`.
     pub(crate) fn answer_write(
         &mut self,
-        ProposedWrite { command, requester, may_park }: ProposedWrite,
+        ProposedWrite { command, requester, may_park, .. }: ProposedWrite,
         result: WriteResult,
         index: LogIndex,
         commit_time: Duration,
@@ -113,6 +129,11 @@ impl Group {
                     context.send_reply(requester, reply);
                 }
             }
+            WriteResult::NeedsArchive => {
+                let (name, write) =
+                    (command.name.clone(), ProposedWrite { command, requester, may_park, lookup: None });
+                self.wait_for_lookup(name, LookupRequest::Write(write), context);
+            }
             WriteResult::NeedsReceipt(query) => {
                 if context.reserve_receipt_bytes(RECEIPT_LOOKUP_BYTES) {
                     context.stored_requests.begin_job(requester, self.id, context.now);
@@ -122,6 +143,27 @@ impl Group {
                     // `Overloaded` would reduce the router's credit for all writes to this node.
                     context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
+            }
+        }
+    }
+
+    /// Returns the answer to a request without effect whose receipt or archived rows could not be read.
+    pub(crate) fn build_lookup_failure_reply(
+        &mut self,
+        failure: StoredReadFailure,
+        context: &mut Context,
+    ) -> Reply {
+        let retry_reply = Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() };
+        match failure {
+            _ if self.can_redirect_request(context) => retry_reply,
+            StoredReadFailure::Corrupt => Reply::Refused(self.classify_corruption(context.now)),
+            StoredReadFailure::Overloaded | StoredReadFailure::ColdReadsOverloaded => {
+                Reply::Refused(Unavailability::GroupOverloaded)
+            }
+            StoredReadFailure::Unavailable => Reply::Refused(Unavailability::StorageUnavailable),
+            StoredReadFailure::Replan => {
+                context.request_checkpoint();
+                retry_reply
             }
         }
     }
@@ -179,26 +221,9 @@ impl Shard {
                 index: ticket.index,
                 feedback: self.context.admission.build_feedback(Duration::ZERO),
             },
-            Err(_)
-                if self
-                    .groups
-                    .get_mut(ticket.group)
-                    .is_some_and(|group| group.can_redirect_request(&self.context)) =>
-            {
-                Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() }
-            }
-            Err(StoredReadFailure::Corrupt) => {
+            Err(failure) => {
                 let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
-                Reply::Refused(group.classify_corruption(self.context.now))
-            }
-            Err(StoredReadFailure::Overloaded | StoredReadFailure::ColdReadsOverloaded) => {
-                Reply::Refused(Unavailability::GroupOverloaded)
-            }
-            Err(StoredReadFailure::Unavailable) => Reply::Refused(Unavailability::StorageUnavailable),
-            Err(StoredReadFailure::Replan) => {
-                // The duplicate had no effect, so the router may send it again.
-                self.context.request_checkpoint();
-                Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() }
+                group.build_lookup_failure_reply(failure, &mut self.context)
             }
         };
         self.context.send_reply(ticket.requester, reply);

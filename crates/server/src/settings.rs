@@ -311,6 +311,7 @@ fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsEr
     let compaction_rate = values.take_value::<ByteSize>("tiering.compaction_rate")?;
     let accepted_epoch = values.take_value("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
     let takeover_delay = values.take_value::<humantime::Duration>("tiering.takeover_delay")?.map(Into::into);
+    let archive_cache = values.take_value::<ByteSize>("storage.archive_cache")?;
     let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
     Ok(LifecycleConfig {
         retention: take_duration("streams.retention", defaults.retention)?,
@@ -322,6 +323,8 @@ fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsEr
         gc_interval: take_duration("tiering.gc_interval", defaults.gc_interval)?,
         accepted_epoch,
         takeover_delay,
+        archive_delay: take_duration("tiering.archive_delay", defaults.archive_delay)?,
+        archive_cache_bytes: archive_cache.map(|size| size.as_u64()),
     })
 }
 

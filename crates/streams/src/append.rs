@@ -69,11 +69,16 @@ impl Transition<'_> {
         let stream = self.find_visible_stream(row)?;
         if stream.lifecycle.close_reason.is_none() {
             let inline_index = stream.find_inline_producer(fence.id.as_bytes());
+            let is_spilled = spilled_producer.is_some();
             let producer =
                 find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &fence.id);
             if producer.epoch <= fence.epoch {
                 stream.has_extent_pages |= self.start_epoch(stream.stream_id, producer, fence.epoch + 1);
                 self.is_row_changed = true;
+                if is_spilled && self.header.is_active(tailwater_types::ClusterVersion::ROW_ARCHIVE) {
+                    // An eviction compares only the stream row, and no record has an extent in the open segment.
+                    self.record_change(stream, &[]);
+                }
             }
         }
         self.renew_ttl(stream);
@@ -248,6 +253,7 @@ impl Transition<'_> {
             name: self.name.clone(),
             stream_id: stream.stream_id,
             group_epoch: self.header.epoch,
+            min_archive_run_id: self.header.archive.as_ref().map_or(0, |archive| archive.min_lookup_run_id),
             producer: tuple.clone(),
             acknowledgement,
             fencing_epoch,

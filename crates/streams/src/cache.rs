@@ -61,6 +61,8 @@ pub(crate) enum Row {
     Sessions(SessionBucket),
     /// The fork that pins a source.
     Pin(Option<Incarnation>),
+    /// The archive's deletion marker of a stream, with its sequence number.
+    Marker(Option<u64>),
 }
 
 impl Row {
@@ -70,6 +72,7 @@ impl Row {
             keys::PRODUCER_TAG => Self::Producer(value.map(decode_value).transpose()?),
             keys::SESSION_TAG => Self::Sessions(value.map(decode_value).transpose()?.unwrap_or_default()),
             keys::PIN_TAG => Self::Pin(value.map(decode_value).transpose()?),
+            keys::MARKER_TAG => Self::Marker(value.map(decode_value).transpose()?),
             tag => unreachable!("rows with tag {tag} are never loaded"),
         })
     }
@@ -198,6 +201,18 @@ impl RowCache {
         }
     }
 
+    /// Sets the row with `key` without waiting for a load. The caller marks it dirty, unless the row store has it.
+    pub fn replace_row(&mut self, owner: Owner, key: &[u8], row: Row) -> Slot {
+        let slot = self.find_or_load(owner, key[0], &key[1..]);
+        if let Row::Loading { ticket } = mem::replace(&mut self.entries[slot as usize].row, row) {
+            self.queued_loads.pop_if(|load| load.ticket == ticket);
+            self.retry_pins
+                .extend(self.pending_loads.remove(&(owner.generation, ticket)).into_iter().flatten());
+        }
+        self.update_byte_count(slot);
+        slot
+    }
+
     #[cold]
     fn start_load(&mut self, owner: Owner, key: RowKey, hash: u32) -> Slot {
         let ticket = self.next_ticket;
@@ -238,6 +253,15 @@ impl RowCache {
             }
         }
         result
+    }
+
+    /// Like [`Self::require_loaded`] for a batch. Only one load pins the rows, and the retry passes that on.
+    pub fn require_batch_loaded(&mut self, slots: &[Option<Slot>]) -> Result<(), RowMiss> {
+        let load_id = slots.iter().flatten().rev().find_map(|&slot| match &self.entries[slot as usize] {
+            Entry { row: Row::Loading { ticket }, generation, .. } => Some((*generation, *ticket)),
+            _ => None,
+        });
+        load_id.inspect(|&load_id| self.pin_during_load(load_id, slots)).map_or(Ok(()), |_| Err(RowMiss))
     }
 
     #[cold]
@@ -347,7 +371,10 @@ impl RowCache {
             Row::Producer(Some(producer)) => writes.put_row(&entry.key, producer),
             Row::Sessions(bucket) => writes.put_row(&entry.key, bucket),
             Row::Pin(Some(fork)) => writes.put_row(&entry.key, fork),
-            Row::Stream(None) | Row::Producer(None) | Row::Pin(None) => writes.delete_row(&entry.key),
+            Row::Marker(Some(sequence)) => writes.put_row(&entry.key, sequence),
+            Row::Stream(None) | Row::Producer(None) | Row::Pin(None) | Row::Marker(None) => {
+                writes.delete_row(&entry.key)
+            }
             Row::Free | Row::Loading { .. } => unreachable!("dirty slot {slot} holds no row"),
         }
     }

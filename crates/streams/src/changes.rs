@@ -30,6 +30,13 @@ impl RowWrites {
         self.entries.push((key_range, self.buffer.len()));
     }
 
+    /// `value` is not empty.
+    pub fn put_encoded_row(&mut self, key: &[u8], value: &[u8]) {
+        let key_range = self.add_key(key);
+        self.buffer.extend_from_slice(value);
+        self.entries.push((key_range, self.buffer.len()));
+    }
+
     pub fn delete_row(&mut self, key: &[u8]) {
         let key_range = self.add_key(key);
         self.entries.push((key_range, self.buffer.len()));

@@ -8,6 +8,7 @@ use tailwater_types::{
     StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
+use crate::archive::{ArchiveCommand, ArchiveLookup};
 use crate::manifest::Replacement;
 use crate::restore::RestoredRun;
 use crate::time::{GroupTime, ServiceMillis};
@@ -108,6 +109,11 @@ pub enum Command {
         /// Whether the entry also has the effect of [`Self::Renew`].
         renews_ttl: bool,
     },
+    /// A step of the row archive.
+    Archive(Box<ArchiveCommand>),
+    /// A client's operation on a name that had no local row. If the name resolves to the lookup's record, that
+    /// stream is revived first.
+    StreamAfterLookup(Box<(StreamCommand, ArchiveLookup)>),
 }
 
 /// The payload of a log entry.
@@ -120,9 +126,13 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
-    /// Returns the content of a [`Command::Stream`].
+    /// Returns the client's operation, if this is one.
     pub fn get_stream_command(&self) -> Option<&StreamCommand> {
-        if let Command::Stream(command) = &self.command { Some(command) } else { None }
+        match &self.command {
+            Command::Stream(command) => Some(command),
+            Command::StreamAfterLookup(write) => Some(&write.0),
+            _ => None,
+        }
     }
 
     /// Appends the wall time, the command and, if there is a service time, its distance from the wall time
@@ -224,6 +234,9 @@ pub enum WriteResult {
     Outcome(Outcome),
     /// The append is a duplicate whose receipt is in a checkpointed fragment or an object.
     NeedsReceipt(ReceiptQuery),
+    /// The name has no local row, and may be archived. The entry has had no effect, not even on its session: repeat it
+    /// as a [`Command::StreamAfterLookup`].
+    NeedsArchive,
 }
 
 impl From<Result<Outcome, StreamError>> for WriteResult {
@@ -241,6 +254,8 @@ pub struct ReceiptQuery {
     pub stream_id: StreamId,
     /// The group's epoch. A receipt never changes within one.
     pub group_epoch: u32,
+    /// A checkpoint before this run's commit can lack a receipt that an eviction has dropped from memory.
+    pub min_archive_run_id: crate::archive::ArchiveRunId,
     /// The retried producer tuple.
     pub producer: ProducerTuple,
     /// The answer, except for `end.offset`.

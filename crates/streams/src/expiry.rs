@@ -6,6 +6,7 @@
 
 use tailwater_types::{ClusterVersion, Expiry, StreamId, UnixMillis};
 
+use crate::changes::RowWrites;
 use crate::keys;
 use crate::rows::StreamRow;
 use crate::time::ServiceMillis;
@@ -45,6 +46,17 @@ impl StreamRow {
         hold.map_or(self.idle_deadline, |hold| {
             self.idle_deadline.max(hold.end_time.saturating_add(hold.ttl_seconds.saturating_mul(1000)))
         })
+    }
+
+    pub fn delete_expiry_row(&self, writes: &mut RowWrites) {
+        let tags: &[u8] = match self.expiry {
+            Expiry::Retention => &[keys::RETENTION_TAG],
+            Expiry::IdleSeconds(_) => &[keys::IDLE_TAG, keys::DEADLINE_TAG],
+            Expiry::At(_) => &[keys::DEADLINE_TAG],
+        };
+        for &tag in tags {
+            writes.delete_row(&keys::build_expiry_key(tag, self.indexed_time, self.stream_id));
+        }
     }
 
     /// Returns whether the expiry counts from a time after `time`.
@@ -136,14 +148,7 @@ impl Transition<'_> {
     }
 
     pub fn delete_expiry_row(&mut self, stream: &StreamRow) {
-        let tags: &[u8] = match stream.expiry {
-            Expiry::Retention => &[keys::RETENTION_TAG],
-            Expiry::IdleSeconds(_) => &[keys::IDLE_TAG, keys::DEADLINE_TAG],
-            Expiry::At(_) => &[keys::DEADLINE_TAG],
-        };
-        for &tag in tags {
-            self.writes.delete_row(&keys::build_expiry_key(tag, stream.indexed_time, stream.stream_id));
-        }
+        stream.delete_expiry_row(self.writes);
     }
 
     fn update_expiry_row(&mut self, stream: &mut StreamRow) {

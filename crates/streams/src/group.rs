@@ -1,5 +1,6 @@
 //! One group's state machine: finds the rows of an entry, applies it and tracks what changed.
 
+mod archive;
 mod metadata;
 
 use std::mem;
@@ -11,6 +12,8 @@ use tailwater_types::{
     StreamError, StreamId, StreamName,
 };
 
+use self::archive::Resolution;
+use crate::archive::ArchiveLookup;
 use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
@@ -126,6 +129,8 @@ impl Group {
                 _ = self.find_stream_slot(cache, name);
             }
             Command::RestoreRun(restored) => _ = self.find_stream_slot(cache, &restored.run.name),
+            Command::Archive(command) => self.prefetch_archive_rows(cache, command),
+            Command::StreamAfterLookup(write) => self.prefetch_write_rows(cache, &write.0),
             _ => {}
         }
     }
@@ -186,9 +191,10 @@ impl Group {
         position: LogPosition,
         time: GroupTime,
         command: &StreamCommand,
+        lookup: Option<&ArchiveLookup>,
     ) -> Result<Applied<WriteResult>, RowMiss> {
         self.entry_index = position.index;
-        let applied = self.execute_write(cache, position, time, command)?;
+        let applied = self.execute_write(cache, position, time, command, lookup)?;
         self.save_service_time(time);
         Ok(applied)
     }
@@ -208,11 +214,16 @@ impl Group {
         position: LogPosition,
         record: &LogRecord,
     ) -> Result<Applied<bool>, RowMiss> {
+        let mut execute_write = |command, lookup| {
+            Ok(self.execute_write(cache, position, record.time, command, lookup)?.map_result(|result| {
+                !matches!(result, WriteResult::Outcome(Outcome::Rejected(_)) | WriteResult::NeedsArchive)
+            }))
+        };
         let is_accepted = match &record.command {
-            Command::Stream(command) => {
-                let applied = self.execute_write(cache, position, record.time, command)?;
-                return Ok(applied
-                    .map_result(|result| !matches!(result, WriteResult::Outcome(Outcome::Rejected(_)))));
+            Command::Stream(command) => return execute_write(command, None),
+            Command::StreamAfterLookup(write) => return execute_write(&write.0, Some(&write.1)),
+            Command::Archive(command) => {
+                self.execute_archive_command(cache, position.term, record.time, command)?
             }
             Command::Renew { name } => {
                 return self
@@ -283,6 +294,7 @@ impl Group {
         &self,
         cache: &mut RowCache,
         request: &ReadRequest,
+        lookup: Option<&ArchiveLookup>,
         time: GroupTime,
     ) -> Result<ReadPlan, RowMiss> {
         let slot = self.find_stream_slot(cache, &request.name);
@@ -290,8 +302,8 @@ impl Group {
             Row::Stream(Some(stream)) if self.header.is_regressed(stream) => {
                 Ok(ReadPlan::Propose(Command::Renew { name: request.name.clone() }))
             }
-            Row::Stream(Some(stream)) => Ok(plan_stream_read(stream, &self.buffers, request, time)),
-            Row::Stream(None) => Ok(ReadPlan::Ready(Err(StreamError::NotFound))),
+            Row::Stream(Some(stream)) => Ok(plan_stream_read(stream, &self.buffers, request, lookup, time)),
+            Row::Stream(None) => self.plan_read_without_row(cache, slot, request, lookup, time),
             _ => Err(RowMiss),
         }
     }
@@ -341,12 +353,14 @@ impl Group {
         if !row_keys.iter().all(|key| key.first().is_some_and(|tag| tags.contains(tag))) {
             return false;
         }
-        for key in row_keys {
-            self.writes.delete_row(key);
-            // A producer row that is still dirty would be captured after this deletion.
-            cache.clear_producer_row(self.owner, key);
-        }
+        row_keys.iter().for_each(|key| self.purge_row(cache, key));
         true
+    }
+
+    fn purge_row(&mut self, cache: &mut RowCache, key: &[u8]) {
+        self.writes.delete_row(key);
+        // A producer row that is still dirty would be captured after this deletion.
+        cache.clear_producer_row(self.owner, key);
     }
 
     #[inline]
@@ -356,13 +370,24 @@ impl Group {
         position: LogPosition,
         time: GroupTime,
         command: &StreamCommand,
+        lookup: Option<&ArchiveLookup>,
     ) -> Result<Applied<WriteResult>, RowMiss> {
-        let slots = self.find_command_slots(cache, command);
+        let mut slots = self.find_command_slots(cache, command);
         let second_slot = match &command.operation {
             Operation::Fork(step) => self.find_pin_slot(cache, step),
             _ => slots.producer,
         };
-        cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
+        let needed_slots = [Some(slots.stream), second_slot, slots.sessions];
+        cache.require_loaded(&needed_slots)?;
+        if self.needs_lookup(cache.get_row(slots.stream), &command.operation) {
+            match self.resolve_name(cache, &command.name, lookup, &needed_slots)? {
+                Resolution::Absent => {}
+                Resolution::Archived(archived) => {
+                    slots = self.revive_for_write(cache, *archived, command, time)
+                }
+                Resolution::Unknown => return Ok(Applied { result: WriteResult::NeedsArchive, event: None }),
+            }
+        }
         let session = command.session.as_ref().zip(slots.sessions);
         let tuple = command.operation.get_producer();
         Ok(self.apply_once(cache, position.index, time, session, tuple, |group, cache| {
@@ -390,6 +415,10 @@ impl Group {
         self.buffers.prefetch_arena_end(2 * append.data.len());
         let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
+        if self.may_be_archived(cache.get_row(slots.stream)) {
+            // `apply_record` takes the entry instead.
+            return Err(RowMiss);
+        }
         let session = session.as_ref().zip(slots.sessions);
         self.apply_once(cache, index, time, session, append.producer.as_ref(), |group, cache| {
             group.enforce_condition(cache, &slots, name, time, condition).unwrap_or_else(|| {
@@ -571,6 +600,10 @@ impl Group {
         };
         let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);
         let previous_id = row.as_ref().and_then(StreamRow::get_published_id);
+        let find_visible_id = |row: &Option<StreamRow>| {
+            row.as_ref().filter(|stream| stream.check_visibility().is_ok()).map(|stream| stream.stream_id)
+        };
+        let previous_visible_id = find_visible_id(row);
         transition.close_if_regressed(row);
         let result = change(&mut transition, row, producer);
         let Transition { event, is_row_changed, .. } = transition;
@@ -579,6 +612,9 @@ impl Group {
             && let Some(history) = &mut self.header.removals
         {
             history.record_removal(name, stream_id, self.entry_index);
+        }
+        if let Some(stream_id) = previous_visible_id.filter(|&id| find_visible_id(row) != Some(id)) {
+            self.add_deletion_marker(cache, stream_id, time);
         }
         if is_row_changed {
             self.mark_dirty(cache, slots.stream);

@@ -8,11 +8,15 @@ use tailwater_types::{
     Incarnation, ObjectKey, SegmentId, StreamId, StreamName, TombstonePosition, UnixMillis,
 };
 
+pub(crate) const INDEX_PAGE_TAG: u8 = b'A';
+pub(crate) const TABLE_TAG: u8 = b'B';
+pub(crate) const DEAD_RUN_TAG: u8 = b'C';
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
 pub(crate) const PIN_TAG: u8 = b'f';
 pub(crate) const SESSION_TAG: u8 = b'g';
 pub(crate) const IDLE_TAG: u8 = b'i';
+pub(crate) const MARKER_TAG: u8 = b'K';
 pub(crate) const MANIFEST_TAG: u8 = b'm';
 pub(crate) const ATTRIBUTES_TAG: u8 = b'n';
 pub(crate) const REFERENCE_TAG: u8 = b'o';

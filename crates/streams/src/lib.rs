@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod append;
+pub mod archive;
 mod arena;
 mod barrier;
 mod buffer;

@@ -34,7 +34,7 @@ impl Candidate {
     }
 }
 
-fn decode_name(key: &[u8]) -> io::Result<StreamName> {
+pub(crate) fn decode_name(key: &[u8]) -> io::Result<StreamName> {
     let name = str::from_utf8(&key[1..]).ok().and_then(|name| StreamName::parse(name).ok());
     name.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("row key {key:?} has no name")))
 }
@@ -126,6 +126,15 @@ impl RowScan {
         let mut streams = self.add_attributes(rows, candidates)?;
         streams.sort_by_key(|stream| Reverse(stream.update_time));
         Ok(Answer::Streams { streams, last_visited })
+    }
+
+    /// Returns the time by which the listing sorts the stream with this row, unless it omits the stream.
+    pub(crate) fn find_update_time(
+        &self,
+        key: &[u8],
+        value: &[u8],
+    ) -> io::Result<Option<tailwater_types::UpdateTime>> {
+        Ok(self.decode_candidate(key, value)?.map(|candidate| candidate.stream.update_time))
     }
 
     /// Returns `None` for a stream that the listing omits.

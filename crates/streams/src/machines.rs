@@ -5,6 +5,7 @@ use tailwater_types::{
     GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId, StreamName,
 };
 
+use crate::archive::ArchiveLookup;
 use crate::cache::{Owner, Row, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
@@ -122,7 +123,38 @@ impl StateMachines {
         time: GroupTime,
         command: &StreamCommand,
     ) -> Result<Applied<WriteResult>, RowMiss> {
-        self.change_group(group, |state, cache| state.apply_write(cache, position, time, command))
+        self.apply_write_after_lookup(group, position, time, command, None)
+    }
+
+    /// Like [`Self::apply_write`]. With a `lookup`, the entry is a [`Command::StreamAfterLookup`].
+    #[inline]
+    pub fn apply_write_after_lookup(
+        &mut self,
+        group: GroupId,
+        position: LogPosition,
+        time: GroupTime,
+        command: &StreamCommand,
+        lookup: Option<&ArchiveLookup>,
+    ) -> Result<Applied<WriteResult>, RowMiss> {
+        self.change_group(group, |state, cache| state.apply_write(cache, position, time, command, lookup))
+    }
+
+    /// Returns whether the cached rows show that `command` would get [`WriteResult::NeedsArchive`] now.
+    #[inline]
+    pub fn needs_lookup(&self, group: GroupId, command: &StreamCommand) -> bool {
+        self.find_open_group(group).filter(|state| state.header.archive.is_some()).is_some_and(|state| {
+            let row = self.cache.peek_stream_row(state.owner, &command.name);
+            row.is_some_and(|row| state.needs_lookup(row, &command.operation))
+        })
+    }
+
+    /// Returns whether `name` may be an archived stream whose TTL ends before the service time `time`.
+    pub fn may_time_out_in_archive(&self, group: GroupId, name: &StreamName, time: ServiceMillis) -> bool {
+        self.find_open_group(group).is_some_and(|state| {
+            let archive = state.header.archive.as_ref();
+            archive.is_some_and(|archive| archive.archived_count > 0 && archive.due_times.idle < time)
+                && !matches!(self.cache.peek_stream_row(state.owner, name), Some(Row::Stream(Some(_))))
+        })
     }
 
     /// Applies the leading appends among `encoded_records`, the committed entries from `first_index`, and returns
@@ -166,7 +198,18 @@ impl StateMachines {
         request: &ReadRequest,
         time: GroupTime,
     ) -> Result<ReadPlan, RowMiss> {
-        get_group(&mut self.groups, group).plan_read(&mut self.cache, request, time)
+        self.plan_read_after_lookup(group, request, None, time)
+    }
+
+    /// Like [`Self::plan_read`], with the answer to [`ReadPlan::NeedsArchive`] if there is one.
+    pub fn plan_read_after_lookup(
+        &mut self,
+        group: GroupId,
+        request: &ReadRequest,
+        lookup: Option<&ArchiveLookup>,
+        time: GroupTime,
+    ) -> Result<ReadPlan, RowMiss> {
+        get_group(&mut self.groups, group).plan_read(&mut self.cache, request, lookup, time)
     }
 
     /// Plans `query` on the applied state.
@@ -176,7 +219,18 @@ impl StateMachines {
         query: &Query,
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
-        get_group(&mut self.groups, group).plan_query(&mut self.cache, query, time)
+        self.plan_query_after_lookup(group, query, None, time)
+    }
+
+    /// Like [`Self::plan_query`], with the answer to [`QueryPlan::NeedsArchive`] if there is one.
+    pub fn plan_query_after_lookup(
+        &mut self,
+        group: GroupId,
+        query: &Query,
+        lookup: Option<&ArchiveLookup>,
+        time: GroupTime,
+    ) -> Result<QueryPlan, RowMiss> {
+        get_group(&mut self.groups, group).plan_query(&mut self.cache, query, lookup, time)
     }
 
     /// Returns the loads queued since the last call, at most one for each row.

@@ -139,6 +139,7 @@ impl Transition<'_> {
                 TombstoneKind::ReplacedAttributes { segment_id: previous.segment_id, new_version: version };
             self.header.written_bytes += STREAM_OVERHEAD_BYTES;
             self.add_tombstone(stream, STREAM_OVERHEAD_BYTES, kind);
+            self.header.count_erasable_record(stream.stream_id, self.time);
         }
         let (key, text) = (keys::build_attributes_key(self.name), &*attributes.text);
         match text {

@@ -12,6 +12,7 @@ use tailwater_types::{
     StreamError, StreamId, StreamOffset, StreamReport, UnixMillis, Visibility,
 };
 
+use crate::archive::ArchiveScan;
 use crate::changes::RowWrites;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
@@ -28,6 +29,8 @@ pub enum QueryPlan {
     Ready(Answer),
     /// The answer needs checkpointed rows.
     Stored(Box<StoredQuery>),
+    /// The query's name has no local row, and may be archived. Look it up, then plan again.
+    NeedsArchive(tailwater_types::StreamName),
 }
 
 /// What a [`StoredQuery`] makes of the rows that it scans.
@@ -75,6 +78,7 @@ pub(crate) struct RowScan {
     pub(crate) unsaved_pages: RowWrites,
     /// The attributes of the streams in `key_range` that were in no finished checkpoint.
     pub(crate) unsaved_attributes: RowWrites,
+    pub(crate) archive: ArchiveScan,
 }
 
 /// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
@@ -165,6 +169,7 @@ pub(crate) fn plan_query(
         unsaved_rows: RowWrites::default(),
         unsaved_pages: RowWrites::default(),
         unsaved_attributes: RowWrites::default(),
+        archive: ArchiveScan::new(query, header),
     };
     QueryPlan::Stored(Box::new(StoredQuery { kind, scan }))
 }
@@ -208,6 +213,14 @@ fn decode_values<T: DeserializeOwned>(rows: &[(Bytes, Bytes)]) -> io::Result<Vec
 impl StoredQuery {
     /// Returns the answer. `is_segment_local` tells whether the replica still holds an uploaded segment.
     pub fn execute(
+        self,
+        rows: &(impl RowSource + ?Sized),
+        is_segment_local: impl Fn(SegmentId) -> bool,
+    ) -> io::Result<Answer> {
+        self.execute_with_archive(|query| query.execute_on_rows(rows, is_segment_local))
+    }
+
+    fn execute_on_rows(
         self,
         rows: &(impl RowSource + ?Sized),
         is_segment_local: impl Fn(SegmentId) -> bool,

@@ -9,6 +9,7 @@ use tailwater_types::{
     Visibility,
 };
 
+use crate::archive::ArchiveLookup;
 use crate::buffer::GroupBuffers;
 use crate::command::Command;
 use crate::rows::StreamRow;
@@ -21,9 +22,11 @@ pub enum ReadPlan {
     Ready(ReadResult),
     /// The page starts in checkpointed bytes.
     Stored(StoredRead),
-    /// Commit this `Expire` or `Renew`, then plan again. After a `Renew`, clear `renews_ttl`: a slow
+    /// Commit this `Expire`, `Renew` or revival, then plan again. After a `Renew`, clear `renews_ttl`: a slow
     /// commit could otherwise need another one.
     Propose(Command),
+    /// The name has no local row, and may be archived. Look it up, then plan again.
+    NeedsArchive,
 }
 
 /// A page whose first bytes must be read off the shard.
@@ -37,12 +40,15 @@ pub struct StoredRead {
     pub range: Range<StreamOffset>,
     /// The part of the page that follows `range`.
     pub suffix: Bytes,
+    /// The lookup that the read has waited for. A checkpoint may have the stream only as its record.
+    pub lookup: Option<Box<ArchiveLookup>>,
 }
 
 pub(crate) fn plan_stream_read(
     stream: &StreamRow,
     buffers: &GroupBuffers,
     request: &ReadRequest,
+    lookup: Option<&ArchiveLookup>,
     time: GroupTime,
 ) -> ReadPlan {
     if stream.is_expired(time, None) {
@@ -72,7 +78,13 @@ pub(crate) fn plan_stream_read(
     if range.is_empty() {
         ReadPlan::Ready(Ok(ReadPage { info, offset, data: suffix }))
     } else {
-        ReadPlan::Stored(StoredRead { name: request.name.clone(), info, range, suffix })
+        ReadPlan::Stored(StoredRead {
+            name: request.name.clone(),
+            info,
+            range,
+            suffix,
+            lookup: lookup.cloned().map(Box::new),
+        })
     }
 }
 

@@ -1,8 +1,8 @@
 //! Settings and services that all tiering tasks of a node share.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -12,6 +12,7 @@ use tailwater_types::{BlockingExecutor, ClusterId, GroupId, LatencyHistogram, Re
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::archive::{ArchiveConfig, LocalTables};
 use crate::backoff::Backoff;
 use crate::bucket::Bucket;
 use crate::bucket::ObjectRange;
@@ -45,6 +46,8 @@ pub struct TieringConfig {
     pub max_concurrent_batches: usize,
     /// When stored data is merged and removed.
     pub lifecycle: LifecycleConfig,
+    /// The limits of the row archive.
+    pub archive: ArchiveConfig,
     /// Memory for merging and erasure. A merged object has at most three eighths of this size.
     pub compaction_budget_bytes: usize,
     /// Objects merge up to this size.
@@ -82,6 +85,7 @@ impl Default for TieringConfig {
             max_concurrent_uploads: 128,
             max_concurrent_batches: 1,
             lifecycle: LifecycleConfig::default(),
+            archive: ArchiveConfig::default(),
             compaction_budget_bytes: 64 << 20,
             max_merged_bytes: 32 << 20,
             footer_cache_bytes: 16 << 20,
@@ -133,6 +137,8 @@ pub struct TieringContext {
     pub pacing: crate::TieringPacing,
     pub(crate) is_disk_full: AtomicBool,
     pub(crate) disk_space: DiskSpace,
+    /// Present once the row archive is enabled.
+    pub(crate) local_tables: OnceLock<LocalTables>,
     accepted_epoch: AtomicU32,
 }
 
@@ -168,6 +174,7 @@ impl TieringContext {
             replacement_requested: Notify::new(),
             rollback_count: AtomicU32::new(0),
             next_warning,
+            local_tables: OnceLock::new(),
             accepted_epoch: AtomicU32::new(0),
         })
     }

@@ -9,6 +9,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod archive;
 mod backend;
 mod backoff;
 mod bucket;
@@ -36,6 +37,7 @@ mod store_features;
 mod throttle;
 mod transfer;
 
+pub use archive::ArchiveConfig;
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store, build_store_with_resolver};
 pub use bucket::{
     ObjectRange, RequestError, format_object_path, get_transfer_timeout, parse_object_path, retry_with_limit,

@@ -67,6 +67,10 @@ define_metrics! {
     deleted_objects: "Replaced objects that were deleted.",
     deleted_orphans: "Unreferenced objects that the sweep deleted.",
     restored_bytes: "Bytes of objects that a restore has copied and indexed.",
+    archived_streams: "Streams whose rows this node has evicted to the row archive.",
+    archive_merges: "Merges of the row archive's runs.",
+    archive_lookups: "Searches of the row archive for a name without a local row.",
+    archive_gets: "Reads of the row archive's tables from the object store.",
     lists: "Pages listed by the sweep.",
     maintenance_failures: "Expiry, merge, erasure, deletion and sweep passes that ended early.",
 }

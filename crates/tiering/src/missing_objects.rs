@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tailwater_streams::archive::{TableDescriptor, list_live_tables};
 use tailwater_streams::{Command, GroupHeader, list_objects};
 use tailwater_types::{Bytes, GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
 use tokio::time::{Instant, sleep};
@@ -39,7 +40,7 @@ pub struct ManifestPage {
     pub version: (u32, u64, SegmentId),
     /// Whether the replica has finished a restore.
     pub is_restored: bool,
-    /// The entries.
+    /// The entries. The first page also has the tables of the row archive.
     pub objects: Vec<ObjectDescriptor>,
     /// Where the next page starts. Absent at the end.
     pub next_segment: Option<SegmentId>,
@@ -149,13 +150,19 @@ impl TieringContext {
         let view = self.replicas.open_view(group);
         let status = view.get_header().map(GroupHeader::get_tiering_status).unwrap_or_default();
         let is_restored = view.get_header().is_some_and(|header| header.restore.used_epoch_count.is_some());
-        let read_page = move || list_objects(&view, first_segment, OBJECTS_PER_PAGE);
-        let objects = self.executor.run(Priority::Foreground, read_page).await.ok()?;
+        let read_page = move || {
+            let tables = list_live_tables(&view, view.get_header().filter(|_| first_segment == SegmentId(0)));
+            tables.and_then(|tables| Ok((list_objects(&view, first_segment, OBJECTS_PER_PAGE)?, tables)))
+        };
+        let (objects, tables) = self.executor.run(Priority::Foreground, read_page).await.ok()?;
         Some(ManifestPage {
             version: (status.epoch, status.manifest_version, status.first_uncommitted_segment),
             next_segment: objects.get(OBJECTS_PER_PAGE - 1).map(|last| SegmentId(last.last_segment.0 + 1)),
             is_restored,
-            objects,
+            objects: objects
+                .into_iter()
+                .chain(tables.into_iter().map(TableDescriptor::describe_object))
+                .collect(),
         })
     }
 }

@@ -13,6 +13,7 @@ use tailwater_streams::{Command, TieringStatus};
 use tailwater_types::{GroupId, SegmentId, Term};
 use tokio::time::{Instant, sleep};
 
+use crate::archive::maintain_local_tables;
 use crate::confirmation::confirm_objects;
 use crate::delegated_repairs::{delegate_repairs, run_delegated_repairs};
 use crate::flush::{SealPolicy, SealTimer, Uploader, has_backlog};
@@ -36,6 +37,7 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
     futures::join!(
         schedule_jobs(&host, &context),
         confirm_objects(&host, &context),
+        maintain_local_tables(&context),
         repair_missing_objects(&host, &context),
         delegate_repairs(&host, &context),
         run_delegated_repairs(&host, &context)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_segment::{EncodedSegment, Footer, SegmentError, SegmentIdentity};
-use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
+use tailwater_types::{Bytes, GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{LiveKey, RequestError, get_transfer_timeout, retry_with_limit};
@@ -34,25 +34,34 @@ impl TieringContext {
         late_time: Option<Instant>,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<UnverifiedObject<'_>, RequestError> {
-        let LedGroup { group, term, status } = led_group;
-        let mut attempt = 1;
-        let live_key = loop {
+        let live_key = self.upload_bytes(host, led_group, &segment.bytes, late_time, is_cancelled).await?;
+        let descriptor = describe_object(live_key.key, identity, segment);
+        Ok(UnverifiedObject(UploadedObject { descriptor, _live_key: live_key }))
+    }
+
+    /// Like [`Self::upload_object`] for any content. Call [`Self::verify_bucket`] before the commit.
+    pub(crate) async fn upload_bytes(
+        &self,
+        host: &impl TieringHost,
+        LedGroup { group, term, status }: LedGroup,
+        bytes: &Bytes,
+        late_time: Option<Instant>,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<LiveKey<'_>, RequestError> {
+        let (mut attempt, byte_count) = (1, bytes.len() as u64);
+        loop {
             let slot = self.upload_window.acquire_slot().await;
             if late_time.is_some_and(|time| Instant::now() >= time) {
-                self.pacing.backlog_uploads.wait_for_turn(segment.byte_count).await;
+                self.pacing.backlog_uploads.wait_for_turn(byte_count).await;
             }
             if is_cancelled() || host.get_write_access() < WriteAccess::Upload {
                 return Err(RequestError::Cancelled);
             }
             let start_time = Instant::now();
-            let result = self.bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await;
-            self.upload_window.release_slot(
-                slot,
-                start_time.elapsed(),
-                get_transfer_timeout(segment.byte_count),
-            );
+            let result = self.bucket.put_object(group, status.epoch, term, bytes.clone()).await;
+            self.upload_window.release_slot(slot, start_time.elapsed(), get_transfer_timeout(byte_count));
             match result {
-                Ok(live_key) => break live_key,
+                Ok(live_key) => return Ok(live_key),
                 Err(error) => {
                     self.metrics.upload_failures.add(1);
                     if self.take_warning_permit() {
@@ -65,9 +74,7 @@ impl TieringContext {
             }
             sleep(self.backoff.draw_delay(attempt)).await;
             attempt += 1;
-        };
-        let descriptor = describe_object(live_key.key, identity, segment);
-        Ok(UnverifiedObject(UploadedObject { descriptor, _live_key: live_key }))
+        }
     }
 
     /// Fails if the bucket is rolled back, because the object would vanish with the return of its latest state.
@@ -77,6 +84,16 @@ impl TieringContext {
         group: GroupId,
         UnverifiedObject(object): UnverifiedObject<'a>,
     ) -> Result<UploadedObject<'a>, RequestError> {
+        self.verify_bucket(host, group, object.descriptor.byte_count).await.map(|()| object)
+    }
+
+    /// Like [`Self::verify_upload`] after [`Self::upload_bytes`].
+    pub(crate) async fn verify_bucket(
+        &self,
+        host: &impl TieringHost,
+        group: GroupId,
+        byte_count: u64,
+    ) -> Result<(), RequestError> {
         retry_with_limit(|| host.verify_access(WriteAccess::Upload))
             .await
             .and_then(|is_current| is_current.then_some(()).ok_or(RequestError::RolledBack))
@@ -87,8 +104,8 @@ impl TieringContext {
                 }
             })?;
         self.metrics.uploads.add(1);
-        self.metrics.uploaded_bytes.add(object.descriptor.byte_count);
-        Ok(object)
+        self.metrics.uploaded_bytes.add(byte_count);
+        Ok(())
     }
 
     /// Returns whether to log a failure. During an outage, thousands of groups fail together.

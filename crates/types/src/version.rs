@@ -15,6 +15,9 @@ impl ClusterVersion {
     pub const RELEASE_0_2: Self = Self(2);
     /// The first version that nodes negotiate. A cluster of an earlier release has it from its first start.
     pub const FIRST_GATED: Self = Self(3);
+    /// Moves the rows of idle streams to the bucket. No release supports it, and it gets its number with the first that
+    /// does. Only tests turn it on, because of the open work in `journal/row-archive.md`.
+    pub const ROW_ARCHIVE: Self = Self(1000);
 }
 
 impl Default for ClusterVersion {

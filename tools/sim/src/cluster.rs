@@ -52,7 +52,10 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Starts the machines and bootstraps a cluster on them.
-    pub async fn bootstrap(settings: Settings) -> Rc<Self> {
+    pub async fn bootstrap(mut settings: Settings) -> Rc<Self> {
+        if crate::run_state::with_state(|state| state.has_archive) {
+            crate::scenarios::enable_archive(&mut settings);
+        }
         let bucket = Bucket::new(settings.max_store_delay);
         Self::start(settings, bucket, None).await
     }

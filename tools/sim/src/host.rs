@@ -262,7 +262,10 @@ impl Host {
                 .collect(),
             worker_count: draw_range(1..=settings.max_worker_count),
             tuning: Tuning {
-                supported_versions: self.cluster.releases.get_supported_versions(id),
+                supported_versions: self
+                    .cluster
+                    .releases
+                    .get_supported_versions(id, settings.node.tuning.supported_versions),
                 ..settings.node.tuning.clone()
             },
             lifecycle: tailwater_tiering::LifecycleConfig {

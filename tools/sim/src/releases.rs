@@ -22,10 +22,15 @@ impl Releases {
         _ = if is_next_release { nodes.insert(node) } else { nodes.remove(&node) };
     }
 
-    pub fn get_supported_versions(&self, node: NodeId) -> VersionRange {
-        match self.upgraded_nodes.borrow().contains(&node) {
+    pub fn is_upgraded(&self, node: NodeId) -> bool {
+        self.upgraded_nodes.borrow().contains(&node)
+    }
+
+    /// `current_range` is that of this release.
+    pub fn get_supported_versions(&self, node: NodeId, current_range: VersionRange) -> VersionRange {
+        match self.is_upgraded(node) {
             true => VersionRange { oldest: VersionRange::SUPPORTED.newest, newest: NEXT_VERSION },
-            false => VersionRange::SUPPORTED,
+            false => current_range,
         }
     }
 }

@@ -40,6 +40,8 @@ pub(crate) struct RunState {
     pub trace_hash: u64,
     pub coverage: Coverage,
     pub violation: Option<Violation>,
+    /// Whether the clusters of this run archive rows.
+    pub has_archive: bool,
     violated: Rc<Flag>,
     start_time: Instant,
 }
@@ -59,6 +61,7 @@ pub(crate) fn begin_run(seed: u64) -> Rc<Flag> {
         trace_hash: 0,
         coverage: Coverage::new(),
         violation: None,
+        has_archive: false,
         violated: violated.clone(),
         start_time: Instant::now(),
     }));

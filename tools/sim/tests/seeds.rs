@@ -79,6 +79,34 @@ fn keep_promises_and_reach_rare_paths_in_swarm() {
 }
 
 #[test]
+fn keep_promises_for_archived_streams() {
+    let paths = ["archived_streams", "archive_gets", "archive_merges", "archived stream checked"];
+    assert_seeds_reach(
+        "archive-churn",
+        0..24,
+        &[&paths[..], &["old sequence number retried", "stream expired"]].concat(),
+    );
+    for scenario in ["archive", "archive-forks", "archive-metadata", "archive-restore", "archive-recovery"] {
+        assert_seeds_reach(scenario, 0..12, &paths);
+    }
+    assert_seeds_reach("archive-retention", 0..12, &["archived_streams", "expired_streams"]);
+}
+
+#[test]
+fn refuse_only_uncached_archived_streams_in_an_outage() {
+    assert_seeds_reach(
+        "archive-outage",
+        0..12,
+        &["archived stream refused", "cached stream used in an outage"],
+    );
+}
+
+#[test]
+fn replace_lost_tables_from_the_cache() {
+    assert_seeds_reach("archive-lost-tables", 0..4, &["missing_objects", "table cached"]);
+}
+
+#[test]
 fn refuse_cold_reads_while_the_store_fails() {
     assert_seeds_reach("failed-cold-reads", 0..4, &["corrupt_responses", "refused: storage unavailable"]);
 }

@@ -40,9 +40,10 @@ fn evict_like_least_recently_used_list() {
     for _ in 0..5000 {
         let index = random.random_range(1..9);
         let position = expected.iter().position(|&other| other == index);
+        assert_eq!(cache.has_table(build_id(index)), position.is_some());
         assert_eq!(
-            cache.has_space_for(build_id(index), TABLE_BYTES),
-            position.is_none() && expected.len() < capacity
+            [false, true].map(|may_evict| cache.has_space_for(TABLE_BYTES, may_evict)),
+            [expected.len() < capacity, capacity > 0]
         );
         match random.random_range(0..10) {
             0 => {

@@ -235,6 +235,7 @@ impl Leader {
         Reply::Answer(Box::new(match plan {
             QueryPlan::Ready(answer) => answer,
             QueryPlan::Stored(query) => query.execute(&EmptyCheckpoint, |_| true).unwrap(),
+            QueryPlan::NeedsArchive(name) => panic!("{name} is not archived"),
         }))
     }
 
@@ -256,6 +257,7 @@ impl Leader {
             self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });
         }
         match applied.result {
+            WriteResult::NeedsArchive => panic!("no stream is archived"),
             WriteResult::Outcome(outcome) => {
                 Reply::Applied { outcome, index: self.index, feedback: Default::default() }
             }

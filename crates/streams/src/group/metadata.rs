@@ -2,7 +2,8 @@
 
 use tailwater_types::{Answer, ForkStep, Query, RemovalSearch, StreamName};
 
-use super::{CommandSlots, Group};
+use super::{CommandSlots, Group, Resolution};
+use crate::archive::ArchiveLookup;
 use crate::cache::{Row, RowCache, RowMiss, Slot};
 use crate::changes::RowWrites;
 use crate::command::{Applied, WriteResult};
@@ -42,15 +43,26 @@ impl Group {
         &self,
         cache: &mut RowCache,
         query: &Query,
+        lookup: Option<&ArchiveLookup>,
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
-        let slot = match query {
+        let name = match query {
             Query::DescribeSource(name)
             | Query::DescribeName(name)
             | Query::ReadMetadata(name)
-            | Query::Inspect { name, .. } => Some(self.find_stream_slot(cache, name)),
+            | Query::Inspect { name, .. } => Some(name),
             _ => None,
         };
+        let slot = name.map(|name| self.find_stream_slot(cache, name));
+        if let Some(name) =
+            name.filter(|_| slot.is_some_and(|slot| self.may_be_archived(cache.get_row(slot))))
+        {
+            match self.resolve_name(cache, name, lookup, &[slot])? {
+                Resolution::Absent => {}
+                Resolution::Archived(archived) => return Ok(archived.plan_query(query, &self.header, time)),
+                Resolution::Unknown => return Ok(QueryPlan::NeedsArchive(name.clone())),
+            }
+        }
         let stream = match slot.map(|slot| cache.get_row(slot)) {
             Some(Row::Stream(stream)) => stream.as_ref(),
             Some(_) => return Err(RowMiss),
@@ -87,6 +99,10 @@ impl Group {
             for &slot in captured_slots.chain(&self.dirty_slots) {
                 if stored.scan.covers_key(cache.get_key(slot)) {
                     cache.encode_row(slot, &mut stored.scan.unsaved_rows);
+                } else if let (Some(listing), Row::Marker(Some(_))) =
+                    (&mut stored.scan.archive.listing, cache.get_row(slot))
+                {
+                    cache.encode_row(slot, &mut listing.unsaved_markers);
                 }
             }
         }

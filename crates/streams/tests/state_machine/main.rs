@@ -1,5 +1,6 @@
 //! Tests of the state machine through its public API.
 
+mod archive;
 mod commands;
 mod forks;
 mod metadata;

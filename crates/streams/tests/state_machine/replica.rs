@@ -152,7 +152,10 @@ impl Replica {
     }
 
     /// Retries `operation`, completing only one load between attempts.
-    fn retry_until_loaded<T>(&mut self, operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>) -> T {
+    pub fn retry_until_loaded<T>(
+        &mut self,
+        operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>,
+    ) -> T {
         for attempt in 0..1000 {
             if let Ok(result) = operation(&mut self.machines) {
                 return result;
@@ -179,7 +182,11 @@ impl Replica {
             self.retry_until_loaded(|machines| machines.apply_write(GROUP, position, record.time, command));
         applied.map_result(|result| match result {
             WriteResult::Outcome(outcome) => ApplyResult::Outcome(outcome),
-            WriteResult::NeedsReceipt(query) => ApplyResult::Outcome(self.find_receipt(&query)),
+            WriteResult::NeedsReceipt(query) => {
+                let segment_id = locate_receipt(&self.saved.rows, &query).unwrap();
+                ApplyResult::Outcome(self.read_receipt(&query, segment_id))
+            }
+            WriteResult::NeedsArchive => panic!("{} is not archived", command.name),
         })
     }
 
@@ -189,7 +196,7 @@ impl Replica {
         self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record))
     }
 
-    fn allocate_position(&mut self) -> LogPosition {
+    pub fn allocate_position(&mut self) -> LogPosition {
         self.applied_index += 1;
         LogPosition { term: TERM, index: self.applied_index }
     }
@@ -210,9 +217,10 @@ impl Replica {
         replayed_count
     }
 
-    fn find_receipt(&mut self, query: &ReceiptQuery) -> Outcome {
+    /// Returns the answer to `query`, whose receipt is in `segment_id`.
+    pub fn read_receipt(&mut self, query: &ReceiptQuery, segment_id: Option<SegmentId>) -> Outcome {
         self.stored_receipt_count += 1;
-        let Some(segment_id) = locate_receipt(&self.saved.rows, query).unwrap() else {
+        let Some(segment_id) = segment_id else {
             return query.build_refusal(None).expect("only a fenced tuple can lack a receipt");
         };
         let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
@@ -240,11 +248,14 @@ impl Replica {
             ReadPlan::Stored(read) => read,
             plan => return plan,
         };
+        let parts = locate_range(&self.saved.rows, &read.name, read.info.stream_id, read.range.clone());
+        self.read_parts(read, parts.unwrap().unwrap())
+    }
+
+    /// Returns the page of `read`, whose saved bytes are `parts`.
+    pub fn read_parts(&mut self, read: StoredRead, parts: Vec<(SegmentId, Range<StreamOffset>)>) -> ReadPlan {
         self.stored_read_count += 1;
-        let stream_id = read.info.stream_id;
-        let parts =
-            locate_range(&self.saved.rows, &read.name, stream_id, read.range.clone()).unwrap().unwrap();
-        let mut data = Vec::new();
+        let (stream_id, mut data) = (read.info.stream_id, Vec::new());
         for (segment_id, range) in parts {
             let run = &self.saved.runs[&(stream_id, segment_id)];
             let (start, end) = (range.start - run.start_offset, range.end - run.start_offset);

@@ -31,6 +31,10 @@ pub struct LifecycleConfig {
     pub accepted_epoch: u32,
     /// Replaces the default of [`Self::get_takeover_delay`].
     pub takeover_delay: Option<Duration>,
+    /// The rows of a stream that is idle for this long move to the bucket, once the cluster has the row archive's version.
+    pub archive_delay: Duration,
+    /// Most local space for the row archive's tables. They never take more than the disk can spare.
+    pub archive_cache_bytes: Option<u64>,
 }
 
 impl Default for LifecycleConfig {
@@ -45,6 +49,8 @@ impl Default for LifecycleConfig {
             gc_interval: Duration::from_mins(10),
             accepted_epoch: 0,
             takeover_delay: None,
+            archive_delay: Duration::from_hours(24),
+            archive_cache_bytes: None,
         }
     }
 }

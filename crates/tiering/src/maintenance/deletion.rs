@@ -77,7 +77,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn has_replacements(&self, key: ObjectKey) -> Result<bool> {
         let (group, bucket) = (self.led_group.group, &self.context.bucket);
         let byte_count = bucket.get_size(&format_object_path(bucket.cluster_id, group, key)).await?;
-        let queued = self.read_descriptor(bucket, key, byte_count).await?;
+        let Some(queued) = self.read_descriptor(bucket, key, byte_count).await? else { return Ok(false) };
         let mut next_segment = queued.first_segment;
         while next_segment <= queued.last_segment {
             let mut objects = self.read_view(move |view, _| Ok(list_objects(view, next_segment, 1)?)).await?;

@@ -119,7 +119,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// The longest setting applies, so that a node with a missing or mistyped one removes nothing early.
-    fn get_retention_ms(&self) -> u64 {
+    pub(super) fn get_retention_ms(&self) -> u64 {
         self.get_config().get_retention_ms().max(self.host.get_peer_retention_ms())
     }
 }

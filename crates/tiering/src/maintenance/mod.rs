@@ -4,6 +4,7 @@
 //! its precondition at apply. An outdated plan, a lost reply or a deposed leader therefore only wastes
 //! work. A pass that fails is not resumed: the next one starts from the replicated state.
 
+mod archive;
 mod config;
 mod deletion;
 mod erasure;
@@ -151,7 +152,8 @@ impl Maintenance {
             task.run_expiry(),
             task.run_compaction(),
             task.watch_erasure_deadline(),
-            task.run_collection()
+            task.run_collection(),
+            task.run_archiver()
         );
     }
 }

@@ -155,7 +155,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let reads = stream::iter(entries).map(|(key, byte_count)| {
             self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)
         });
-        reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await
+        reads
+            .buffer_unordered(MAX_CONCURRENT_FOOTER_READS)
+            .try_filter_map(async |object| Ok(object))
+            .try_collect()
+            .await
     }
 
     async fn load_attribution(&self, bucket: &Bucket) -> Result<&Attribution> {
@@ -170,13 +174,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.limits.source_attribution.get_or_try_init(|| self.retry_request(load_attribution)).await
     }
 
-    /// Builds an object's manifest entry from its footer.
+    /// Builds an object's manifest entry from its footer. Returns `None` for a table of the row archive: the segments
+    /// have everything that a restore needs.
     pub(super) async fn read_descriptor(
         &self,
         bucket: &Bucket,
         key: ObjectKey,
         byte_count: u64,
-    ) -> Result<ObjectDescriptor> {
+    ) -> Result<Option<ObjectDescriptor>> {
         let group = self.led_group.group;
         let read_suffix = |length: u64| {
             let range = byte_count.saturating_sub(length)..byte_count;
@@ -184,6 +189,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         };
         let build_error = |cause| MaintenanceError::Corrupt { key, cause };
         let mut suffix = read_suffix(FOOTER_READ_BYTES).await?;
+        if tailwater_archive::has_table_trailer(&suffix) {
+            return Ok(None);
+        }
         let footer_byte_count = Footer::decode_byte_count(&suffix).map_err(build_error)?;
         if footer_byte_count > suffix.len() {
             suffix = read_suffix(footer_byte_count as u64).await?;
@@ -191,14 +199,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let footer = Footer::decode(&suffix).map_err(build_error)?;
         let SegmentIdentity { first_segment, last_segment, .. } = footer.get_identity();
         let (footer_byte_count, footer_checksum) = (footer_byte_count as u32, footer.get_checksum());
-        Ok(ObjectDescriptor {
+        Ok(Some(ObjectDescriptor {
             key,
             first_segment,
             last_segment,
             byte_count,
             footer_byte_count,
             footer_checksum,
-        })
+        }))
     }
 }
 

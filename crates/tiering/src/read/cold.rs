@@ -1,5 +1,6 @@
 //! Verified reads from one object, in at most two round trips: the footer, then the blocks.
 
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use super::cache::Cache;
 use super::fetch::{FetchError, Fetcher, ObjectRange};
 use super::local::LocalReader;
 use super::outage::OutageDetector;
+use crate::archive::Chunk;
 use crate::backoff::Backoff;
 use crate::transfer::decode_footer;
 use crate::{StoredReadError, TieringContext};
@@ -176,7 +178,8 @@ impl ColdReader {
         decode: impl Fn(&Footer, &BlockSpan, &[u8]) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
         let (footer, decoded_span) = (object.footer.clone(), span.clone());
-        let decode = move |bytes: Bytes| Ok((decode(&footer, &decoded_span, &bytes)?, bytes));
+        let decode =
+            move |bytes: Bytes| Ok::<_, SegmentError>((decode(&footer, &decoded_span, &bytes)?, bytes));
         if let Some(bytes) = self.find_cached_span(object, &span)
             && let Ok((value, _)) = self.decode_response(bytes, decode.clone()).await
         {
@@ -216,8 +219,25 @@ impl ColdReader {
         }
     }
 
-    /// Fetches `byte_range` until `decode` accepts it. Reports corruption only if several responses
-    /// failed verification, because one can be corrupt in transit.
+    /// Returns the verified bytes of a chunk of a table, if they are in memory.
+    pub fn find_cached_chunk(&self, group: GroupId, chunk: &Chunk) -> Option<Bytes> {
+        let bytes = self.blocks.lock().get((group, chunk.table.key, chunk.get_byte_range().start))?;
+        chunk.verify_bytes(bytes).ok().inspect(|_| self.context.metrics.block_cache_hits.add(1))
+    }
+
+    /// Fetches, verifies and caches a chunk of a table. Returns `None` if the bucket lacks the table.
+    pub async fn fetch_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Option<Bytes>, StoredReadError> {
+        let (range, chunk) =
+            (ObjectRange { group, key: chunk.table.key, byte_range: chunk.get_byte_range() }, chunk.clone());
+        let fetch = self.fetch_existing(&range, move |bytes| chunk.verify_bytes(bytes));
+        let bytes = timeout(self.context.config.cold_read_timeout, fetch)
+            .await
+            .unwrap_or(Err(StoredReadError::Unavailable))?;
+        let key = (group, range.key, range.byte_range.start);
+        Ok(bytes.inspect(|bytes| self.blocks.lock().insert(key, Bytes::copy_from_slice(bytes), bytes.len())))
+    }
+
+    /// Like [`Self::fetch_existing`] for an object of the manifest.
     async fn fetch_verified<T: Send + 'static>(
         &self,
         group: GroupId,
@@ -225,38 +245,48 @@ impl ColdReader {
         byte_range: Range<u64>,
         decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
-        let range = ObjectRange { group, key: descriptor.key, byte_range };
+        match self.fetch_existing(&ObjectRange { group, key: descriptor.key, byte_range }, decode).await? {
+            Some(value) => Ok(value),
+            None => Err(self.classify_missing_object(group, descriptor).await),
+        }
+    }
+
+    /// Fetches `range` until `decode` accepts it, or the object is not found. Reports corruption only if several responses
+    /// failed verification, because one can be corrupt in transit.
+    async fn fetch_existing<T: Send + 'static, E: Display + Send + 'static>(
+        &self,
+        range: &ObjectRange,
+        decode: impl Fn(Bytes) -> Result<T, E> + Clone + Send + 'static,
+    ) -> Result<Option<T>, StoredReadError> {
         let mut segment_errors = Vec::new();
         for attempt in 1..=MAX_GET_ATTEMPTS {
             if attempt > 1 {
                 sleep(self.backoff.draw_delay(attempt - 1)).await;
             }
             let _probe = self.outage.admit_get()?;
-            let result = self.fetcher.fetch_range(&range, GET_TIMEOUT * attempt).await;
+            let result = self.fetcher.fetch_range(range, GET_TIMEOUT * attempt).await;
             self.outage.record_get(!matches!(result, Err(FetchError::Failed)));
             match result {
                 Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
-                    Ok(value) => return Ok(value),
+                    Ok(value) => return Ok(Some(value)),
                     Err(error) => segment_errors.push(error),
                 },
-                Err(FetchError::NotFound) => {
-                    return Err(self.classify_missing_object(group, descriptor).await);
-                }
+                Err(FetchError::NotFound) => return Ok(None),
                 Err(FetchError::Failed) => {}
             }
         }
         if segment_errors.len() < MAX_GET_ATTEMPTS as usize / 2 {
             return Err(StoredReadError::Unavailable);
         }
-        tracing::error!(%group, ?descriptor, ?range.byte_range, error = %segment_errors[0], "object is corrupt");
+        tracing::error!(?range, error = %segment_errors[0], "object is corrupt");
         Err(StoredReadError::Corrupt)
     }
 
-    async fn decode_response<T: Send + 'static>(
+    async fn decode_response<T: Send + 'static, E: Send + 'static>(
         &self,
         bytes: Bytes,
-        decode: impl FnOnce(Bytes) -> Result<T, SegmentError> + Send + 'static,
-    ) -> Result<T, SegmentError> {
+        decode: impl FnOnce(Bytes) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
         let result = self.context.executor.run(Priority::ColdRead, move || decode(bytes)).await;
         result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
     }

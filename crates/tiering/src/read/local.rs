@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
-use tailwater_streams::{ReceiptQuery, find_object, has_stream, locate_range, locate_receipt};
+use tailwater_streams::archive::{ArchiveLookup, ArchivedStream};
+use tailwater_streams::{ReceiptQuery, RowSource, find_object, has_stream, locate_range, locate_receipt};
 use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
 use crate::{StoredReadError, TieringContext};
@@ -45,11 +46,36 @@ pub(super) struct LocalReader<'a> {
     context: &'a TieringContext,
     group: GroupId,
     view: GroupView,
+    /// The record of the stream that is read, if the checkpoint has no local row for it.
+    archived: Option<ArchivedStream>,
+}
+
+/// Logs, counts and classifies a storage error.
+pub(super) fn classify_storage_error(
+    context: &TieringContext,
+    group: GroupId,
+    error: StoreError,
+) -> StoredReadError {
+    context.metrics.local_read_failures.add(1);
+    tracing::error!(%group, %error, "local read failed");
+    if error.is_corruption() { StoredReadError::Corrupt } else { StoredReadError::Unavailable }
 }
 
 impl<'a> LocalReader<'a> {
     pub fn open(context: &'a TieringContext, group: GroupId) -> Self {
-        Self { context, group, view: context.replicas.open_view(group) }
+        Self { context, group, view: context.replicas.open_view(group), archived: None }
+    }
+
+    /// Takes the rows of `name` from the record of `lookup`, if the name resolves to that in this checkpoint.
+    pub fn with_lookup(self, name: &StreamName, lookup: &ArchiveLookup) -> Result<Self, StoredReadError> {
+        let header = self.view.get_header().ok_or(StoredReadError::Replan)?;
+        let archived =
+            self.check_result(ArchivedStream::resolve_in_checkpoint(&self.view, header, name, lookup))?;
+        Ok(Self { archived, ..self })
+    }
+
+    fn get_stream_rows(&self) -> &dyn RowSource {
+        self.archived.as_ref().map_or(&self.view, |archived| archived)
     }
 
     /// Returns the parts of `range` in order, or of a prefix if it spans too many objects.
@@ -60,7 +86,8 @@ impl<'a> LocalReader<'a> {
         range: Range<StreamOffset>,
     ) -> Result<Vec<RangePart>, StoredReadError> {
         self.require_complete_restore()?;
-        let extents = self.check_result(locate_range(&self.view, name, stream_id, range.clone()))?;
+        let extents =
+            self.check_result(locate_range(self.get_stream_rows(), name, stream_id, range.clone()))?;
         let extents = extents.ok_or(StoredReadError::Replan)?;
         let end_offset = extents.iter().try_fold(range.start, |offset, (_, extent)| {
             (extent.start == offset && offset <= extent.end).then_some(extent.end)
@@ -90,8 +117,13 @@ impl<'a> LocalReader<'a> {
 
     /// Fails if the stream or the replica may have been removed since `query` was planned.
     pub fn has_receipt(&self, query: &ReceiptQuery) -> Result<bool, StoredReadError> {
-        if self.check_result(has_stream(&self.view, &query.name, query.stream_id))? {
-            return Ok(self.check_result(locate_receipt(&self.view, query))?.is_some());
+        if self.view.get_header().map_or(0, |header| header.get_archive_version().run_id)
+            < query.min_archive_run_id
+        {
+            return Err(StoredReadError::Replan);
+        }
+        if self.check_result(has_stream(self.get_stream_rows(), &query.name, query.stream_id))? {
+            return Ok(self.check_result(locate_receipt(self.get_stream_rows(), query))?.is_some());
         }
         let precedes_stream =
             self.view.get_header().is_some_and(|header| header.last_stream_id < query.stream_id);
@@ -100,7 +132,7 @@ impl<'a> LocalReader<'a> {
 
     pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<SegmentId, StoredReadError> {
         self.require_complete_restore()?;
-        self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)
+        self.check_result(locate_receipt(self.get_stream_rows(), query))?.ok_or(StoredReadError::Replan)
     }
 
     pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
@@ -146,13 +178,7 @@ impl<'a> LocalReader<'a> {
         Ok(RangePart::Cold { object: self.find_object(segment)?.ok_or(hot_error)?, range })
     }
 
-    /// Logs, counts and classifies a storage error.
     fn check_result<T>(&self, result: Result<T, impl Into<StoreError>>) -> Result<T, StoredReadError> {
-        result.map_err(|error| {
-            let error: StoreError = error.into();
-            self.context.metrics.local_read_failures.add(1);
-            tracing::error!(group = %self.group, %error, "local read failed");
-            if error.is_corruption() { StoredReadError::Corrupt } else { StoredReadError::Unavailable }
-        })
+        result.map_err(|error| classify_storage_error(self.context, self.group, error.into()))
     }
 }

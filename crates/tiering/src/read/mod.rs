@@ -1,5 +1,6 @@
 //! Reads checkpointed bytes and receipts, from local disk if possible and otherwise from objects.
 
+mod archive;
 mod cache;
 mod cold;
 mod fetch;
@@ -128,7 +129,10 @@ impl StoredReader {
         if let Some(refusal) = query.build_refusal(None) {
             let local_query = query.clone();
             // The receipt was not in memory, so a checkpoint has it if the append is stored.
-            if !self.read_local(group, move |local| local.has_receipt(&local_query)).await? {
+            if !self
+                .read_stream_rows(group, &query.name, None, move |local| local.has_receipt(&local_query))
+                .await?
+            {
                 return Ok(refusal);
             }
         }
@@ -150,7 +154,11 @@ impl StoredReader {
         let waiter = self.local_reads.add_waiter(request, memory_bytes).ok_or(StoredReadError::Overloaded)?;
         let local_permit = waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)?;
         let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
-        let parts = self.read_local(group, move |local| local.read_range(&name, stream_id, range)).await?;
+        let parts = self
+            .read_stream_rows(group, &read.name, read.lookup.as_deref(), move |local| {
+                local.read_range(&name, stream_id, range.clone())
+            })
+            .await?;
         let (parts, plan_memory) = self.limit_plan_memory(parts);
         let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
         if cold_byte_count == 0 {

@@ -55,7 +55,9 @@ impl StoredReader {
         query: &ReceiptQuery,
     ) -> Result<(StreamOffset, bool), StoredReadError> {
         let local_query = query.clone();
-        let segment = self.read_local(group, move |local| local.locate_receipt(&local_query)).await?;
+        let segment = self
+            .read_stream_rows(group, &query.name, None, move |local| local.locate_receipt(&local_query))
+            .await?;
         let ReceiptQuery { group_epoch, stream_id, ref producer, .. } = *query;
         let producer_hash = FxBuildHasher.hash_one((&producer.id, producer.epoch));
         let key = SearchKey { group, group_epoch, segment, stream_id, producer_hash };
@@ -92,7 +94,9 @@ impl StoredReader {
         self.context.metrics.receipt_searches.add(1);
         let local_query = query.clone();
         let permit = self.local_receipt_searches.acquire().await.expect("the semaphore is never closed");
-        let source = self.read_local(group, move |local| local.find_receipt(&local_query)).await?;
+        let source = self
+            .read_stream_rows(group, &query.name, None, move |local| local.find_receipt(&local_query))
+            .await?;
         drop(permit);
         match source {
             ReceiptSource::Hot(receipts) => Ok((receipts, false)),

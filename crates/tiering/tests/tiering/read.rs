@@ -157,6 +157,7 @@ async fn return_original_offset_for_every_earlier_sequence() {
         let outcome = match node.send_append(GROUP, sequence as u64, "retry".into()) {
             WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
             WriteResult::Outcome(outcome) => outcome,
+            WriteResult::NeedsArchive => panic!("no stream is archived"),
         };
         let Outcome::Duplicate(acknowledgement) = outcome else { panic!("unexpected {outcome:?}") };
         assert_eq!(acknowledgement.end.offset, expected_offset, "sequence {sequence}");
@@ -344,6 +345,7 @@ async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
             let outcome = match node.shard.apply_operation(GROUP, build_append(epoch, sequence)) {
                 WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
                 WriteResult::Outcome(outcome) => outcome,
+                WriteResult::NeedsArchive => panic!("no stream is archived"),
             };
             let Outcome::Rejected(StreamError::StaleEpoch { original_end, .. }) = outcome else {
                 panic!("unexpected {outcome:?}")

@@ -66,6 +66,15 @@ impl Bucket {
         })
     }
 
+    /// Removes the objects whose content `is_lost`, as an operator's mistake would.
+    pub async fn lose_objects(&self, is_lost: impl Fn(&[u8]) -> bool) {
+        let lost_objects: Vec<_> =
+            self.lock_state().objects.extract_if(.., |_, bytes| is_lost(bytes)).collect();
+        for (path, _) in lost_objects {
+            object_store::ObjectStoreExt::delete(&self.contents, &path).await.expect("memory does not fail");
+        }
+    }
+
     /// Replaces the faults of all nodes. With `only_node`, the others have none.
     pub fn set_faults(&self, faults: StoreState, only_node: Option<NodeId>) {
         let mut state = self.lock_state();

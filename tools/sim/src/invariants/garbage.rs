@@ -1,8 +1,7 @@
 //! Erasure ends with no tombstone, an empty delete queue, and only live bytes in the manifest's objects.
 
-use tailwater_replica_store::GroupView;
 use tailwater_segment::Footer;
-use tailwater_streams::{list_objects, list_tombstones, locate_range};
+use tailwater_streams::{RowSource, list_objects, list_tombstones, locate_range};
 use tailwater_tiering::format_object_path;
 use tailwater_types::{SegmentId, StreamRun};
 
@@ -31,15 +30,17 @@ impl Invariant for Garbage {
         }
         let cluster_id =
             state.nodes[0].0.get_node().get_descriptor().expect("the node has a cluster").cluster_id;
-        let bucket = cluster.bucket.lock_state();
         for (&group, replicas) in &state.groups {
-            let view = &replicas[0].view;
+            let (view, archived_streams) = (&replicas[0].view, state.read_archived_streams(cluster, group)?);
+            let bucket = cluster.bucket.lock_state();
             for object in list_objects(view, SegmentId(0), usize::MAX).expect("rows decode") {
                 let path = format_object_path(cluster_id, group, object.key);
                 let bytes = bucket.objects.get(&path).ok_or_else(|| format!("{path} is missing"))?;
                 let runs = Footer::decode(bytes).and_then(|footer| footer.decode_runs(bytes, u64::MAX));
                 for run in runs.expect("a referenced object decodes") {
-                    require!(is_run_live(view, &run), "{path} has removed bytes of {}", run.name);
+                    let rows =
+                        archived_streams.get(&run.name).map_or(view as &dyn RowSource, |stream| stream);
+                    require!(is_run_live(rows, &run), "{path} has removed bytes of {}", run.name);
                 }
                 count_path("object has only live bytes");
             }
@@ -48,7 +49,7 @@ impl Invariant for Garbage {
     }
 }
 
-fn is_run_live(view: &GroupView, run: &StreamRun) -> bool {
+fn is_run_live(rows: &dyn RowSource, run: &StreamRun) -> bool {
     let range = run.start_offset..run.start_offset + run.data.len() as u64;
-    range.is_empty() || locate_range(view, &run.name, run.stream_id, range).expect("rows decode").is_some()
+    range.is_empty() || locate_range(rows, &run.name, run.stream_id, range).expect("rows decode").is_some()
 }

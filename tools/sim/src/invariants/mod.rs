@@ -1,6 +1,7 @@
 //! Checks of the nodes' internal state. Each is a type that implements [`Invariant`].
 
 mod agreement;
+mod archive;
 mod consensus;
 mod erasure;
 mod garbage;
@@ -53,6 +54,7 @@ impl Default for Invariants {
             Box::new(objects::Objects),
             Box::new(erasure::Erasure::default()),
             Box::new(garbage::Garbage),
+            Box::new(archive::Archive),
         ]))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use object_store::path::Path;
 use tailwater_replica_store::GroupView;
+use tailwater_streams::archive::{list_dead_runs, list_live_tables, list_tables};
 use tailwater_streams::find_object;
 use tailwater_testkit::BucketCensus;
 use tailwater_tiering::format_object_path;
@@ -49,6 +50,15 @@ impl Invariant for Objects {
                 );
                 referenced_paths.insert(path);
             }
+            // A dead run's tables stay referenced for their grace period.
+            let view = &replicas[0].view;
+            let dead_runs = list_dead_runs(view).expect("rows decode").into_iter();
+            let dead_tables = dead_runs.flat_map(|run| list_tables(view, run.run_id).expect("rows decode"));
+            let tables = list_live_tables(view, view.get_header())
+                .expect("rows decode")
+                .into_iter()
+                .chain(dead_tables);
+            referenced_paths.extend(tables.map(|table| format_object_path(cluster_id, group, table.key)));
         }
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);

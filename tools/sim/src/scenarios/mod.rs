@@ -1,5 +1,6 @@
 //! Scripts for whole runs.
 
+mod archive;
 mod catch_up;
 mod duplicate;
 mod fan_out;
@@ -25,6 +26,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
+pub(crate) use self::archive::enable_archive;
+use self::archive::run_with_archive;
 use self::forced_recovery::SurvivorCopy;
 
 /// A way to turn a seed into a run.
@@ -83,6 +86,19 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "undetectable-copy",
         run: || forced_recovery::run_forced_recovery(SurvivorCopy::Undetectable).boxed_local(),
+    },
+    Scenario { name: "archive", run: || run_with_archive(swarm::run_swarm()) },
+    Scenario { name: "archive-churn", run: || run_with_archive(archive::run_churn()) },
+    Scenario { name: "archive-outage", run: || archive::run_outage().boxed_local() },
+    Scenario { name: "archive-lost-tables", run: || archive::run_lost_tables().boxed_local() },
+    Scenario { name: "archive-barriers", run: || run_with_archive(swarm::run_barriers()) },
+    Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
+    Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },
+    Scenario { name: "archive-retention", run: || run_with_archive(lifecycle::run_retention()) },
+    Scenario { name: "archive-restore", run: || run_with_archive(lifecycle::run_restore()) },
+    Scenario {
+        name: "archive-recovery",
+        run: || run_with_archive(forced_recovery::run_forced_recovery(SurvivorCopy::Random)),
     },
     Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },

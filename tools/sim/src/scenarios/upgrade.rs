@@ -38,7 +38,7 @@ pub(super) async fn run_upgrade() {
 
 fn list_outdated_machines(cluster: &Cluster) -> Vec<Rc<Machine>> {
     let mut machines = cluster.list_machines();
-    machines.retain(|machine| cluster.releases.get_supported_versions(machine.id).newest < NEXT_VERSION);
+    machines.retain(|machine| !cluster.releases.is_upgraded(machine.id));
     machines
 }
 

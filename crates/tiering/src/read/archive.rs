@@ -1,0 +1,173 @@
+//! Finds the records of archived streams: in memory, in the table cache, or in the bucket.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tailwater_replica_store::GroupView;
+use tailwater_streams::StoredQuery;
+use tailwater_streams::archive::{
+    ArchiveLookup, ArchiveVersion, ArchivedStream, has_deletion_marker, list_live_tables,
+};
+use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
+use tailwater_types::{Answer, ClientId, GroupId, Priority, RequestClass, RequestContext, StreamName};
+
+use super::local::{LocalReader, classify_storage_error};
+use super::{StoredReadError, StoredReader};
+use crate::archive::{Chunk, RunScan, ScanStep};
+
+/// The stored size by which a listing estimates how many blocks it needs.
+const TYPICAL_RECORD_BYTES: u64 = 128;
+const MAX_LISTING_READ_AHEAD_BYTES: u64 = 128 << 10;
+
+impl StoredReader {
+    /// Returns the newest record of `name` in the last checkpoint, which must have reached `min_version`.
+    pub async fn look_up_name(
+        &self,
+        group: GroupId,
+        name: &StreamName,
+        min_version: ArchiveVersion,
+    ) -> Result<ArchiveLookup, StoredReadError> {
+        let view = self.context.replicas.open_view(group);
+        self.look_up_in_view(group, view, name, min_version)
+            .await
+            .inspect_err(|&error| self.count_failure(error))
+    }
+
+    async fn look_up_in_view(
+        &self,
+        group: GroupId,
+        view: GroupView,
+        name: &StreamName,
+        min_version: ArchiveVersion,
+    ) -> Result<ArchiveLookup, StoredReadError> {
+        let header = view.get_header().filter(|header| header.get_archive_version().has_reached(min_version));
+        let header = header.ok_or(StoredReadError::Replan)?;
+        let version = header.get_archive_version();
+        let run_ids: Vec<_> = header.get_archive_runs().iter().rev().map(|run| run.run_id).collect();
+        let (task_view, task_name) = (view.clone(), name.clone());
+        let probe_filters = move || {
+            let find_chunk =
+                |run_id| Chunk::find_for_name(&task_view, run_id, task_name.as_str().as_bytes()).transpose();
+            run_ids.into_iter().filter_map(find_chunk).collect::<io::Result<Vec<_>>>()
+        };
+        self.context.metrics.archive_lookups.add(1);
+        for chunk in self.run_archive_task(group, probe_filters).await? {
+            let (bytes, view, name) = (self.read_chunk(group, &chunk).await?, view.clone(), name.clone());
+            let find_record = move || {
+                let Some(record) = chunk.find_record(&bytes, name.as_str().as_bytes())? else {
+                    return Ok(None);
+                };
+                let stream_id = ArchivedStream::decode(name, &record)?.get_stream_id();
+                // A deleted stream's rows must not enter the log again.
+                Ok(Some((!has_deletion_marker(&view, stream_id)?).then_some(record)))
+            };
+            if let Some(record) = self.run_archive_task(group, find_record).await? {
+                return Ok(ArchiveLookup { version, record });
+            }
+        }
+        Ok(ArchiveLookup { version, record: None })
+    }
+
+    /// Runs `task` on the last checkpoint. If that is outdated for it, and has `name` only in its runs, runs it again
+    /// with that record. A revived stream also needs this, until its rows are in a checkpoint.
+    pub(super) async fn read_stream_rows<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        name: &StreamName,
+        known_lookup: Option<&ArchiveLookup>,
+        task: impl Fn(LocalReader<'_>) -> Result<T, StoredReadError> + Clone + Send + 'static,
+    ) -> Result<T, StoredReadError> {
+        let result = self.read_local(group, task.clone()).await;
+        if !matches!(result, Err(StoredReadError::Replan)) {
+            return result;
+        }
+        let view = self.context.replicas.open_view(group);
+        let Some(min_version) = view.get_header().and_then(|header| header.find_min_lookup_version()) else {
+            return result;
+        };
+        let lookup = match known_lookup.filter(|lookup| lookup.version.has_reached(min_version)) {
+            Some(lookup) => lookup.clone(),
+            None => self.look_up_in_view(group, view, name, min_version).await?,
+        };
+        let name = name.clone();
+        self.read_local(group, move |local| task(local.with_lookup(&name, &lookup)?)).await
+    }
+
+    /// Executes a query for which [`StoredQuery::needs_archive`] holds on `view`.
+    pub async fn run_query_with_archive(
+        &self,
+        group: GroupId,
+        listing_view: GroupView,
+        mut query: Box<StoredQuery>,
+    ) -> Result<Answer, StoredReadError> {
+        let header = listing_view.get_header().ok_or(StoredReadError::Replan)?;
+        let listing = query.get_archive_listing(header).ok_or(StoredReadError::Replan)?;
+        let read_ahead_bytes = MAX_LISTING_READ_AHEAD_BYTES.min(listing.limit as u64 * TYPICAL_RECORD_BYTES);
+        let mut scan =
+            RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes);
+        loop {
+            let view = listing_view.clone();
+            let continue_scan = move || {
+                let chunks = loop {
+                    match scan.take_step(&view)? {
+                        ScanStep::Record(name, record)
+                            if query.add_archived_stream(&view, name.clone(), &record)? => {}
+                        ScanStep::Record(..) | ScanStep::Finished => break Vec::new(),
+                        ScanStep::NeedsChunks(chunks) => break chunks,
+                    }
+                };
+                Ok((scan, query, chunks))
+            };
+            let chunks;
+            (scan, query, chunks) = self.run_archive_task(group, continue_scan).await?;
+            if chunks.is_empty() {
+                let execute = move || query.execute(&listing_view, |_| true);
+                return self.run_archive_task(group, execute).await;
+            }
+            let contents =
+                try_join_all(chunks.iter().map(|(_, chunk)| self.read_chunk(group, chunk))).await?;
+            for ((run_index, chunk), bytes) in chunks.iter().zip(&contents) {
+                scan.add_chunk(*run_index, chunk, bytes);
+            }
+        }
+    }
+
+    /// Returns the verified bytes of `chunk`.
+    async fn read_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Bytes, StoredReadError> {
+        if let Some(bytes) = self.cold.find_cached_chunk(group, chunk) {
+            return Ok(bytes);
+        } else if let Some(bytes) = self.context.read_local_chunk(group, chunk, Priority::Foreground).await {
+            return Ok(bytes);
+        }
+        let (range, request) =
+            (chunk.get_byte_range(), RequestContext::new(ClientId::default(), RequestClass::InitialRead));
+        let memory_bytes = (range.end - range.start) as usize + STORED_READ_OVERHEAD_BYTES;
+        let _permit = self
+            .admit_cold_read(request, memory_bytes, 0, || ())
+            .await
+            .ok_or(StoredReadError::ColdReadsOverloaded)?;
+        self.context.metrics.archive_gets.add(1);
+        if let Some(bytes) = self.cold.fetch_chunk(group, chunk).await? {
+            return Ok(bytes);
+        }
+        let (view, table) = (self.context.replicas.open_view(group), chunk.table);
+        let is_table_live = move || Ok(list_live_tables(&view, view.get_header())?.contains(&table));
+        if !self.run_archive_task(group, is_table_live).await? {
+            return Err(StoredReadError::Replan);
+        }
+        if self.context.take_warning_permit() {
+            tracing::error!(%group, ?table, "a table of the row archive is not in the object store");
+        }
+        Err(StoredReadError::Unavailable)
+    }
+
+    async fn run_archive_task<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        task: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoredReadError> {
+        let result = self.context.executor.run(Priority::Foreground, task).await;
+        result.map_err(|error| classify_storage_error(&self.context, group, error.into()))
+    }
+}

@@ -1,0 +1,129 @@
+# The row archive
+
+**State: built, and switched off.** No release supports `ClusterVersion::ROW_ARCHIVE`, so no node archives a row. The tests and the
+simulator's `archive*` scenarios turn it on through `Tuning::supported_versions`. [What remains](#what-remains) lists what must happen first.
+
+## The problem
+
+A stream's bytes move to the bucket, but its rows stay on three disks: 116 to 200 B each. Ninety days at the design peak are 15.6 billion
+streams. The peak needs about 36 small machines for its CPU time, and by calculation their 30 GB disks are full on day 8. The goal is at most
+8 B of local disk for each archived stream and replica.
+
+## The design
+
+A name *resolves* to its local row. Without one, it resolves to its newest *record* in the group's *runs* of tables, unless that stream has a
+*deletion marker*. Apply never reads a table. The leader looks the name up in its last checkpoint, and puts the result into the log.
+
+| Part | Code |
+|---|---|
+| Tables, index pages, filters, merge, table cache | `crates/archive` |
+| Commands, rows and header; eviction and revival | `crates/streams/src/archive`, `group/archive.rs` |
+| Requests that wait for a lookup | `crates/replication/src/archive_lookups.rs` |
+| Lookups and listings | `crates/tiering/src/read/archive.rs` |
+| The archiver; filling the cache | `crates/tiering/src/maintenance/archive`, `crates/tiering/src/archive` |
+| The model | `tools/model-check/src/archive` |
+
+The archiver makes a pass four times in each `tiering.archive_delay` (default `1d`):
+
+1. It revives the streams that will expire within about two passes.
+2. `BeginRun` starts a run. From then on, the deletion of any existing stream writes a marker. The archiver scans the stream rows of a later
+   checkpoint, and uploads tables with the idle ones. `AddTable`, `AddPages` and `CommitRun` commit them.
+3. It waits for a checkpoint with the run, reads the tables back from the bucket, and proposes `Evict` with a hash of each stream row.
+4. It merges the newest runs by size, so that at most seven remain. It merges all of them once a deletion is half as old as the erasure
+   deadline. A merge drops the records of deleted streams, and of streams with local rows.
+5. It purges the merged markers and the dead runs. It deletes their tables after `tiering.gc_grace`.
+
+| Request without a local row | Effect |
+|---|---|
+| Any write | It waits for a lookup, and is logged as `StreamAfterLookup`, which revives the stream and applies the write in one entry. An entry without a valid lookup gets `NeedsArchive`, and has no effect |
+| A read, `HEAD` or inspection | It is answered from the record. Only a read that renews a TTL, or finds the stream expired or regressed, revives it |
+| A listing | It merges the records under its prefix with the local rows |
+
+`storage.archive_cache` limits the table cache. By default every replica keeps its tables in up to half of the disk's spare space.
+
+## What the model found
+
+The first model had eight rules, and neither expiry, forks, recovery nor attribute changes. The present one has 18 rules, and a
+counterexample without each. Its tests visit 624,134 states in 2.3 s. With the bounds of `cargo run -p tailwater-model-check archive/`, the
+version of c94b8a11 held in 116 million states (5 minutes on up to three cores).
+
+- **A row can return to an earlier value.** An unpin undoes a pin, and the first model's patch undid a patch. Run 1 has state A, an open
+  run 2 takes state B, the row returns to A, and a late eviction for run 1 finds an equal hash. Run 2 then commits B as the newest record. I had
+  expected the version check to cover this. An eviction is now rejected while a run is open.
+- **The hash of the stream row does not cover a fence** of a producer that has a row of its own. Reading the code showed that, and the model
+  confirms it. Such a fence now also adds an extent. A change counter in each row would have cost bytes and a write for every stream.
+- **A soft deletion must write the marker,** or the record keeps the attributes for as long as a fork exists.
+- **A lookup needs the epoch,** because a forced recovery assigns run IDs again.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a lookup outdated? | After an eviction or a purge under a later run | After any commit: every creation would wait for the next checkpoint |
+| Revival and write | One entry | Two entries need a proof of absence that depends on their being adjacent |
+| Reads | No revival | Reviving on each read is simpler, but an export would bring all rows back |
+| Expiry | One scan of the runs in each pass revives what is nearly due, and the usual job removes it | Expiry in the weekly merge is up to a week late. A due time for each block does not help: with random names every block has one every day. Runs by age make 90 probes and GETs |
+| A refused request for a stream whose TTL is about to end | The group's service clock stops, as it does for delayed requests without names | A postponement interval in the header passed the model (c94b8a11), but adds state for a case that needs an outage of half a day |
+| Finding idle streams | A scan of the stream rows, which are in name order | The retention index is lazy, lacks TTL streams, and needs a sort |
+| Replaced tables | The archiver deletes them, and then releases their rows | The delete queue has one writer, whose count of its end decides when erasure drops markers |
+| Filter | Binary fuse filters of 16 and 8 bits from `xorf` | 16 bits alone send one creation in 9,000 to the bucket. 32 bits cost 1.4 B more. The library has no width in between |
+| Directories in the filter | As many levels as fit in one entry for each name, without levels that divide no further | All levels: `user/7/~/chat/` alone triples the entries |
+| A lost table | A merge of all runs, which reads the leader's cache first | A second repair mechanism |
+
+## Measurements
+
+`cargo run --release -p tailwater-archive --example measure_tables`, with 500,000 synthetic records, on one core of a shared machine. Local bytes
+include an estimated 48 B for each page's row.
+
+| Names | Local B with 1 / 10 producers | Bucket B with 1 / 10 producers |
+|---|---|---|
+| `chat/<random>` | 4.3 / 5.1 | 72 / 354 |
+| `user/<n>/~/chat/<random>`, 20 for each user | 4.7 / 5.4 | 75 / 357 |
+| The same, 3 for each user | 5.3 / 6.3 | 75 / 357 |
+| The same, 1 for each user | 7.0 / **8.3** | 76 / 358 |
+
+The last figure misses the goal. Its blocks hold few records, and each block's entry has a whole name. Leaving out the levels that divide no
+further took 3 streams for each user from 7.0 to 5.3 B. Pages of 512 names cost 0.5 to 0.7 B more, and pages of 8,192 save 0.2 to 0.4 B but
+have 32 to 50 KB. Decoding and probing a page takes 1.2 to 2.9 µs, and decoding a block 40 to 60 µs. The fuzz target ran 2.4 million inputs.
+
+On three real nodes (release build without LTO, one core each on a shared machine, 24 groups, the local object store,
+`storage.archive_cache=0B`), with 2 million streams of `tailwater bench`, half of them with a TTL of 30 days. Nearly all are empty. One run:
+
+| | Before | After |
+|---|---|---|
+| `rows/` of one node | 317 MB, 159 B for each stream | 8.25 MB, **4.1 B** for each stream |
+| The same, before the row store's next full rewrite | | 194 MB |
+
+Archiving them took 52 s. All 2 million then read back without a violation, and a listing returned all of them in 71 s.
+
+## What failed
+
+- Simulator seed 86 of `archive-churn` never finished its read-back. Without a block cache, a read fetched its record twice, once for the
+  plan and once for the extents, and a refusal at any stage discarded the earlier ones. The plan now carries the lookup.
+- Seed 50 stored one write in four seconds. A write whose row was not cached was logged, got `NeedsArchive`, and after its lookup was refused,
+  because such entries had filled the log's budget. That budget no longer refuses a write after its lookup.
+- Replaced tables first became orphans for the sweep. Three of 24 simulator seeds kept some forever: after a recovery, the sweep visits an
+  earlier epoch only once in a period of leadership.
+- Eviction first went through the common path of stream changes, which closed the streams of an earlier epoch as a side effect. The
+  comparison with a replica that never archives found that.
+- I exempted timer checks from lookups, because a stream with a timer is never archived. But a check also removes an expired stream, so the
+  two replicas differed.
+
+## What remains
+
+In this order. Items 1 to 4 must be done before a release supports the version.
+
+1. **A table that is lost and not cached** (a rolled-back bucket, or a forced recovery from a survivor whose runs the lost voters had merged and
+   deleted). Its streams answer 503, their names cannot be created, listings that need it fail, and no merge that includes it succeeds, so deleted names
+   stay and runs accumulate. `cluster recover` and `cluster claim-bucket` count such a table as a missing object, but no test covers that, and only
+   `cluster restore` helps. Build a way to accept the loss, or to rebuild the records from the segments, and use the caches of followers.
+2. **A restore needs local space for all rows,** because the archiver starts after it. `RestoreRun` needs a lookup, like a write.
+3. **Tests on real processes:** the fault harness with `tiering.archive_delay=1s`, an upgrade that activates the version, and entries in the golden
+   log. The simulator does not check how late an archived stream's retention ends. An independent tester has not seen any of this.
+4. **The release:** give the version its number, add it to `VersionRange::SUPPORTED`, and describe the two settings, the four `archive*` counters, the
+   directory `archive/` and the limits in the manual. A listing without a partition key or a directory prefix reads a block of each run of each group.
+5. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.
+   Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load.
+6. Lookups share one client ID in the queue of cold reads, so one client's lookups can delay another's. A creation looks its name up twice.
+7. Merges by size use the rate of erasure, and do not yield to the pacer. A merge holds its share of the rewrite memory until it ends.
+8. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.

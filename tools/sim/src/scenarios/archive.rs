@@ -1,0 +1,183 @@
+//! Nodes that support the row archive, with streams that leave the replicas within a second.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join_all};
+use tailwater_archive::{TableLayout, has_table_trailer};
+use tailwater_faulty_store::StoreState;
+use tailwater_node::Budgets;
+use tailwater_types::{
+    Bytes, ClusterVersion, Expiry, GroupId, Operation, Outcome, ProducerTuple, ReadStart, VersionRange,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Client, build_append, build_create};
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
+use crate::faults::{inject_random_faults, set_store_faults};
+use crate::model::Stream;
+use crate::random::{draw_duration, draw_magnitude, draw_option, draw_range};
+use crate::run_state::{count_path, verify, with_state};
+use crate::settings::Settings;
+use crate::signal::wait_until;
+use crate::workloads::{append_record, retry_until_answered, start_random_workloads};
+
+const CHECK: &str = "row archive";
+/// Every replica downloads its tables within this time.
+const CACHE_FILL_TIME: Duration = Duration::from_secs(5);
+const OUTAGE_DURATION: Duration = Duration::from_secs(80);
+
+/// Runs `scenario` with [`enable_archive`] on each cluster that it bootstraps.
+pub(super) fn run_with_archive(scenario: impl Future<Output = ()> + 'static) -> LocalBoxFuture<'static, ()> {
+    with_state(|state| state.has_archive = true);
+    scenario.boxed_local()
+}
+
+/// Half of the runs have no table cache, and tiny limits give a few streams several blocks, pages and tables.
+pub(crate) fn enable_archive(settings: &mut Settings) {
+    settings.stream_count *= draw_option(&[1, 2, 6]);
+    let node = &mut settings.node;
+    node.tuning.supported_versions =
+        VersionRange { newest: ClusterVersion::ROW_ARCHIVE, ..VersionRange::SUPPORTED };
+    node.flush_interval = node.flush_interval.min(draw_duration(200, 1000));
+    node.lifecycle.archive_delay = Duration::from_millis(draw_option(&[0, 300, 1000]));
+    node.lifecycle.archive_cache_bytes = draw_option(&[Some(0), Some(0), Some(16 << 10), None]);
+    let archive = &mut node.tuning.tiering.archive;
+    archive.layout = TableLayout {
+        block_bytes: draw_magnitude(1, 32 << 10) as usize,
+        page_name_count: draw_magnitude(1, 64) as usize,
+    };
+    archive.table_bytes = draw_magnitude(1, 16 << 10) as usize;
+    archive.read_ahead_bytes = draw_magnitude(1, 16 << 10);
+    archive.revival_margin = draw_duration(1, 1000);
+}
+
+/// The swarm for longer, with more streams and clients, so that many requests meet an eviction or a merge.
+pub(super) async fn run_churn() {
+    let cluster = Cluster::bootstrap(Settings {
+        stream_count: 16,
+        max_record_bytes: 100,
+        max_think_time: draw_duration(50, 400),
+        fault_duration: draw_duration(30_000, 60_000),
+        max_fault_gap: draw_duration(3000, 12_000),
+        ..Settings::draw_swarm()
+    })
+    .await;
+    (0..2).for_each(|_| start_random_workloads(&cluster));
+    cluster.spawn_fault(inject_random_faults(cluster.clone()));
+    sleep(cluster.settings.fault_duration).await;
+    cluster.verify_recovery().await;
+}
+
+/// Returns whether every replica's checkpoint has `stream_count` archived streams in its only group.
+fn check_archived_count(cluster: &Cluster, stream_count: usize) -> Result<(), String> {
+    cluster.list_serving_processes().iter().try_for_each(|process| {
+        let view = process.get_node().open_view(GroupId(0)).expect("the node has recovered");
+        let archive = view.get_header().and_then(|header| header.archive.as_ref());
+        let is_archived = archive.is_some_and(|archive| archive.archived_count == stream_count as u64);
+        is_archived.then_some(()).ok_or_else(|| format!("node {} has {archive:?}", process.node_id))
+    })
+}
+
+/// Starts a cluster that caches no block in memory, and waits until it has archived streams with one append each.
+async fn start_archived_cluster(
+    cache_bytes: Option<u64>,
+    expiries: &[Expiry],
+) -> (Client, Vec<(Rc<Stream>, Operation)>) {
+    let mut settings = Settings { group_count: 1, ..Settings::create_production_like() };
+    enable_archive(&mut settings);
+    let node = &mut settings.node;
+    (node.lifecycle.archive_cache_bytes, node.lifecycle.gc_interval) = (cache_bytes, Duration::from_secs(2));
+    node.lifecycle.gc_grace = Duration::ZERO;
+    node.tuning.budgets = Some(Budgets { object_cache_bytes: 1, ..node.get_budgets() });
+    let cluster = Cluster::bootstrap(settings).await;
+    let (client, mut streams) = (Client::new(&cluster), Vec::new());
+    for &expiry in expiries {
+        let stream = cluster.add_stream(expiry, false);
+        let producer = Some(ProducerTuple { id: "producer".into(), epoch: 0, sequence: 0 });
+        let append = build_append(client.create_record(&stream, producer.clone()), producer, None);
+        for operation in [build_create(expiry, Bytes::new()), append.clone()] {
+            retry_until_answered(CHECK, &stream, RECOVERY_TIMEOUT, async || {
+                client.submit_write(&stream, operation.clone()).await
+            })
+            .await;
+        }
+        streams.push((stream, append));
+    }
+    wait_until(CHECK, RECOVERY_TIMEOUT, || check_archived_count(&cluster, streams.len())).await;
+    sleep(CACHE_FILL_TIME).await;
+    (client, streams)
+}
+
+/// Checks that the stream is readable, and that its append is a duplicate. The model checks the bytes and offsets.
+async fn verify_stream(client: &Client, stream: &Stream, append: &Operation) {
+    let read = async || client.submit_read(stream, ReadStart::Beginning, u32::MAX).await;
+    let page = retry_until_answered(CHECK, stream, RECOVERY_TIMEOUT, read).await;
+    let retry = async || client.submit_write(stream, append.clone()).await;
+    let outcome = retry_until_answered(CHECK, stream, RECOVERY_TIMEOUT, retry).await;
+    verify!(
+        CHECK,
+        page.is_ok() && matches!(outcome, Outcome::Duplicate(_)),
+        "{}: {page:?}, {outcome:?}",
+        stream.name
+    );
+}
+
+/// The store fails for longer than a TTL. New streams work, and archived ones work if their table is cached. Otherwise
+/// they are refused, and never missing, created again or expired.
+pub(super) async fn run_outage() {
+    let cache_bytes = draw_option(&[Some(0), None]);
+    let expiries = [Expiry::Retention, Expiry::Retention, Expiry::IdleSeconds(OUTAGE_DURATION.as_secs() / 2)];
+    let (client, streams) = start_archived_cluster(cache_bytes, &expiries).await;
+    let (cluster, deadline) = (&client.cluster, Instant::now() + OUTAGE_DURATION);
+    let outage =
+        set_store_faults(cluster, StoreState { error_probability: 1.0, ..StoreState::default() }, None);
+    let use_archived_streams = streams.iter().map(async |(stream, _)| {
+        while Instant::now() < deadline {
+            let result = match draw_range(0..3) {
+                0 => client.submit_read(stream, ReadStart::Tail, 0).await.map(|page| page.is_ok()),
+                1 => (client.submit_write(stream, build_create(stream.expiry, Bytes::new())).await)
+                    .map(|outcome| matches!(outcome, Outcome::Exists(_))),
+                _ => append_record(&client, stream)
+                    .await
+                    .map(|outcome| matches!(outcome, Outcome::Appended(_))),
+            };
+            let is_expected =
+                result.as_ref().map_or(cache_bytes.is_some(), |&is_found| is_found && cache_bytes.is_none());
+            verify!(CHECK, is_expected, "{} with cache_bytes {cache_bytes:?} gave {result:?}", stream.name);
+            count_path(if result.is_ok() {
+                "cached stream used in an outage"
+            } else {
+                "archived stream refused"
+            });
+            sleep(draw_duration(100, 1000)).await;
+        }
+    });
+    let create_streams = async {
+        while Instant::now() < deadline {
+            let stream = cluster.add_stream(Expiry::Retention, false);
+            let results = [append_record(&client, &stream).await, append_record(&client, &stream).await];
+            verify!(CHECK, results.iter().all(Result::is_ok), "new stream {} gave {results:?}", stream.name);
+            sleep(draw_duration(500, 2000)).await;
+        }
+    };
+    futures::join!(join_all(use_archived_streams), create_streams);
+    drop(outage);
+    join_all(streams.iter().map(|(stream, append)| verify_stream(&client, stream, append))).await;
+    cluster.verify_recovery().await;
+}
+
+/// The bucket loses all tables, and the leader uploads their records again from its cache.
+pub(super) async fn run_lost_tables() {
+    let (client, streams) = start_archived_cluster(None, &[Expiry::Retention; 8]).await;
+    let cluster = &client.cluster;
+    let count_tables =
+        || cluster.bucket.lock_state().objects.values().filter(|bytes| has_table_trailer(bytes)).count();
+    verify!(CHECK, count_tables() > 0, "the bucket has no table");
+    cluster.bucket.lose_objects(has_table_trailer).await;
+    wait_until(CHECK, RECOVERY_TIMEOUT, || cluster.invariants.check_settled(cluster)).await;
+    verify!(CHECK, count_tables() > 0, "the tables were not repaired");
+    join_all(streams.iter().map(|(stream, append)| verify_stream(&client, stream, append))).await;
+    cluster.verify_recovery().await;
+}
