@@ -21,7 +21,9 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
 | [Copied directories](copied-directories.md) | Fingerprints of the directory and the bucket, and the one trust function |
-| [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks; built, and reverted |
+| [Restores in place](restores-in-place.md) | Change times reveal a backup that is written over its source |
+| [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks, and the faults that the swarm found in it |
+| [Kept entries](kept-entries.md) | Which uncommitted entries a recovery keeps, and which cases are indistinguishable |
 | [Version gate](version-gate.md) | Cluster versions, their activation, and the startup probe |
 
 ## Local storage
@@ -53,6 +55,9 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
 | [The store stall](store-stall.md) | Ten minutes without the store, on one machine |
 | [Cold reads](cold-reads.md) | Caches, shared fetches, hedged GETs, and an outage of the store |
+| [Store errors](store-errors.md) | Testing the store at the start, showing its last error, and slowing down on request |
+| [Retained segments](retained-segments.md) | Keeping the last copy of a lost object's bytes |
+| [Row archive](row-archive.md) | Moving the rows of idle streams to the bucket: the model, the tables, and what remains |
 | [Read admission](read-admission.md) | Queues instead of polling for reads, the request context, and fairness |
 | [Background pacing](background-pacing.md) | One pacer for replica copies, backlog uploads and merges |
 
@@ -65,6 +70,12 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Batch endpoint](batch-endpoint.md) | Appends to many streams in one request |
 | [Fan-out](fan-out.md) | Waking many readers without delaying other streams |
 | [Large reads](large-reads.md) | Reading ahead, and the other gaps that timing every feature showed |
+| [Reads from the end](reads-from-the-end.md) | The backward scan, and compression of catch-up reads |
+| [Many tails](many-tails.md) | The events and the scheduling of many tails in one response |
+| [TTL holds](ttl-holds.md) | How a tail keeps its stream across faults of its node and of the leader |
+| [Partition keys](partition-keys.md) | Listing one user's streams with one query, and the share of other listings |
+| [Stream metadata](stream-metadata.md) | Where attributes are stored, their erasure, and the time of the last update |
+| [TypeScript readers](typescript-readers.md) | Pages, the fallback to long-poll, and shared responses |
 | [Overload](overload.md) | When to refuse writes and whose, and the collapse after an outage |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
