@@ -49,8 +49,11 @@ fn recover_from_dead_majority_and_replicate_to_returning_nodes() {
     cluster.kill_node(1);
     // Every quorum now includes node 0.
     append_to_streams(&mut streams, 0, 300);
-    // The entries of the upload tell node 0 that these appends are committed.
-    wait_until_tiered(&cluster, &[0, 2]);
+    // The entry of a barrier tells node 0 that these appends are committed, without a wait for their upload.
+    for stream in &streams {
+        run_tailwater(&["read", "--fence", &stream.name, "--endpoint", cluster.get_node_url(0)], &[])
+            .expect_success();
+    }
     cluster.kill_node(2);
 
     recover_all_groups(&cluster, 6);

@@ -223,7 +223,8 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
         drop(copies);
         put_objects(&launcher, objects).await;
         let processes = start_restore(&mut launcher, options).await.unwrap();
-        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        let is_restored = async || processes[0].node.get_cluster_status().await.groups_available == 8;
+        tokio::time::timeout(Duration::from_secs(10), wait_until(is_restored)).await.unwrap();
         check_suffixes(&processes[0], STREAM_COUNT..STREAM_COUNT + 4, "-copy").await;
         check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
     });
@@ -283,6 +284,11 @@ fn keep_merged_objects_of_original_after_recovery_on_snapshots() {
         let result = copies[0].node.claim_bucket(false).await;
         assert!(matches!(result, Err(BucketClaimError::MissingObjects { .. })), "{result:?}");
         copies[0].node.claim_bucket(true).await.unwrap();
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        // Until the epoch is accepted, no object is deleted, whatever the groups miss.
+        drop(copies);
+        launcher.lifecycle.accepted_epoch = 1;
+        let copies = launcher.start_nodes(&snapshots);
         wait_for_ownership(&copies, Ownership::Owner).await;
         sleep(2 * UPLOAD_DELAY).await;
         assert!(copy_objects(&launcher, 0).await.keys().eq(objects.keys()));

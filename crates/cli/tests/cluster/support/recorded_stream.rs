@@ -12,7 +12,7 @@ type SendFunction = fn(&str, &str, &[(&str, &str)], &[u8]) -> HttpResponse;
 
 /// A stream with one producer, and the content that it must have.
 pub struct RecordedStream {
-    name: String,
+    pub name: String,
     /// The stream's URL on each node.
     urls: Vec<String>,
     content: Vec<u8>,
