@@ -53,7 +53,10 @@ impl ForcedRecovery {
     /// Fails if the bucket shows that the cluster runs elsewhere.
     async fn probe_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let mut ownership = self.find_ownership(plan).await?;
-        if ownership == Ownership::Unclaimed {
+        // Another copy's claim does not show that the original of these disks has stopped.
+        if ownership == Ownership::Unclaimed
+            || (ownership == Ownership::Owner && self.ownership.is_unclaimed())
+        {
             let start_time = Instant::now();
             self.require_no_legacy_writer(OwnerSessionId(self.node.generate_random_number())).await?;
             // The cluster may have started elsewhere, and begun to serve after its own ownership probe.

@@ -500,6 +500,11 @@ fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
             let path = put_legacy_object(&launcher, &copies[0]).await;
             if initial_ownership == Ownership::Superseded {
                 assert_eq!(copies[0].node.claim_bucket(true).await, Err(BucketClaimError::Superseded));
+                let result = try_recovery(&copies[0]).await;
+                assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+                assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+                launcher.object_store.delete(&path).await.unwrap();
+                try_recovery(&copies[0]).await.unwrap();
                 continue;
             }
             assert_eq!(

@@ -168,7 +168,7 @@ impl OwnershipService {
             self.require_objects().await?;
         }
         let mut may_have_legacy_writer = true;
-        if self.ownership.knowledge.lock().announcement.is_some_and(|(result, _)| result.is_unclaimed) {
+        if self.ownership.is_unclaimed() {
             if !self.binding.is_catalog_verified() {
                 return Err(BucketClaimError::from_cause("this node has not read cluster.json"));
             }

@@ -160,6 +160,11 @@ impl BucketOwnership {
         Some(self.knowledge.lock().announcement?.0.ownership)
     }
 
+    /// Returns whether these disks were upgraded from release 0.1 and have not claimed the bucket, whatever the ownership.
+    pub(crate) fn is_unclaimed(&self) -> bool {
+        self.knowledge.lock().announcement.is_some_and(|(result, _)| result.is_unclaimed)
+    }
+
     /// Like [`Self::get_bucket_ownership`], but briefly waits for the first announcement.
     pub(crate) async fn wait_for_ownership(&self) -> Option<Ownership> {
         let deadline = Instant::now() + COMMAND_ANNOUNCEMENT_TIMEOUT;
