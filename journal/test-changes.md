@@ -786,19 +786,67 @@ for a simulated fork, and since 99022fb it counts from the end of the body.
 
 ## Changes after fe32525d
 
-These are the authors' own descriptions. A row without a verdict has had no independent check.
+Independent testers (models) that wrote none of these changes read their differences, through e63d078c. Of the tests that ab445e6d replaced,
+they read only the names. Of the AI SDK's tests, they read those that were restored, and the changes after e023b128.
 
-| Commit | Change |
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `stay_unclaimed_after_claim_while_release_0_1_uploads` ended its superseded case at the claim's refusal (8408c189) | It hid a defect. After another copy's claim, `cluster recover` did not look for uploads of release 0.1, and a claim then made the copy the owner beside them | The recovery looks for them, and the test requires its refusal |
+| `keep_merged_objects_of_original_after_recovery_on_snapshots` (8408c189) | No object is deleted in an unaccepted epoch, so its last check could not fail | The nodes restart with the epoch accepted |
+| `ignore_later_uploads_of_original_after_rollback_to_snapshots` waited for the restore instead of sleeping 10 s (8408c189) | The limit of the restore | The wait has that limit |
+| `recover_from_dead_majority_and_replicate_to_returning_nodes` waited for an upload of its last appends (b7861e68) | No process test recovered committed bytes that only the survivor's disk held | A barrier tells the survivor of the commit, and nothing waits for an upload |
+| The fingerprint revealed the rollbacks of the promise check, of `exclude_node_with_old_disk_from_quorum` and of `recover_rolled_back_single_node` (e1f546e8) | The other defenses against an old disk | They remove the fingerprint (6cb1c92f) |
+| Expected failures copied files instead of snapshots, and passed (e1f546e8) | Eight reproductions with snapshots | They are expected failures again, beside the passing tests (6cb1c92f) |
+| The first recovery of superseded clusters narrowed the swarm's drill, the harness's `cluster-copy` and two `refuse_claim_of_copy_*` tests, and never ended its exception for sole voters (a01b3923) | It hid [the loss of acknowledged appends](outdated-state.md) | Reverted (ca3c8c42). In 8408c189 both faults are unchanged, the two tests cover a claim and a recovery, and the exception ends |
+| About ten AI SDK tests resumed or cancelled a second time (d4eba46b) | One call no longer had to follow or close a later response | Both the behavior and the tests are back (e023b128) |
+| Two Python tests of refused values passed an option, and a Rust test no longer retried a failed producer after its successor (ab445e6d) | They hid a gap and a duplicate with the default settings | Both clients are fixed, and the tests use the defaults (e97d560e, e5a9a779) |
+
+### Narrower
+
+Each follows a change of behavior, or leaves a case untested.
+
+| Change | Not required any more |
 |---|---|
-| bf510535 | The harness's `rollback` and `old-directory` use recognized copies. `stale-quorum`, `duplicate` and `cluster-copy` remove the fingerprint, and so stay unrecognized |
-| e1f546e8 | Nine expected failures copy files instead of snapshots, and pass. One CLI test of a move stops with SIGTERM instead of SIGKILL. The fingerprint also reveals the rollbacks of the promise check and of two unchanged CLI tests |
-| ab445e6d | In all clients, tests of barriers replace those of `stale_read` and skipped fences. A test of nodes without renewals is removed |
-| d4eba46b | A resumption during a response does nothing, so about ten tests resume or cancel again, which is weaker. Tests of a stopped read and of two copies of `ai` are inverted. Those of SDK versions below the peer range are removed |
-| 0532cd96 | `keep_repeated_attempt_out_of_next_incarnation` expects the original acknowledgement instead of an unknown outcome |
-| 54118433 | `read_queues.rs` replaces three tests of the refusal on which the shard polled. Two router tests count queued reads |
-| 72efd161 | The soak test of a stall gains a slow store, a history and a latency check, and runs 170 s instead of 90 s before the stall |
-| 8143b36e, 2b6222b8 | A weak tag of the current state satisfies `If-Match`. The faulty store refuses a PUT mode with `NotImplemented` |
-| a25965bd | `purge_removed_replicas_in_consecutive_checkpoints` has a backlog of fragments instead of rows, with the same limits |
-| 62085891 | Tests have the new wire and format versions. The census counts `cluster-versions/` as permanent |
-| 30c2686a, 29ccd681, 897bdc7f | Suites get timeouts, reserved cores and shared launchers |
-| d1a4cc24 | Five rare paths are required of directed scenarios instead of the swarm's seeds, all of which still run |
+| The simulator and the harness recover the original of a drill instead of claiming the bucket (8408c189) | That its streams stay open. Only streams of earlier epochs may be closed, and the simulator also requires a planned group. No check of a byte has an exception |
+| The simulator accepts one synced node, and injects no loss of a disk, until a recovered group has all its voters (8408c189) | That a drill's original survives a lost disk at that moment. It does not. The simulated operator also waits for all nodes |
+| The fork workload skips a fork that a recovery closed during its repeated creation (8408c189) | The content of that fork, which can have either of two lengths |
+| Three tests of `restore_branches` append to new streams after the recovery (8408c189) | That a restore chooses between two continuations of one stream. The recovery has closed it. The test of contested copies still has that choice |
+| The tests of `cluster recover` no longer run a second time with `--keep-uncommitted` (b7861e68) | A power loss at each step while the survivor has entries after its checkpoint. Other tests cut and export such entries without an interruption |
+| Models with copies end at the recovery, and check liveness only if all nodes are reachable (2a2f67d4) | Nothing that an earlier model checked. No model has the rule that a superseded group keeps its whole log |
+| Two Rust tests retry after a running producer's append and a read, not after a read and a new producer's append (e5a9a779) | That the old sequence succeeds. It gets `ProducerReplaced`, which 48 new cases require |
+| Tests of barriers replace those of `stale_read` (ab445e6d) | That a new producer fails if its read preceded the resumption of a failed Rust producer, and that a read without a write token succeeds after refused attempts |
+| A stopped AI SDK read is completed by a resumption, two copies of `ai` need `extendChat`, and versions below the peer range are not tested (d4eba46b) | The earlier behavior. A differential test against `DefaultChatTransport` is new |
+| The chat test of a pending Stop is unchanged, but the server now closes the stream too (5c40c055) | That the page alone closes it |
+| The chat test kills the node of the last shared response, not of the turn's own read (46f06c64) | That this node carried the turn, if the page has two responses. The text is still compared |
+| A refresh without readers no longer ends a tail's hold on the TTL (3983a68f) | That case of `expect_no_renewal_after_a_tail_has_ended`. Only an `Unsubscribe` releases a hold, and three cases require that |
+| The harness sends half of its SSE reads through shared responses (4d446b8c) | Half of the SSE reads of single streams. Both kinds get the same checks |
+| One CLI test of a move stops with SIGTERM instead of SIGKILL (e1f546e8) | That copies of crashed nodes continue by themselves. They need `cluster recover` |
+| mypy checks only source files (30c2686a) | The annotations of the promise check, the soak and the known bugs |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| Other tests call `cluster recover` where they claimed a superseded bucket (8408c189) | They keep their checks of the bytes, and several add that the streams are closed. Claims that failed silently assert their error |
+| `report_success_or_unknown_outcome_after_failed_heartbeat` replaces `complete_claim_after_failed_heartbeat` | It has the same fault, and a longer one |
+| The model's recovery reaches any set of nodes, and must keep everything with an intact quorum of the survivor's membership (b7861e68, 2a2f67d4) | More recoveries, and the same condition for three nodes. A removed replica has no log, and so is not intact |
+| `cut_overwritten_append_beside_undetected_copy_of_voter` (b7861e68) | It asserts the exact offset. `restore_object_that_survivor_has_uploaded_again` only changes its setup |
+| The export test skips a repeated producer sequence (0f5d0e27) | The manual allows exported retries. Each line must now have the bytes of its sequence |
+| `send_only_segments_of_missing_object_whatever_the_hot_budget` replaces a test of the snapshot's bound, and an expected failure (f1d68823) | The first asserted the loss. The second tested a deleted method |
+| `tests/file-systems.sh` (3b2ebddc) | More steps, and any origin but the original counts as an alarm |
+| The harness's `rollback` and `old-directory` use recognized copies (bf510535) | `stale-quorum`, `duplicate` and `cluster-copy` stay unrecognized |
+| `count_tail_for_25_s_after_its_missed_renewal` allows 3 s more after an election (3983a68f) | Only new cases have one. The simulator also counts open tails toward a TTL now |
+| The harness adds bounded reads, the simulator metadata updates, and the model checks the row archive (33a947c3, 5c143dfb, c94b8a11) | Only additions. The scenario `restore` is split into functions with the same steps |
+| The Rust tests' proxy reports an append before it answers, and two tests have names of their own (497dbf8d, e5a9a779) | No assertion changed. The producer suite adds a successor and a flush |
+| The AI SDK's stress test waits for each turn's requests, and has twice the faults (b3d01767) | It compares more. The test of six tails is required to pass, also with 200 (46f06c64) |
+| `keep_repeated_attempt_out_of_next_incarnation` expects the original acknowledgement (0532cd96) | It must name the old incarnation. The simulator also rejects a first attempt that is answered as a duplicate |
+| `read_queues.rs` replaces three tests of the refusal on which the shard polled (54118433) | They have the same budgets, and exact times. The router test also requires that the other group's reads are sent |
+| The pacer's tests, and the soak test of a stall (72efd161) | The first moved with their assertions. The second gains a slow store and a check of latency |
+| A weak tag of the current state satisfies `If-Match`, and the faulty store refuses a PUT mode with `NotImplemented` (8143b36e, 2b6222b8) | An outdated weak tag still gets 412, and the store's test has the same assertions |
+| `purge_removed_replicas_in_consecutive_checkpoints` has a backlog of fragments (a25965bd) | The same limits, and no replicated row may remain |
+| Tests have new wire and format versions, and golden entries of the unreleased version changed (62085891, 77cea3ee, e773a03e, 5c143dfb) | Each still uses an unknown version. The 405 test uses another method, since `PATCH` exists |
+| The census counts `cluster-versions/` as permanent (62085891) | Like `recoveries/`, which it does not bound either |
+| Suites get timeouts, reserved cores and shared launchers (30c2686a, 29ccd681, 897bdc7f) | No check, seed or workload changed |
+| Five rare paths are required of directed scenarios instead of the swarm (d1a4cc24) | All earlier seeds still run, and each path is still required |
