@@ -786,7 +786,7 @@ for a simulated fork, and since 99022fb it counts from the end of the body.
 
 ## Changes after fe32525d
 
-Independent testers (models) that wrote none of these changes read their differences, through e63d078c. Of the tests that ab445e6d replaced,
+Independent testers (models) that wrote none of these changes read their differences, through e63d078c, and those of b3a17b56 and bc5c4422. Of the tests that ab445e6d replaced,
 they read only the names. Of the AI SDK's tests, they read those that were restored, and the changes after e023b128.
 
 ### Weaker, and restored
@@ -849,4 +849,5 @@ Each follows a change of behavior, or leaves a case untested.
 | Tests have new wire and format versions, and golden entries of the unreleased version changed (62085891, 77cea3ee, e773a03e, 5c143dfb) | Each still uses an unknown version. The 405 test uses another method, since `PATCH` exists |
 | The census counts `cluster-versions/` as permanent (62085891) | Like `recoveries/`, which it does not bound either |
 | Suites get timeouts, reserved cores and shared launchers (30c2686a, 29ccd681, 897bdc7f) | No check, seed or workload changed |
+| The producer suite's proxy forwards compressed reads unchanged (bc5c4422) | No check changed. b3a17b56 only adds a test |
 | Five rare paths are required of directed scenarios instead of the swarm (d1a4cc24) | All earlier seeds still run, and each path is still required |

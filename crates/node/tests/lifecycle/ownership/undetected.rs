@@ -190,17 +190,22 @@ enum CutEvidence {
     Position,
 }
 
+/// Returns the index of the process that leads the first stream's group.
+async fn find_leader_index(processes: &[Process]) -> usize {
+    for (index, process) in processes.iter().enumerate() {
+        let statuses = process.node.list_group_statuses().await;
+        if statuses.iter().any(|status| status.group == build_name(0).get_group(8) && status.is_available) {
+            return index;
+        }
+    }
+    panic!("the group has no leader");
+}
+
 fn assert_overwritten_append_is_cut(evidence: CutEvidence, copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
-        let (name, mut leader_index) = (build_name(0), 0);
-        for (index, process) in processes.iter().enumerate() {
-            let statuses = process.node.list_group_statuses().await;
-            if statuses.iter().any(|status| status.group == name.get_group(8) && status.is_available) {
-                leader_index = index;
-            }
-        }
+        let (name, leader_index) = (build_name(0), find_leader_index(&processes).await);
         let (leader, leader_id) = (processes.remove(leader_index), leader_index as u32 + 1);
         store.state.lock().is_down = evidence == CutEvidence::Resignation;
         let copied_id = processes[0].node.get_config().node_id.0;
@@ -243,6 +248,41 @@ fn cut_overwritten_append_beside_snapshot_of_voter() {
 #[test]
 fn cut_overwritten_append_of_crashed_leader_beside_outdated_copy_of_voter() {
     assert_overwritten_append_is_cut(CutEvidence::Position, Machine::copy_files);
+}
+
+/// Only the leader's copy has the append, which the original replaces afterwards.
+fn assert_recovery_of_all_voters_cuts_overwritten_append(copy_machine: fn(&Machine) -> Machine) {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let leader = processes.remove(find_leader_index(&processes).await);
+        let leader_id = leader.node.get_config().node_id.0;
+        launcher.add_faults(|faults| faults.cut_links.extend((1..=3).map(|id| (leader_id, id))));
+        timeout(Duration::from_millis(50), append_text(&leader, "old")).await.ok();
+        drop(leader);
+        let copies = machines.each_ref().map(copy_machine);
+        append_text(&processes[0], "new").await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+
+        drop(processes);
+        launcher.clear_faults();
+        let processes = launcher.start_nodes(&copies);
+        sleep(Duration::from_secs(10)).await;
+        recover_groups(&processes[0]).await;
+        let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
+        assert_eq!(tail_offset.0, build_name(0).as_str().len() as u64, "an offset has two values");
+    });
+}
+
+#[test]
+fn cut_overwritten_append_in_recovery_of_outdated_copies() {
+    assert_recovery_of_all_voters_cuts_overwritten_append(Machine::copy_files);
+}
+
+/// Expected to fail. See journal/bugs/recovery-of-snapshots-keeps-replaced-append.md.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn cut_overwritten_append_in_recovery_of_outdated_snapshots() {
+    assert_recovery_of_all_voters_cuts_overwritten_append(snapshot_to_new_machine);
 }
 
 fn assert_copy_of_survivor_refuses_appends(copy_machine: fn(&Machine) -> Machine) {
