@@ -43,9 +43,12 @@ Both clusters and the clients shared four cores of an AMD EPYC virtual machine, 
 | Beside 24 connections that repeat a listing without a key | 36 / 1,679, 20 / 49, 22 / 533 | 1.7 / 28, 1.9 / 33, 1.5 / 34 |
 | Pages a second that those got | 13, 20, 19 | 1.3, 1.3, 1.3 |
 
-**Both goals are missed.** They were 1 ms by key and 5 ms for any other prefix.
+The goals were 1 ms by key and 5 ms for any other prefix. **The first is met only in the best runs, and the second is missed.**
 
 - By key, the profile is flat. About 45% is in the read threads, where the largest item, a tenth of the total, is allocation: a scan copies each key and value into a buffer of its own. About 40% is in the workers,
   which encode the entries twice and send them.
+- A later series of four rounds of 5 s alternated 5c143dfb with a later main whose scans copied their rows into shared chunks of 16 KiB. One request at a time took 0.84, 1.20, 1.46
+  and 1.96 ms without that, and 1.02, 0.82, 1.28 and 1.46 ms with it. Twelve at a time took 1.05, 0.88, 1.20 and 1.33 ms, against 0.91, 0.66, 1.05 and 1.33 ms. The gain is smaller than the
+  spread between rounds, and the row store's read path was being replaced, so the change was not kept.
 - Any other prefix still costs 80 µs for each group: a quorum round, a blocking job and a seek in each sorted run. The goal leaves 1.6 µs. That needs one query and one confirmation for each
   worker instead of each group, and a filter that skips the groups without the prefix. It was not attempted.
