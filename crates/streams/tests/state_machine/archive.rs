@@ -291,7 +291,7 @@ impl Simulation<'_> {
                 }
             }
             _ => {
-                let renews_ttl = self.random.random_bool(0.1);
+                let renews_ttl = self.random.random_bool(0.4);
                 let request =
                     ReadRequest { renews_ttl, ..build_read(name.as_str(), ReadStart::Beginning, u32::MAX) };
                 let plan = self.read_page(&request);
@@ -312,6 +312,8 @@ impl Simulation<'_> {
             0 => (epoch + 1, 0),
             1..3 => return Operation::FenceProducer(ProducerFence { id: id.into(), epoch }),
             3..6 => (epoch.saturating_sub(1), 0),
+            // Only the session deduplicates this one.
+            16..20 => return Operation::Append(build_append(b"plain", None)),
             6..16 => (epoch, self.random.random_range(0..=next)),
             _ => (epoch, next),
         };
