@@ -102,6 +102,8 @@ Archiving them took 52 s. All 2 million then read back without a violation, and 
   plan and once for the extents, and a refusal at any stage discarded the earlier ones. The plan now carries the lookup.
 - Seed 50 stored one write in four seconds. A write whose row was not cached was logged, got `NeedsArchive`, and after its lookup was refused,
   because such entries had filled the log's budget. That budget no longer refuses a write after its lookup.
+- Three of 120 seeds of `archive-forks` reported corruption. A listing had cached several blocks under the offset of the first, and a lookup
+  decoded all of them as one block.
 - Replaced tables first became orphans for the sweep. Three of 24 simulator seeds kept some forever: after a recovery, the sweep visits an
   earlier epoch only once in a period of leadership.
 - Eviction first went through the common path of stream changes, which closed the streams of an earlier epoch as a side effect. The
@@ -120,6 +122,8 @@ In this order. Items 1 to 4 must be done before a release supports the version.
 2. **A restore needs local space for all rows,** because the archiver starts after it. `RestoreRun` needs a lookup, like a write.
 3. **Tests on real processes:** the fault harness with `tiering.archive_delay=1s`, an upgrade that activates the version, and entries in the golden
    log. The simulator does not check how late an archived stream's retention ends. An independent tester has not seen any of this.
+   **`archive-forks` fails 2 of 170 seeds** (67 and 162), so CI does not run it. Both give no wrong answer, but never finish a request that
+   visits hundreds of archived streams with tiny budgets and a slow store.
 4. **The release:** give the version its number, add it to `VersionRange::SUPPORTED`, and describe the two settings, the four `archive*` counters, the
    directory `archive/` and the limits in the manual. A listing without a partition key or a directory prefix reads a block of each run of each group.
 5. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.

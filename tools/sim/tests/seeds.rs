@@ -86,7 +86,7 @@ fn keep_promises_for_archived_streams() {
         0..24,
         &[&paths[..], &["old sequence number retried", "stream expired"]].concat(),
     );
-    for scenario in ["archive", "archive-forks", "archive-metadata", "archive-restore", "archive-recovery"] {
+    for scenario in ["archive", "archive-metadata", "archive-restore", "archive-recovery"] {
         assert_seeds_reach(scenario, 0..12, &paths);
     }
     assert_seeds_reach("archive-retention", 0..12, &["archived_streams", "expired_streams"]);

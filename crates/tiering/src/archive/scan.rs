@@ -44,10 +44,11 @@ impl Chunk {
         })
     }
 
-    /// Returns `bytes` if they have the checksums of the index.
+    /// Returns the chunk at the start of `bytes`, if it has the checksums of the index.
     pub fn verify_bytes(&self, bytes: Bytes) -> Result<Bytes, TableError> {
         self.split_bytes(&bytes).try_for_each(|(block, bytes)| block.verify_checksum(&bytes))?;
-        Ok(bytes)
+        let range = self.get_byte_range();
+        Ok(bytes.slice(..(range.end - range.start) as usize))
     }
 
     /// Returns the record of `name` in the `bytes` of a chunk from [`Self::find_for_name`].
@@ -157,5 +158,26 @@ impl RunScan {
         }
         cursor.next_name = None;
         Ok(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_archive::{TableLayout, TableWriter};
+
+    use super::*;
+
+    /// The block cache can hold a listing's longer chunk under the offset of a lookup's block.
+    #[test]
+    fn find_record_in_bytes_of_longer_chunk() {
+        let mut writer = TableWriter::new(TableLayout { block_bytes: 1, ..TableLayout::default() });
+        [b"a", b"b"].into_iter().for_each(|name| writer.add_record(name, b"value"));
+        let encoded = writer.finish_table().unwrap();
+        let block = IndexPage::decode(&encoded.pages[0].bytes).unwrap().find_block(b"a").unwrap().clone();
+        let chunk =
+            Chunk { table: TableDescriptor { key: Default::default(), byte_count: 0 }, blocks: vec![block] };
+        assert!(chunk.verify_bytes(encoded.bytes.slice(..5)).is_err());
+        let bytes = chunk.verify_bytes(encoded.bytes).unwrap();
+        assert_eq!(chunk.find_record(&bytes, b"a").unwrap().unwrap(), "value");
     }
 }

@@ -18,6 +18,8 @@ use crate::archive::{Chunk, RunScan, ScanStep};
 
 /// The stored size by which a listing estimates how many blocks it needs.
 const TYPICAL_RECORD_BYTES: u64 = 128;
+/// Each request is a round trip, and the records of deleted streams can fill several small blocks.
+const MIN_LISTING_READ_AHEAD_BYTES: u64 = 16 << 10;
 const MAX_LISTING_READ_AHEAD_BYTES: u64 = 128 << 10;
 
 impl StoredReader {
@@ -103,7 +105,8 @@ impl StoredReader {
     ) -> Result<Answer, StoredReadError> {
         let header = listing_view.get_header().ok_or(StoredReadError::Replan)?;
         let listing = query.get_archive_listing(header).ok_or(StoredReadError::Replan)?;
-        let read_ahead_bytes = MAX_LISTING_READ_AHEAD_BYTES.min(listing.limit as u64 * TYPICAL_RECORD_BYTES);
+        let read_ahead_bytes = (listing.limit as u64 * TYPICAL_RECORD_BYTES)
+            .clamp(MIN_LISTING_READ_AHEAD_BYTES, MAX_LISTING_READ_AHEAD_BYTES);
         let mut scan =
             RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes);
         loop {
