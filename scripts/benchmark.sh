@@ -10,6 +10,8 @@
 #   BENCHMARK_PORT       the first of ten free loopback ports (default 15437)
 #   BENCHMARK_FIRST_CPU, BENCHMARK_VIRAL_NODE_CPUS, BENCHMARK_STORE_CPUS, BENCHMARK_GENERATOR_CPUS
 #                        another division of the CPUs (default 0, 4, 12-15 and 16-23)
+#   BENCHMARK_SPREAD_STREAMS, BENCHMARK_SPREAD_SECONDS
+#                        the size of the scenario "spread" (default 4000000 and 300)
 #   TMPDIR               the parent of the data directories; it must be on a disk for fsync to count
 set -euo pipefail
 
@@ -20,6 +22,7 @@ readonly default_scenarios=(
 readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
+  spread-20000
 )
 readonly overload_scenarios=(
   outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
@@ -165,6 +168,7 @@ run_scenario() {
   case $kind in
     viral*) start_cluster "$viral_node_cpu_count" ;;
     tls) start_secure_cluster ;;
+    spread) start_cluster 1 --set node.memory_budget=1GiB ;;
     *-cold) start_cluster 2 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *) start_cluster 2 ;;
   esac
@@ -189,6 +193,7 @@ run_scenario() {
     operations) measure_operations "$number" ;;
     history-hot | history-cold) measure_history "${kind#*-}" "$number" ;;
     large-hot | large-cold) measure_large_stream "${kind#*-}" "$number" ;;
+    spread) measure_spread "$number" ;;
     lines) measure_lines "$number" ;;
     outage) measure_outage "$number" ;;
     overload-chat) measure_overload "$number" --max-in-flight 5 ;;
