@@ -67,6 +67,11 @@ pub trait RowSnapshot: Send + Sync {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
 
+    /// Like [`Self::get`], but returns `None` instead of waiting for I/O or reporting an error.
+    fn try_get(&self, _key: &[u8]) -> Option<Option<Bytes>> {
+        None
+    }
+
     /// Returns the first `limit` rows of `range` in ascending key order.
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>>;
 }

@@ -2,6 +2,8 @@
 
 #![cfg(target_os = "linux")]
 
+#[path = "../earlier_store/mod.rs"]
+mod earlier_store;
 mod sync_recorder;
 
 use std::io;
@@ -101,6 +103,19 @@ fn retain_acknowledged_commits_after_power_loss() {
         history.record_operation(None);
     });
     assert!(history.crash_points.len() > 60, "the syncs were not intercepted");
+    history.check_crash_points();
+}
+
+#[test]
+fn retain_commits_of_earlier_release_after_power_loss_during_conversion() {
+    let root = tempfile::tempdir().unwrap();
+    let mut history = History { observed_count: 2, attempted_count: 2, ..History::default() };
+    record_syncs(root.path(), || {
+        earlier_store::write_earlier_store(&root.path().join("rows"), [1, 2].map(build_changes));
+        take_states_before_syncs();
+        history.run_process(root.path(), 3).unwrap();
+        history.record_operation(None);
+    });
     history.check_crash_points();
 }
 

@@ -1,6 +1,6 @@
 //! Tracks what a real directory tree would keep in a power loss.
 //!
-//! `lsm-tree` opens its own files, so no abstraction sees all syncs. This program therefore defines `fsync` and
+//! The row store opens its own files, so no abstraction sees all syncs. This program therefore defines `fsync` and
 //! `fdatasync` itself, and the linker prefers them to the C library's.
 
 use std::cell::RefCell;

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
-
-use lsm_tree::{Slice, TableId};
 
 use super::dropped::{DroppedRanges, select_table_to_rewrite};
 use super::manifest::Manifest;
-use super::resident_filter::TableOrigin;
+use super::merge::merge_rows;
 use super::run::{PendingMerge, Run};
-use super::table::{TableDirectory, TableFile, flatten_rows, get_row_bytes, merge_rows, skip_tables_before};
+use super::table::{Compression, Cursor, TableDirectory, TableFile, TableId, skip_tables_before};
 
 /// The number of runs of equal size that are merged into one.
 const MERGE_WIDTH: usize = 5;
@@ -132,10 +131,10 @@ struct RunSize {
 
 impl RunSize {
     fn measure_run(run: &Run) -> Self {
-        run.tables.iter().map(|file| &file.table.metadata).fold(Self::default(), |size, table| Self {
-            byte_count: size.byte_count + table.file_size,
-            row_count: size.row_count + table.item_count,
-            tombstone_count: size.tombstone_count + table.tombstone_count,
+        run.tables.iter().fold(Self::default(), |size, file| Self {
+            byte_count: size.byte_count + file.get_byte_count(),
+            row_count: size.row_count + file.metadata.row_count,
+            tombstone_count: size.tombstone_count + file.metadata.tombstone_count,
         })
     }
 }
@@ -168,48 +167,41 @@ fn select_newest_runs(sizes: &[RunSize]) -> Option<usize> {
 impl Step {
     /// Returns the run that replaces `self.run`.
     pub fn write_output(&self, directory: &TableDirectory) -> io::Result<Run> {
-        let origin = if self.is_oldest { TableOrigin::FullMerge } else { TableOrigin::PartialMerge };
+        let compression = if self.is_oldest { Compression::WhereEffective } else { Compression::None };
         match &self.kind {
             StepKind::UnlinkDropped => Ok(self
                 .run
                 .replace_tables(|file| (!self.dropped_ranges.covers_table(file)).then(|| file.clone()))),
             StepKind::Rewrite(input) => {
-                let output = self.dropped_ranges.rewrite_table(input, directory, self.output_id, origin)?;
+                let output =
+                    self.dropped_ranges.rewrite_table(input, directory, self.output_id, compression)?;
                 Ok(self.run.replace_tables(|file| {
                     if Arc::ptr_eq(file, input) { output.clone() } else { Some(file.clone()) }
                 }))
             }
-            StepKind::AdvanceMerge => self.advance_merge(directory, origin),
+            StepKind::AdvanceMerge => self.advance_merge(directory, compression),
         }
     }
 
     /// Moves about `table_bytes` of rows from the merge's inputs into one new table.
-    fn advance_merge(&self, directory: &TableDirectory, origin: TableOrigin) -> io::Result<Run> {
+    fn advance_merge(&self, directory: &TableDirectory, compression: Compression) -> io::Result<Run> {
         let run = &self.run;
         let merge = run.merge.as_ref().expect("only a run with a pending merge is advanced");
-        let sources = merge.inputs.iter().map(|tables| {
-            tables.iter().flat_map(|file| {
-                let start_key = Slice::from(merge.next_key.as_slice());
-                flatten_rows(file.open_uncached().map(|table| table.range(start_key..)))
-            })
-        });
+        let cursors = merge.inputs.iter().map(|tables| Cursor::new(tables, &merge.next_key, None));
         let (mut merged_bytes, mut next_key) = (0, None);
-        let rows = merge_rows(sources).take_while(|row| {
-            let Ok(row) = row else { return true };
-            if merged_bytes >= self.table_bytes {
-                next_key = Some(row.key.user_key.to_vec());
-            }
-            merged_bytes += get_row_bytes(row);
-            next_key.is_none()
-        });
-        let rows = rows.filter(|row| {
-            !row.as_ref().is_ok_and(|row| {
-                (self.is_oldest && row.is_tombstone()) || self.dropped_ranges.contains_key(&row.key.user_key)
+        let table = directory.write_table(self.output_id, compression, |writer| {
+            merge_rows(cursors, |key, value| {
+                if merged_bytes >= self.table_bytes {
+                    next_key = Some(key.to_vec());
+                    return Ok(ControlFlow::Break(()));
+                }
+                merged_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+                if (value.is_some() || !self.is_oldest) && !self.dropped_ranges.contains_key(key) {
+                    writer.add_row(key, value)?;
+                }
+                Ok(ControlFlow::Continue(()))
             })
-        });
-        let next_inputs = merge.inputs.iter().filter_map(|tables| tables.first());
-        let key_bytes = next_inputs.map(|file| file.get_index_key_bytes()).max().unwrap_or(0);
-        let table = directory.write_table(self.output_id, rows, origin, key_bytes)?;
+        })?;
         let merge = next_key.map(|next_key| {
             let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
             PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }

@@ -2,15 +2,14 @@
 
 use std::io;
 use std::ops::Range;
+use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lsm_tree::{Slice, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::resident_filter::TableOrigin;
 use super::run::Run;
-use super::table::{TableDirectory, TableFile, convert_error, skip_tables_before};
+use super::table::{Compression, Cursor, TableDirectory, TableFile, TableId, skip_tables_before};
 
 /// A table is rewritten once its dropped rows are at least its size divided by this.
 const REWRITE_SHARE_DIVISOR: u64 = 4;
@@ -54,27 +53,27 @@ impl DroppedRanges {
         self.0.retain(|DroppedRange { keys, id }| {
             runs.iter().flat_map(|run| run.list_sources()).any(|(tables, _)| {
                 let tables = skip_tables_before(tables, &keys.start).iter();
-                tables.take_while(|file| keys.end > file.get_first_key()).any(|file| file.table.id() < *id)
+                tables.take_while(|file| keys.end > file.get_first_key()).any(|file| file.metadata.id < *id)
             })
         });
     }
 
     /// Brings [`TableFile::get_dropped_bytes`] up to date. Reads only the newly dropped rows, and none of a table
     /// that one range covers.
-    pub fn count_dropped_rows(&self, file: &TableFile) -> io::Result<()> {
+    pub fn count_dropped_rows(&self, file: &Arc<TableFile>) -> io::Result<()> {
         let (counted_id, mut row_count) = *file.dropped_rows.lock();
         let ranges = self.skip_ranges_before(file.get_first_key()).iter();
         let ranges = ranges.take_while(|range| range.keys.start <= file.get_last_key());
         let ranges: Vec<_> = ranges.filter(|range| range.id > counted_id).collect();
         let Some(last_id) = ranges.iter().map(|range| range.id).max() else { return Ok(()) };
         if self.covers_table(file) {
-            row_count = file.table.metadata.item_count;
+            row_count = file.metadata.row_count;
         } else {
-            let table = file.open_uncached().map_err(convert_error)?;
             for DroppedRange { keys, .. } in ranges {
-                let mut rows = table.range(Slice::from(&keys.start[..])..Slice::from(&keys.end[..]));
-                row_count =
-                    rows.try_fold(row_count, |count, row| row.map(|_| count + 1)).map_err(convert_error)?;
+                let mut cursor = Cursor::new(slice::from_ref(file), &keys.start, Some(&keys.end));
+                while cursor.advance()? {
+                    row_count += 1;
+                }
             }
         }
         *file.dropped_rows.lock() = (last_id, row_count);
@@ -90,15 +89,20 @@ impl DroppedRanges {
     /// Copies the remaining rows of `file`, if it has any, to the table `output_id`.
     pub fn rewrite_table(
         &self,
-        file: &TableFile,
+        file: &Arc<TableFile>,
         directory: &TableDirectory,
         output_id: TableId,
-        origin: TableOrigin,
+        compression: Compression,
     ) -> io::Result<Option<Arc<TableFile>>> {
-        let rows =
-            file.open_uncached().map_err(convert_error)?.range(..).map(|row| row.map_err(convert_error));
-        let rows = rows.filter(|row| !row.as_ref().is_ok_and(|row| self.contains_key(&row.key.user_key)));
-        directory.write_table(output_id, rows, origin, file.get_index_key_bytes())
+        directory.write_table(output_id, compression, |writer| {
+            let mut cursor = Cursor::new(slice::from_ref(file), &[], None);
+            while cursor.advance()? {
+                if !self.contains_key(cursor.get_key()) {
+                    writer.add_row(cursor.get_key(), cursor.get_value())?;
+                }
+            }
+            Ok(())
+        })
     }
 }
 

@@ -7,24 +7,23 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use lsm_tree::TableId;
 use serde::{Deserialize, Serialize};
 use tailwater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::dropped::DroppedRanges;
 use super::run::Run;
-use super::table::{TableFile, read_tables};
+use super::table::{TableFile, TableId, read_tables};
 use crate::CorruptionError;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
-use crate::full_disk::is_disk_full;
+use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
 
 pub const TABLES_DIRECTORY: &str = "tables";
 const MANIFEST_FILE: &str = "manifest";
 const TEMPORARY_FILE: &str = "manifest.tmp";
-/// Version 2 added the dropped ranges.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 added the dropped ranges, and version 3 the current format of tables.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest<T = Arc<TableFile>> {
@@ -66,7 +65,11 @@ impl Manifest {
 
 /// Replaces the manifest in `directory` atomically and durably. If the error is a full disk, nothing has changed.
 pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
-    let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.table.id()));
+    let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.metadata.id));
+    write_table_ids(directory, &manifest)
+}
+
+fn write_table_ids(directory: &Path, manifest: &Manifest<TableId>) -> io::Result<()> {
     let mut content = codec::encode(&(FORMAT_VERSION, manifest));
     content.extend(xxh3_128(&content).to_le_bytes());
     let mut file = retry_descriptor_shortage(|| File::create(directory.join(TEMPORARY_FILE)))?;
@@ -95,7 +98,11 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
             },
         )?;
     }
-    let manifest = read_tables(&tables_directory, || read_manifest(&path))?;
+    let (version, manifest) = read_tables(&tables_directory, || read_manifest(&path))?;
+    if version < FORMAT_VERSION {
+        // An earlier release would take a converted table for a corrupt one.
+        retry_while_disk_is_full(|| write_table_ids(directory, &manifest))?;
+    }
     File::open(directory)?.sync_all()?;
     File::open(directory.join(".."))?.sync_all()?;
     let names: BTreeSet<_> = manifest.list_tables().map(TableId::to_string).collect();
@@ -107,7 +114,8 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
     Ok(manifest)
 }
 
-fn read_manifest(path: &Path) -> io::Result<Manifest<TableId>> {
+/// Also returns the format version.
+fn read_manifest(path: &Path) -> io::Result<(u32, Manifest<TableId>)> {
     let build_error = |cause: &str| CorruptionError::build_io_error(format!("{} {cause}", path.display()));
     let content = fs::read(path).map_err(|error| match error.kind() {
         ErrorKind::NotFound => build_error("is missing, but table files exist"),
@@ -117,12 +125,16 @@ fn read_manifest(path: &Path) -> io::Result<Manifest<TableId>> {
         .split_last_chunk()
         .filter(|(body, checksum)| xxh3_128(body) == u128::from_le_bytes(**checksum))
         .ok_or_else(|| build_error("does not match its checksum"))?;
-    let missing_fields = match codec::decode_next(&mut body).map_err(|_| build_error("has no version"))? {
+    let version = codec::decode_next(&mut body).map_err(|_| build_error("has no version"))?;
+    let missing_fields = match version {
         1 => codec::encode(&DroppedRanges::default()),
-        FORMAT_VERSION => Vec::new(),
+        2..=FORMAT_VERSION => Vec::new(),
         version => return Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
     };
-    codec::decode(&[body, &missing_fields].concat()).map_err(|_| build_error("cannot be decoded"))
+    Ok((
+        version,
+        codec::decode(&[body, &missing_fields].concat()).map_err(|_| build_error("cannot be decoded"))?,
+    ))
 }
 
 #[cfg(test)]
@@ -135,11 +147,11 @@ mod tests {
         recover_manifest(directory.path()).unwrap();
         let table_path = directory.path().join(TABLES_DIRECTORY).join("7");
         fs::write(&table_path, "rows").unwrap();
-        fs::write(directory.path().join(MANIFEST_FILE), [&[3][..], &xxh3_128(&[3]).to_le_bytes()].concat())
+        fs::write(directory.path().join(MANIFEST_FILE), [&[4][..], &xxh3_128(&[4]).to_le_bytes()].concat())
             .unwrap();
 
         let error = recover_manifest(directory.path()).err().unwrap();
-        assert_eq!(error.to_string(), "row store has format version 3; this build supports version 2");
+        assert_eq!(error.to_string(), "row store has format version 4; this build supports version 3");
         assert_eq!(error.kind(), ErrorKind::Unsupported, "InvalidData would quarantine the rows");
         assert!(table_path.exists());
     }

@@ -1,15 +1,15 @@
 //! [`RowStore`] as a log-structured merge tree.
 //!
 //! Each commit becomes a run of sorted table files, so there is no memtable and no journal to replay.
-//! `lsm-tree` provides the table format and the block cache. The manifest and compaction are ours.
 
 mod compaction;
 mod dropped;
 mod manifest;
-mod resident_filter;
+mod merge;
 mod run;
 mod snapshot;
 mod table;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,14 +19,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use self::compaction::{Step, StepLimits, compute_merge_reserve, plan_step};
 use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifest};
-use self::resident_filter::TableOrigin;
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
-use self::table::{TableDirectory, TableFile, build_row, read_tables};
+use self::table::{Compression, TableDirectory, TableFile, read_tables};
 use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
 use crate::descriptors::retry_descriptor_shortage;
 use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
@@ -46,7 +45,7 @@ type SpaceMeter = Box<dyn Fn(&Path) -> io::Result<u64> + Send + Sync>;
 /// Settings of an [`LsmRowStore`].
 #[derive(Debug, Clone, Copy)]
 pub struct LsmConfig {
-    /// The budget for data, index and filter blocks, and for resident filters. Filters take 1.5 bytes per row.
+    /// The budget for filter pages and partition indexes. They take 1.5 bytes per row, and 2% of the tables' size.
     pub cache_bytes: u64,
     /// The largest uncompressed size of a table, and so of a compaction step. Must not be zero.
     pub table_bytes: u64,
@@ -94,7 +93,7 @@ impl LsmRowStore {
         let manifest =
             manifest.convert_tables(|&id| read_tables(&tables_directory, || tables.open_table(id)))?;
         let snapshot = LsmSnapshot {
-            manifest: Mutex::new(Arc::new(manifest.clone())),
+            manifest: RwLock::new(Arc::new(manifest.clone())),
             corruption: Arc::default(),
             tables_directory,
         };
@@ -116,7 +115,7 @@ impl LsmRowStore {
 
     /// Returns the memory of the current tables' top-level indexes, which `cache_bytes` does not include.
     pub fn get_index_bytes(&self) -> usize {
-        self.state.lock().manifest.list_tables().map(|file| file.table.pinned_block_index_size()).sum()
+        self.state.lock().manifest.list_tables().map(|file| file.get_index_bytes()).sum()
     }
 
     /// Returns the most tables that one lookup consults.
@@ -125,7 +124,7 @@ impl LsmRowStore {
     }
 
     fn get_visible_manifest(&self) -> Arc<Manifest> {
-        self.latest_snapshot.lock().manifest.lock().clone()
+        self.latest_snapshot.lock().manifest.read().clone()
     }
 
     fn get_table_bytes(&self) -> u64 {
@@ -141,7 +140,6 @@ impl LsmRowStore {
         table_bytes: u64,
     ) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
         let (mut tables, mut byte_count) = (Vec::new(), 0);
-        let key_bytes = changes.iter().map(|(key, _)| key.len()).sum::<usize>() / changes.len().max(1);
         while !changes.is_empty() {
             let end_bytes = byte_count + table_bytes;
             let last_index = changes.iter().position(|(key, value)| {
@@ -151,8 +149,9 @@ impl LsmRowStore {
             let table_changes;
             (table_changes, changes) = changes.split_at(last_index.map_or(changes.len(), |index| index + 1));
             let write_table = || {
-                let rows = table_changes.iter().cloned().map(build_row).map(Ok);
-                self.tables.write_table(self.tables.allocate_id(), rows, TableOrigin::Commit, key_bytes)
+                self.tables.write_table(self.tables.allocate_id(), Compression::None, |writer| {
+                    table_changes.iter().try_for_each(|(key, value)| writer.add_row(key, value.as_deref()))
+                })
             };
             tables.extend(retry_while_disk_is_full(|| retry_descriptor_shortage(write_table))?);
         }
@@ -168,14 +167,14 @@ impl LsmRowStore {
         manifest.dropped_ranges.remove_empty_ranges(&manifest.runs);
         write_manifest(&self.directory, &manifest)?;
         let (latest, visible_manifest) = (self.latest_snapshot.lock().clone(), Arc::new(manifest.clone()));
-        let previous_manifest = latest.manifest.lock().clone();
+        let previous_manifest = latest.manifest.read().clone();
         if changes_rows {
             let (corruption, tables_directory) = (latest.corruption.clone(), latest.tables_directory.clone());
             let snapshot =
-                LsmSnapshot { manifest: Mutex::new(visible_manifest), corruption, tables_directory };
+                LsmSnapshot { manifest: RwLock::new(visible_manifest), corruption, tables_directory };
             *self.latest_snapshot.lock() = Arc::new(snapshot);
         } else {
-            *latest.manifest.lock() = visible_manifest;
+            *latest.manifest.write() = visible_manifest;
         }
         state.manifest = manifest;
         // Dropping a manifest may unlink table files, so no lock may be held.
@@ -223,8 +222,9 @@ impl LsmRowStore {
             Err(error) if is_disk_full(error) => (&step.run, &next_run),
             Err(_) => return result,
         };
-        let listed_ids: BTreeSet<_> = listed_run.list_tables().map(|file| file.table.id()).collect();
-        let unlisted_files = unlisted_run.list_tables().filter(|file| !listed_ids.contains(&file.table.id()));
+        let listed_ids: BTreeSet<_> = listed_run.list_tables().map(|file| file.metadata.id).collect();
+        let unlisted_files =
+            unlisted_run.list_tables().filter(|file| !listed_ids.contains(&file.metadata.id));
         unlisted_files.for_each(|file| file.mark_obsolete());
         result
     }

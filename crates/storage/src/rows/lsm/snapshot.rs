@@ -1,22 +1,22 @@
 //! Reads from the rows of one commit.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
-use lsm_tree::{SeqNo, Slice};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
+use smallvec::SmallVec;
 
 use super::manifest::Manifest;
-use super::table::{convert_error, flatten_rows, merge_rows, read_tables, skip_tables_before};
+use super::merge::merge_rows;
+use super::table::{Cursor, KeyHash, ReadMode, read_tables, skip_tables_before};
 use crate::RowSnapshot;
 
 pub struct LsmSnapshot {
     /// Keeps its files on disk. Compaction changes no row, so it replaces this in the latest snapshot.
-    pub manifest: Mutex<Arc<Manifest>>,
+    pub manifest: RwLock<Arc<Manifest>>,
     /// The first corruption that a read has found. All snapshots of a store share it.
     pub corruption: Arc<OnceLock<String>>,
     pub tables_directory: Arc<Path>,
@@ -36,53 +36,54 @@ impl LsmSnapshot {
     }
 }
 
+fn find_value(manifest: &Manifest, key: &[u8], mode: ReadMode) -> io::Result<Option<Bytes>> {
+    if manifest.dropped_ranges.contains_key(key) {
+        return Ok(None);
+    }
+    let (key_hash, mut files) = (KeyHash::new(key), SmallVec::<[_; 64]>::new());
+    manifest.runs.iter().flat_map(|run| run.list_sources()).for_each(|(tables, start_key)| {
+        if (start_key.is_empty() || start_key <= key)
+            && let Some(file) = skip_tables_before(tables, key).first()
+        {
+            // The cache misses of all filters overlap.
+            file.prefetch_filter(key_hash);
+            files.push(file);
+        }
+    });
+    for file in files {
+        if let Some(value) = file.find_row(key, key_hash, mode)? {
+            return Ok(value);
+        }
+    }
+    Ok(None)
+}
+
 impl RowSnapshot for LsmSnapshot {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let key_hash = BloomBuilder::get_hash(key);
-        let manifest = self.manifest.lock().clone();
-        if manifest.dropped_ranges.contains_key(key) {
-            return Ok(None);
-        }
-        let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
-        let files = sources
-            .filter(|(_, start_key)| *start_key <= key)
-            .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
-        for file in files.filter(|file| !file.excludes_hash(key_hash) && file.get_first_key() <= key) {
-            let read_row = || file.verify_file().and_then(|()| file.table.get(key, SeqNo::MAX, key_hash));
-            if let Some(row) = self.run_read(|| read_row().map_err(convert_error))? {
-                // Copying prevents a cached row from retaining its whole block.
-                return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
-            }
-        }
-        Ok(None)
+        let manifest = self.manifest.read().clone();
+        self.run_read(|| find_value(&manifest, key, ReadMode::Blocking))
+    }
+
+    fn try_get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        // A clone of the manifest could become its last reference, whose drop unlinks files.
+        find_value(&self.manifest.read(), key, ReadMode::NonBlocking).ok()
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
-        let manifest = self.manifest.lock().clone();
+        let manifest = self.manifest.read().clone();
         self.run_read(|| {
             let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
             let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
-            let readers =
-                sources.filter(|(_, start_key)| *start_key < range.end).map(|(tables, start_key)| {
-                    let tables = skip_tables_before(tables, start_key);
-                    let table_count = tables.partition_point(|file| file.get_first_key() < range.end);
-                    let bounds = Slice::from(start_key)..Slice::from(range.end);
-                    tables[..table_count].iter().flat_map(move |file| {
-                        flatten_rows(file.verify_file().map(|()| file.table.range(bounds.clone())))
-                    })
-                });
-            merge_rows(readers)
-                .filter(|row| {
-                    !row.as_ref().is_ok_and(|row| {
-                        row.is_tombstone() || manifest.dropped_ranges.contains_key(&row.key.user_key)
-                    })
-                })
-                .take(limit)
-                .map(|row| {
-                    let row = row?;
-                    Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
-                })
-                .collect()
+            let cursors = (sources.filter(|(_, start_key)| *start_key < range.end && limit > 0))
+                .map(|(tables, start_key)| Cursor::new(tables, start_key, Some(range.end)));
+            let mut rows = Vec::new();
+            merge_rows(cursors, |key, value| {
+                if let Some(value) = value.filter(|_| !manifest.dropped_ranges.contains_key(key)) {
+                    rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+                }
+                Ok(if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            })?;
+            Ok(rows)
         })
     }
 }
