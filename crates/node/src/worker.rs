@@ -186,6 +186,7 @@ impl Worker {
             max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
         };
         let mut shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
+        shard.set_immediate_reader(shared.store.clone());
         shard.set_accepted_versions(node.versions.get_accepted_range());
         // With one replica, the check needs a coordinator to tell a discarded copy from a later directory.
         let metadata_group = cluster.get_map().get_metadata_group();

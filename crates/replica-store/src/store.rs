@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tailwater_storage::{Disk, RowSnapshot, RowStore};
-use tailwater_streams::RowLoad;
+use tailwater_streams::{ImmediateRowReader, RowLoad};
 use tailwater_types::{Bytes, GroupId, UnixMillis};
 
 use crate::confirmation::Confirmations;
 use crate::hot_files::HotFiles;
-use crate::layout::{GroupRecord, build_replicated_key};
+use crate::layout::{GroupRecord, KeyspaceId, build_replicated_key};
 use crate::maintenance::MaintenanceSchedule;
 use crate::recovery::recover_writer;
 use crate::staging::AbandonedKeyspaces;
@@ -36,6 +36,8 @@ pub(crate) struct CommittedState {
     pub rows: Arc<dyn RowSnapshot>,
     /// In ascending order of group.
     pub groups: Vec<(GroupId, Arc<GroupRecord>)>,
+    /// The `row_keyspace` of each state machine, indexed by group ID. A search in `groups` costs more than a load.
+    pub row_keyspaces: Vec<Option<KeyspaceId>>,
     pub file_pins: Arc<[FilePin]>,
     pub stats: StoreStats,
 }
@@ -69,7 +71,7 @@ pub(crate) fn measure_usable_bytes(disk: &dyn Disk, rows: &dyn RowStore) -> std:
 pub struct ReplicaStore {
     /// The writer, or the message of the error that ended it.
     writer: Mutex<Result<Writer, String>>,
-    committed: Mutex<Arc<CommittedState>>,
+    committed: RwLock<Arc<CommittedState>>,
     maintenance_schedule: Mutex<MaintenanceSchedule>,
     row_store: Arc<dyn RowStore>,
     pub(crate) config: StoreConfig,
@@ -99,7 +101,7 @@ impl ReplicaStore {
             groups: groups.collect::<Result<_, StoreError>>()?,
         };
         let store = Self {
-            committed: Mutex::new(Arc::new(writer.build_committed_state())),
+            committed: RwLock::new(Arc::new(writer.build_committed_state())),
             maintenance_schedule: Mutex::new(writer.build_maintenance_schedule()?),
             row_store: writer.row_store.clone(),
             config,
@@ -131,7 +133,7 @@ impl ReplicaStore {
 
     /// Returns the checkpointed value of each row in `loads`.
     pub fn load_rows(&self, loads: &[RowLoad]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let state = self.committed.lock().clone();
+        let state = self.committed.read().clone();
         loads
             .iter()
             .map(|load| {
@@ -156,7 +158,7 @@ impl ReplicaStore {
 
     /// Returns the space usage. Does not block.
     pub fn get_stats(&self) -> StoreStats {
-        self.committed.lock().stats
+        self.committed.read().stats
     }
 
     /// Returns the free disk space beyond the row store's reserve for merges.
@@ -170,7 +172,7 @@ impl ReplicaStore {
     }
 
     pub(crate) fn get_committed_state(&self) -> Arc<CommittedState> {
-        self.committed.lock().clone()
+        self.committed.read().clone()
     }
 
     /// Runs `operation` exclusively. An error ends the writer.
@@ -187,11 +189,22 @@ impl ReplicaStore {
         writer.commit_changes()?;
         let state = Arc::new(writer.build_committed_state());
         // The previous state is dropped outside the lock, and releases its pins unless a view holds it.
-        let previous_state = std::mem::replace(&mut *self.committed.lock(), state);
+        let previous_state = std::mem::replace(&mut *self.committed.write(), state);
         drop(previous_state);
         writer.remove_retired_files()?;
         let schedule = writer.build_maintenance_schedule()?;
         *self.maintenance_schedule.lock() = schedule;
         Ok(())
+    }
+}
+
+impl ImmediateRowReader for ReplicaStore {
+    fn try_load_row(&self, group: GroupId, key: &[u8]) -> Option<Option<Bytes>> {
+        // A clone of the state could become its last reference, whose drop unlinks files.
+        let state = self.committed.read();
+        match state.row_keyspaces.get(group.0 as usize) {
+            Some(&Some(keyspace)) => state.rows.try_get(&build_replicated_key(keyspace, key)),
+            _ => Some(None),
+        }
     }
 }

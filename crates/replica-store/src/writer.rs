@@ -412,7 +412,13 @@ impl Writer {
     /// Returns what readers see. Must be called directly after a commit or recovery.
     pub(crate) fn build_committed_state(&self) -> CommittedState {
         let machines = self.groups.values().filter_map(|record| record.machine.as_ref());
+        let mut row_keyspaces = Vec::new();
+        for (group, record) in &self.groups {
+            row_keyspaces.resize(group.0 as usize, None);
+            row_keyspaces.push(record.machine.as_ref().map(|machine| machine.row_keyspace));
+        }
         CommittedState {
+            row_keyspaces,
             rows: self.transaction.committed.clone(),
             groups: self.groups.iter().map(|(group, record)| (*group, record.clone())).collect(),
             file_pins: self.files.values().map(|file| file.pin.clone()).collect(),

@@ -1,9 +1,10 @@
 //! Starts row loads. Each job wakes a thread, which costs more than most loads, so loads that no
 //! request waits for share the next job.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_streams::RowLoad;
+use tailwater_streams::{ImmediateRowReader, RowLoad};
 use tailwater_types::Bytes;
 
 use crate::{Job, Shard};
@@ -54,6 +55,11 @@ impl RowLoads {
 }
 
 impl Shard {
+    /// Lets the shard read rows through `reader`. Only those that it cannot return get a [`Job::LoadRows`].
+    pub fn set_immediate_reader(&mut self, reader: Arc<dyn ImmediateRowReader>) {
+        self.context.machines.set_immediate_reader(reader);
+    }
+
     pub(crate) fn start_row_loads(&mut self, now: Duration) {
         let new_loads = self.context.machines.take_row_loads();
         let is_urgent = new_loads.iter().any(|load| !self.can_defer_row_load(load));

@@ -6,6 +6,7 @@
 //! between calls to it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -38,6 +39,12 @@ pub struct RowLoad {
     pub key: Bytes,
     /// Identifies the request.
     pub ticket: u64,
+}
+
+/// Reads a row like a [`RowLoad`], but on the shard's thread, which saves the cost of parking the operation.
+pub trait ImmediateRowReader: Send + Sync {
+    /// Returns the value of the group-local `key`, or `None` if that would block. The row then gets a [`RowLoad`].
+    fn try_load_row(&self, group: GroupId, key: &[u8]) -> Option<Option<Bytes>>;
 }
 
 /// Index of a cache entry.
@@ -110,6 +117,7 @@ pub(crate) struct RowCache {
     free_slots: Vec<Slot>,
     /// Contains every unpinned entry, and possibly pinned ones.
     eviction_queue: VecDeque<Slot>,
+    pub immediate_reader: Option<Arc<dyn ImmediateRowReader>>,
     next_ticket: u64,
     /// For each `(generation, ticket)`: the loading entry, then the other entries that its operation needs.
     pending_loads: BTreeMap<(u32, u64), SmallVec<[Slot; 3]>>,
@@ -147,7 +155,7 @@ impl RowCache {
         self.pending_loads.len()
     }
 
-    /// Returns the entry with the key `tag + suffix`. If there is none, adds one and queues its load.
+    /// Returns the entry with the key `tag + suffix`. If there is none, adds one, and loads it or queues its load.
     #[inline]
     pub fn find_or_load(&mut self, owner: Owner, tag: u8, suffix: &[u8]) -> Slot {
         let hash = compute_hash(owner.generation, tag, suffix);
@@ -215,12 +223,26 @@ impl RowCache {
 
     #[cold]
     fn start_load(&mut self, owner: Owner, key: RowKey, hash: u32) -> Slot {
+        let value = self.immediate_reader.as_ref().and_then(|reader| reader.try_load_row(owner.group, &key));
+        // The queued load reports a value that cannot be decoded.
+        if let Some(row) = value.and_then(|value| Row::decode(&key, value.as_deref()).ok()) {
+            let slot = self.add_pinned_entry(owner, key, hash, row);
+            self.unpin_row(slot);
+            return slot;
+        }
         let ticket = self.next_ticket;
         self.next_ticket += 1;
         self.queued_loads.push(RowLoad { group: owner.group, key: Bytes::copy_from_slice(&key), ticket });
+        let slot = self.add_pinned_entry(owner, key, hash, Row::Loading { ticket });
+        self.pending_loads.insert((owner.generation, ticket), SmallVec::from_slice(&[slot]));
+        slot
+    }
+
+    #[inline]
+    fn add_pinned_entry(&mut self, owner: Owner, key: RowKey, hash: u32, row: Row) -> Slot {
         let entry = Entry {
             key,
-            row: Row::Loading { ticket },
+            row,
             generation: owner.generation,
             pin_count: 1,
             byte_count: 0,
@@ -236,7 +258,6 @@ impl RowCache {
             Slot::try_from(self.entries.len() - 1).expect("the cache has fewer than 2^32 entries")
         };
         self.table.insert_unique(widen_hash(hash), (hash, slot), |&(hash, _)| widen_hash(hash));
-        self.pending_loads.insert((owner.generation, ticket), SmallVec::from_slice(&[slot]));
         self.update_byte_count(slot);
         slot
     }

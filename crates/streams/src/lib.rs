@@ -46,7 +46,7 @@ mod suffixed_option;
 mod time;
 mod transition;
 
-pub use cache::{RowLoad, RowMiss};
+pub use cache::{ImmediateRowReader, RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
 pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};

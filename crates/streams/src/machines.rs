@@ -1,12 +1,14 @@
 //! The state machines of all of one shard's groups.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tailwater_types::{
     GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId, StreamName,
 };
 
 use crate::archive::ArchiveLookup;
-use crate::cache::{Owner, Row, RowCache, RowLoad, RowMiss};
+use crate::cache::{ImmediateRowReader, Owner, Row, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::expiry::TtlHold;
@@ -59,6 +61,11 @@ impl StateMachines {
     pub fn with_group_count(self, group_count: u32) -> Self {
         assert!(self.groups.is_empty() && group_count > 0, "cannot set group_count to {group_count}");
         Self { group_count, ..self }
+    }
+
+    /// Makes operations try `reader` before they queue a load.
+    pub fn set_immediate_reader(&mut self, reader: Arc<dyn ImmediateRowReader>) {
+        self.cache.immediate_reader = Some(reader);
     }
 
     /// Opens `group` at the checkpoint with `header`, or empty. If it is open, closes it first.

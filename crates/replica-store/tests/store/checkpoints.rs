@@ -8,7 +8,7 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, HotReceipt, ReplicaStore, StoreConfig, StoreError,
 };
 use tailwater_storage::{DiskOperation, LocalDisk, LsmConfig, LsmRowStore, RowStore};
-use tailwater_streams::RowLoad;
+use tailwater_streams::{ImmediateRowReader, RowLoad};
 use tailwater_types::{
     Bytes, GroupId, LogIndex, ProducerTuple, SegmentId, StreamId, StreamOffset, UnixMillis,
 };
@@ -34,6 +34,8 @@ fn keep_rows_of_groups_separate() {
     write_groups(&store, vec![raft_only], 0);
     let loads = [0, 1, 2].map(|index| RowLoad { group: GroupId(index), key: "key".into(), ticket: 0 });
     assert_eq!(store.load_rows(&loads).unwrap(), [Some(Bytes::from("0")), Some(Bytes::from("1")), None]);
+    let values = [0, 1, 2, 9999].map(|index| store.try_load_row(GroupId(index), b"key").unwrap());
+    assert_eq!(values, [Some(Bytes::from("0")), Some(Bytes::from("1")), None, None]);
 }
 
 #[test]

@@ -50,6 +50,10 @@ impl RowSnapshot for CountingSnapshot {
         self.0.get(key)
     }
 
+    fn try_get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.0.get(key).ok()
+    }
+
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         self.0.scan(range, limit).inspect(|rows| _ = self.1.fetch_add(rows.len(), Ordering::Relaxed))
     }

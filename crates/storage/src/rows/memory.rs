@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
 
@@ -73,6 +74,13 @@ impl RowStore for MemoryRowStore {
 impl RowSnapshot for Rows {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         Ok(self.values.get(key).cloned())
+    }
+
+    /// Answers for about half of the keys, which change with the commits, so that callers take both of their paths.
+    fn try_get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        xxh3_64_with_seed(key, self.byte_count as u64)
+            .is_multiple_of(2)
+            .then(|| self.values.get(key).cloned())
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {

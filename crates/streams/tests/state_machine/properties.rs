@@ -1,6 +1,7 @@
 //! Random logs, compared with the model on replicas with different checkpoint timing and cache sizes.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -200,8 +201,13 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
     assert_eq!(saved.header.as_ref().unwrap().stream_count, model.streams.len() as u64);
 }
 
-fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f64); 3] {
-    let mut replicas = [(Replica::new(0), 0.5), (Replica::new(3000), 0.05), (Replica::new(1 << 30), 0.0)];
+fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f64); 4] {
+    let mut replicas = [
+        (Replica::new(0), 0.5),
+        (Replica::new(3000), 0.05),
+        (Replica::new(1 << 30), 0.0),
+        (Replica::new(0).with_immediate_loads(), 0.5),
+    ];
     let mut random = StdRng::seed_from_u64(!seed);
     let mut generator = Generator {
         random: StdRng::seed_from_u64(seed),
@@ -247,7 +253,11 @@ fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f6
 fn check_seeds(condition: Option<IncarnationCondition>) {
     let mut row_tags = BTreeSet::new();
     for seed in 0..SEED_COUNT {
-        let [(replica, _), ..] = run_seed(seed, condition);
+        let [(replica, _), .., (last_replica, _)] = run_seed(seed, condition);
+        assert!(
+            last_replica.immediate_reader.unwrap().attempt_count.load(Ordering::Relaxed) > 0,
+            "seed {seed}"
+        );
         assert!(replica.stored_read_count > 0 && replica.stored_receipt_count > 0, "seed {seed}");
         row_tags.extend(replica.saved.rows.0.keys().map(|key| char::from(key[0])));
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use tailwater_streams::*;
 use tailwater_types::*;
@@ -82,7 +84,22 @@ impl SavedState {
     }
 }
 
+/// Answers two of every three attempts, from a copy of the saved rows.
+#[derive(Default)]
+pub struct IntermittentReader {
+    rows: Mutex<BTreeMap<Bytes, Bytes>>,
+    pub attempt_count: AtomicUsize,
+}
+
+impl ImmediateRowReader for IntermittentReader {
+    fn try_load_row(&self, _group: GroupId, key: &[u8]) -> Option<Option<Bytes>> {
+        let is_answered = !self.attempt_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(3);
+        is_answered.then(|| self.rows.lock().unwrap().get(key).cloned())
+    }
+}
+
 pub struct Replica {
+    pub immediate_reader: Option<Arc<IntermittentReader>>,
     pub machines: StateMachines,
     pub saved: SavedState,
     pub applied_index: LogIndex,
@@ -100,6 +117,7 @@ impl Replica {
         let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes });
         machines.open_group(GROUP, None);
         Self {
+            immediate_reader: None,
             machines,
             saved: SavedState::default(),
             applied_index: LogIndex::ZERO,
@@ -109,6 +127,12 @@ impl Replica {
             capture: None,
             loads: Vec::new(),
         }
+    }
+
+    /// Makes a new replica load most rows without a miss.
+    pub fn with_immediate_loads(mut self) -> Self {
+        self.machines.set_immediate_reader(self.immediate_reader.insert(Arc::default()).clone());
+        self
     }
 
     /// Returns to the last written checkpoint. Pending loads stay, and are now stale.
@@ -125,6 +149,9 @@ impl Replica {
             None => Some((self.applied_index, self.machines.capture_changes(GROUP))),
             Some((index, Some(changes))) => {
                 self.saved.save_changes(changes.encode());
+                if let Some(reader) = &self.immediate_reader {
+                    reader.rows.lock().unwrap().clone_from(&self.saved.rows.0);
+                }
                 self.saved.applied_index = index;
                 Some((index, None))
             }
