@@ -32,7 +32,10 @@ export interface StreamMetadata {
 
 /** A stream as a listing shows it. */
 export interface StreamEntry extends StreamMetadata {
-  /** The time of the creation, or of the last append, closure or change of metadata. */
+  /**
+   * The time of the creation, or of the last append, closure or change of metadata. A `Date` drops the microseconds
+   * that order the writes of about 100 ms, so use the order of `listNewestStreams` instead of sorting.
+   */
   updatedAt: Date;
   attributes: Record<string, unknown>;
   /** An opaque value that each change of metadata replaces. */

@@ -25,7 +25,9 @@ test("metadata", TEST_OPTIONS, async (context) => {
     assert.deepEqual([entries.map(({ name }) => name.at(-1)).join(""), hasMore], ["abd", true]);
     assert.deepEqual(entries[1], await streams[1].getEntry());
     assert.deepEqual([entries[0].attributes, entries[1].attributes], [{}, { title: "é<b>" }]);
-    assert.ok(entries[0].updatedAt > entries[2].updatedAt);
+    const { updated_at: updateTime } = await (await fetch(`${endpoints[0]}/v1/metadata/user/1/~/a`)).json();
+    assert.deepEqual(entries[0].updatedAt, new Date(updateTime));
+    assert.ok(entries[0].updatedAt >= entries[2].updatedAt);
     assert.equal((await client.listNewestStreams("user/1/~/")).hasMore, false);
     await assert.rejects(client.listNewestStreams("user/"), { status: 400 });
     assert.equal(await client.getStream("missing").getEntry(), undefined);
