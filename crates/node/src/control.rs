@@ -45,6 +45,7 @@ struct Addresses {
     /// The members of the map that are not active. A removed node keeps its address, so that it gets replies.
     inactive_states: BTreeMap<NodeId, MemberState>,
     admission_versions: BTreeMap<NodeId, MapVersion>,
+    zones: tailwater_replication::ZoneMap,
 }
 
 impl Addresses {
@@ -95,6 +96,16 @@ impl AddressBook {
     /// Replaces the results of [`Self::get_admission_version`]. Set the new addresses first.
     pub fn set_admission_versions(&self, versions: impl Iterator<Item = (NodeId, MapVersion)>) {
         self.0.write().admission_versions = versions.collect();
+    }
+
+    /// Returns false unless the zones of both `nodes` are known.
+    pub fn are_in_different_zones(&self, nodes: [NodeId; 2]) -> bool {
+        let zones = &self.0.read().zones;
+        matches!(nodes.map(|node| zones.get(&node)), [Some(first), Some(second)] if first != second)
+    }
+
+    pub(crate) fn set_zones(&self, zones: tailwater_replication::ZoneMap) {
+        self.0.write().zones = zones;
     }
 
     /// Sets the address of `node_id`.

@@ -102,9 +102,7 @@ pub struct Settings {
     pub(crate) allows_polling: bool,
     /// `None` lets the size of the cluster decide.
     pub(crate) shares_connections: Option<bool>,
-    /// Compression cuts the bytes between nodes by 45%. It is off because at the peak it adds 1-1.5 ms to the median
-    /// latency and 4-16 ms to the p99. Turn it on where traffic between zones is billed. See `journal/peer-compression.md`.
-    pub(crate) uses_compression: bool,
+    pub(crate) compression: crate::transport::CompressionScope,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
@@ -208,7 +206,7 @@ impl Settings {
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 900)?,
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
             shares_connections: values.take_value("peer.share_connections")?,
-            uses_compression: values.take_value("peer.compression")?.unwrap_or(false),
+            compression: values.take_value::<bool>("peer.compression")?.into(),
             peer_advertise: values.take_value("peer.advertise")?,
             security: SecuritySettings::parse(values)?,
             log_format: values.take_value("log.format")?.unwrap_or(LogFormat::Text),

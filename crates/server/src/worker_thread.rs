@@ -110,7 +110,7 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<Ba
         node_id: server.settings.node_id,
         max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes * workers.len(),
         workers,
-        uses_compression: server.settings.uses_compression,
+        compression: server.settings.compression,
         clock: clock.clone(),
         addresses: server.node.get_addresses().clone(),
         versions: server.node.get_version_gate().clone(),

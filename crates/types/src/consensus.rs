@@ -166,7 +166,7 @@ impl BorrowedAppend<'_> {
         const APPEND_VARIANT_INDEX: u32 = 0;
         let Self { term, previous, entries, commit_index, replicated_index, round } = self;
         let body =
-            (APPEND_VARIANT_INDEX, previous, EntrySequence(entries), commit_index, replicated_index, round);
+            (APPEND_VARIANT_INDEX, previous, commit_index, replicated_index, round, EntrySequence(entries));
         (RAFT_VARIANT_INDEX, group, term, body)
     }
 }
@@ -186,14 +186,14 @@ pub enum RaftBody {
     Append {
         /// The entry before `entries`.
         previous: LogPosition,
-        /// Consecutive entries.
-        entries: SmallVec<[Entry; 1]>,
         /// The leader's commit index.
         commit_index: LogIndex,
         /// Every member holds the log through this index.
         replicated_index: LogIndex,
         /// Echoed in the response, to confirm leadership for reads.
         round: u64,
+        /// Consecutive entries. They are last, so that compression finds the other fields in one piece.
+        entries: SmallVec<[Entry; 1]>,
     },
     /// Answers an append.
     AppendResponse {

@@ -78,6 +78,7 @@ impl ClusterView {
         node.addresses.set_address(node.config.node_id, &node.config.address);
         node.addresses.set_member_states(cached.map.members.iter().map(|(&id, member)| (id, member.state)));
         node.addresses.set_admission_versions(iter_admission_versions(&cached.map));
+        node.addresses.set_zones(collect_zones(&cached.map));
         let map_changed = Notify::new();
         map_changed.notify_one();
         Self {
@@ -124,6 +125,7 @@ impl ClusterView {
             map.iter_groups().filter(|(group, placement)| previous_map.get_group(*group) != *placement);
         let changed_groups: Arc<[GroupId]> = changed_groups.map(|(group, _)| group).collect();
         let zones = collect_zones(&map);
+        self.node.addresses.set_zones(zones.clone());
         for worker in 0..self.node.config.worker_count {
             let (map, changed_groups, zones) = (map.clone(), changed_groups.clone(), zones.clone());
             self.node.workers.send_request(worker, WorkerRequest::SetMap { map, changed_groups, zones });

@@ -1,68 +1,81 @@
-//! One zstd stream for each connection, flushed with each write.
-//!
-//! A write holds only about twenty appends, so most of the gain comes from the earlier ones in the window.
-//! See `journal/peer-compression.md`.
+//! Decides whether a link compresses its messages, and with how much memory.
 
 use std::io;
 
-use zstd::stream::raw::{CParameter, DParameter, Decoder, Encoder, InBuffer, Operation, OutBuffer};
+use tailwater_compression::{Compressor, HistorySize};
+use tailwater_node::AddressBook;
+use tailwater_types::NodeId;
 
-use super::frame::build_protocol_error;
+/// A connection gets a compressor once it has sent this much between two checks. Idle links then use no memory for one.
+const MIN_BYTES_PER_CHECK: usize = 16 << 10;
+/// The links of one table that carry entries share this many templates.
+const TOTAL_TEMPLATE_COUNT: usize = 16 << 10;
+/// A node replicates to about this many others, however large the cluster is.
+const TYPICAL_REPLICATION_PEER_COUNT: usize = 8;
 
-/// A smaller write holds acknowledgements. A larger one is bulk, and would occupy the worker for too long.
-pub(super) const INPUT_BYTES_RANGE: std::ops::RangeInclusive<usize> = 600..=256 << 10;
-const LEVEL: i32 = -1;
-const WINDOW_LOG: u32 = 16;
+/// The value of `peer.compression`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum CompressionScope {
+    /// Saves CPU time where traffic between zones is free. See `journal/peer-compression.md`.
+    NoLinks,
+    /// Traffic within a zone is usually free.
+    #[default]
+    LinksBetweenZones,
+    /// For a network whose bandwidth is the limit.
+    AllLinks,
+}
 
-pub(super) struct Compressor(Encoder<'static>);
-
-impl Compressor {
-    pub fn new() -> io::Result<Self> {
-        let mut encoder = Encoder::new(LEVEL)?;
-        encoder.set_parameter(CParameter::WindowLog(WINDOW_LOG))?;
-        Ok(Self(encoder))
-    }
-
-    /// Appends to `output` the bytes from which a [`Decompressor`] yields all of `input`.
-    pub fn compress_bytes(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
-        let mut input = InBuffer::around(input);
-        loop {
-            output.reserve(input.src.len());
-            let mut output = OutBuffer::around_pos(output, output.len());
-            self.0.run(&mut input, &mut output)?;
-            if input.pos() == input.src.len() && self.0.flush(&mut output)? == 0 {
-                return Ok(());
-            }
-        }
+impl From<Option<bool>> for CompressionScope {
+    fn from(setting: Option<bool>) -> Self {
+        setting.map_or(Self::LinksBetweenZones, |is_on| if is_on { Self::AllLinks } else { Self::NoLinks })
     }
 }
 
-pub(super) struct Decompressor(Decoder<'static>);
+impl CompressionScope {
+    /// Returns the history for the entries on the link between `nodes`, or `None` if that link does not compress.
+    pub(super) fn choose_history(self, addresses: &AddressBook, nodes: [NodeId; 2]) -> Option<HistorySize> {
+        let is_included = match self {
+            Self::NoLinks => false,
+            Self::LinksBetweenZones => addresses.are_in_different_zones(nodes),
+            Self::AllLinks => true,
+        };
+        let peer_count = addresses.count_nodes().saturating_sub(1).clamp(1, TYPICAL_REPLICATION_PEER_COUNT);
+        is_included.then(|| HistorySize::create_large(TOTAL_TEMPLATE_COUNT / peer_count))
+    }
+}
 
-impl Decompressor {
-    pub fn new() -> io::Result<Self> {
-        let mut decoder = Decoder::new()?;
-        decoder.set_parameter(DParameter::WindowLogMax(WINDOW_LOG))?;
-        Ok(Self(decoder))
+/// The compression of one connection.
+#[derive(Default)]
+pub(super) struct LinkCompression {
+    /// See [`CompressionScope::choose_history`].
+    entry_history: Option<HistorySize>,
+    bytes_since_check: usize,
+    compressor: Option<Compressor>,
+}
+
+impl LinkCompression {
+    /// Call it for a new connection, and then at each check.
+    pub fn begin_interval(&mut self, entry_history: Option<HistorySize>) {
+        (self.entry_history, self.bytes_since_check) = (entry_history, 0);
     }
 
-    /// Returns the `byte_count` bytes that were compressed to `input`.
-    pub fn decompress_bytes(&mut self, input: &[u8], byte_count: usize) -> io::Result<Vec<u8>> {
-        if !INPUT_BYTES_RANGE.contains(&byte_count) {
-            return Err(build_protocol_error(format!(
-                "decompressed length {byte_count} is not in {INPUT_BYTES_RANGE:?}"
-            )));
+    /// Returns the compressor for a write of `byte_count` bytes, if there is one. Only the few links that carry
+    /// entries get a large history.
+    pub fn get_compressor(
+        &mut self,
+        byte_count: usize,
+        carries_entries: bool,
+    ) -> io::Result<Option<&mut Compressor>> {
+        let Some(entry_history) = self.entry_history.filter(|_| byte_count > 0) else { return Ok(None) };
+        let size = if carries_entries { entry_history } else { HistorySize::SMALL };
+        self.bytes_since_check += byte_count;
+        match &mut self.compressor {
+            Some(compressor) => compressor.request_history(size),
+            None if self.bytes_since_check >= MIN_BYTES_PER_CHECK => {
+                self.compressor = Some(Compressor::new(size)?)
+            }
+            None => {}
         }
-        let (mut input, mut bytes) = (InBuffer::around(input), Vec::with_capacity(byte_count + 1));
-        while input.pos() < input.src.len() && bytes.len() <= byte_count {
-            let length = bytes.len();
-            self.0
-                .run(&mut input, &mut OutBuffer::around_pos(&mut bytes, length))
-                .map_err(build_protocol_error)?;
-        }
-        if bytes.len() != byte_count {
-            return Err(build_protocol_error(format!("a compressed frame does not hold {byte_count} bytes")));
-        }
-        Ok(bytes)
+        Ok(self.compressor.as_mut())
     }
 }

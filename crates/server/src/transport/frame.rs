@@ -4,15 +4,13 @@ use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
+use tailwater_compression::{Compressor, Decompressor, MAX_BLOCK_INPUT_BYTES};
 use tailwater_types::codec::{self, compute_checksum};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::compression::{Compressor, Decompressor};
-
 const HEADER_BYTES: usize = 8;
-/// Set in the length of a compressed frame, whose header has the decompressed length in place of a checksum.
-/// It holds whole frames, with their checksums.
+/// Set in the length of a frame whose payload is a compressed block. Its checksum is that of the block's messages.
 const COMPRESSED_FLAG: u32 = 1 << 31;
 /// Set in the length, and flipped in the checksum, of a frame whose payload continues in the next frame.
 const CONTINUED_FLAG: u32 = 1 << 30;
@@ -39,9 +37,30 @@ pub(super) fn build_protocol_error(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
 }
 
-fn build_header(payload: &[u8], flags: u32) -> [u8; HEADER_BYTES] {
-    let (length, checksum) = (payload.len() as u32 | flags, compute_checksum(payload) ^ flags);
+fn encode_header(length: u32, checksum: u32) -> [u8; HEADER_BYTES] {
     (u64::from(checksum) << 32 | u64::from(length)).to_le_bytes()
+}
+
+fn build_header(payload: &[u8], flags: u32) -> [u8; HEADER_BYTES] {
+    encode_header(payload.len() as u32 | flags, compute_checksum(payload) ^ flags)
+}
+
+/// Returns the length of the first of `frames`, with its header.
+fn get_frame_length(mut frames: &[u8]) -> usize {
+    HEADER_BYTES + (frames.get_u32_le() & !(COMPRESSED_FLAG | CONTINUED_FLAG | CHUNK_FLAG)) as usize
+}
+
+fn push_compressed_frame(
+    messages: &[u8],
+    compressor: &mut Compressor,
+    output: &mut Vec<u8>,
+) -> io::Result<()> {
+    let start_offset = output.len();
+    output.extend([0; HEADER_BYTES]);
+    let checksum = compressor.compress_block(messages, output)?;
+    let (header, block) = output[start_offset..].split_at_mut(HEADER_BYTES);
+    header.copy_from_slice(&encode_header(block.len() as u32 | COMPRESSED_FLAG, checksum));
+    Ok(())
 }
 
 /// Encodes values into frames, and holds the bytes until they are sent.
@@ -134,16 +153,34 @@ impl FrameWriter {
         self.buffer.splice(self.boundary_offset..self.boundary_offset, source.buffer);
     }
 
-    /// Replaces the last `byte_count` bytes, which must be whole unsent frames, with one compressed frame.
+    /// Compresses the last `byte_count` bytes, which must be whole unsent frames of messages.
     pub fn compress_last_frames(&mut self, byte_count: usize, compressor: &mut Compressor) -> io::Result<()> {
         let start_offset = self.complete_offset - byte_count;
         assert!(self.sent_offset <= start_offset && self.complete_offset == self.buffer.len());
-        let mut payload = Vec::new();
-        compressor.compress_bytes(&self.buffer[start_offset..], &mut payload)?;
+        let (mut frames, mut messages) = (&self.buffer[start_offset..], Vec::new());
+        let mut output = Vec::with_capacity(byte_count / 2);
+        while !frames.is_empty() {
+            let (frame, later_frames) = frames.split_at(get_frame_length(frames));
+            frames = later_frames;
+            // A longer frame holds a rare control message. That includes each continued one.
+            if frame.len() > MAX_BLOCK_INPUT_BYTES {
+                output.extend_from_slice(frame);
+                continue;
+            }
+            let mut block = &frame[HEADER_BYTES..];
+            let fits_next_frame = !frames.is_empty()
+                && messages.len() + block.len() + get_frame_length(frames) <= MAX_BLOCK_INPUT_BYTES;
+            if fits_next_frame || !messages.is_empty() {
+                messages.extend_from_slice(block);
+                block = &messages;
+            }
+            if !fits_next_frame {
+                push_compressed_frame(block, compressor, &mut output)?;
+                messages.clear();
+            }
+        }
         self.buffer.truncate(start_offset);
-        self.buffer.extend((payload.len() as u32 | COMPRESSED_FLAG).to_le_bytes());
-        self.buffer.extend((byte_count as u32).to_le_bytes());
-        self.buffer.extend(payload);
+        self.buffer.extend_from_slice(&output);
         self.complete_offset = self.buffer.len();
         Ok(())
     }
@@ -163,10 +200,9 @@ impl FrameWriter {
         self.sent_offset += byte_count;
         let mut is_continued = false;
         while is_continued || self.boundary_offset < self.sent_offset {
-            let length = (&self.buffer[self.boundary_offset..]).get_u32_le();
-            is_continued = length & CONTINUED_FLAG != 0;
-            self.boundary_offset +=
-                HEADER_BYTES + (length & !(COMPRESSED_FLAG | CONTINUED_FLAG | CHUNK_FLAG)) as usize;
+            let mut frames = &self.buffer[self.boundary_offset..];
+            self.boundary_offset += get_frame_length(frames);
+            is_continued = frames.get_u32_le() & CONTINUED_FLAG != 0;
         }
         // Moving only when at least half is sent keeps the copying linear in the bytes sent.
         if self.sent_offset >= self.get_queued_byte_count() {
@@ -188,8 +224,6 @@ pub(super) struct FrameReader {
     max_payload_bytes: usize,
     /// Doubles whenever a read fills it and halves after a tiny read, so that idle connections keep small buffers.
     read_size: usize,
-    /// The remaining frames of the last compressed frame.
-    decompressed_frames: BytesMut,
     decompressor: Option<Decompressor>,
     /// The payloads of the frames with [`CONTINUED_FLAG`] since the last frame without it.
     continued_payload: BytesMut,
@@ -204,7 +238,6 @@ impl FrameReader {
             buffer: BytesMut::new(),
             max_payload_bytes,
             read_size: MIN_READ_BYTES,
-            decompressed_frames: BytesMut::new(),
             decompressor: None,
             continued_payload: BytesMut::new(),
             bulk_reader: None,
@@ -245,7 +278,7 @@ impl FrameReader {
     fn take_bulk_frame(&mut self) -> io::Result<Option<BytesMut>> {
         let Some(reader) = &mut self.bulk_reader else { return Ok(None) };
         let payload = reader.take_frame()?;
-        self.bulk_reader.take_if(|reader| reader.get_partial_bytes() + reader.decompressed_frames.len() == 0);
+        self.bulk_reader.take_if(|reader| reader.get_partial_bytes() == 0);
         Ok(payload)
     }
 
@@ -279,15 +312,10 @@ impl FrameReader {
 
     /// Returns the payload of the next complete frame, and its flag: [`CONTINUED_FLAG`], [`CHUNK_FLAG`] or zero.
     fn take_single_frame(&mut self) -> io::Result<Option<(BytesMut, u32)>> {
-        let is_nested = !self.decompressed_frames.is_empty();
-        let buffer = if is_nested { &mut self.decompressed_frames } else { &mut self.buffer };
-        let report_incomplete_frame = || match is_nested {
-            true => Err(build_protocol_error("a compressed frame ends inside a frame")),
-            false => Ok(None),
-        };
-        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return report_incomplete_frame() };
+        let buffer = &mut self.buffer;
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (length, expected_checksum) = (header.get_u32_le(), header.get_u32_le());
-        let is_compressed = length & COMPRESSED_FLAG != 0 && !is_nested;
+        let is_compressed = length & COMPRESSED_FLAG != 0 && self.accepts_chunks;
         let is_chunk = length & CHUNK_FLAG != 0 && self.accepts_chunks;
         let flags = if is_chunk { CHUNK_FLAG } else { length & CONTINUED_FLAG };
         let length = (length & !(if is_compressed { COMPRESSED_FLAG } else { flags })) as usize;
@@ -296,7 +324,7 @@ impl FrameReader {
             return Err(build_protocol_error(format!("frame length {length} exceeds the limit of {limit}")));
         }
         if buffer.len() < HEADER_BYTES + length {
-            return report_incomplete_frame();
+            return Ok(None);
         }
         buffer.advance(HEADER_BYTES);
         let payload = buffer.split_to(length);
@@ -308,9 +336,8 @@ impl FrameReader {
                 Some(decompressor) => decompressor,
                 slot => slot.insert(Decompressor::new()?),
             };
-            self.decompressed_frames =
-                Bytes::from(decompressor.decompress_bytes(&payload, expected_checksum as usize)?).into();
-            return self.take_single_frame();
+            let messages = decompressor.decompress_block(&payload, expected_checksum)?;
+            return Ok(Some((Bytes::from(messages).into(), 0)));
         }
         if compute_checksum(&payload) ^ flags != expected_checksum {
             return Err(build_protocol_error(format!("frame of {length} bytes has a wrong checksum")));
@@ -323,6 +350,7 @@ impl FrameReader {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
+    use tailwater_compression::HistorySize;
 
     use super::*;
 
@@ -373,7 +401,8 @@ mod tests {
 
     #[test]
     fn mix_compressed_and_plain_frames_and_detect_every_flipped_bit() {
-        let (mut writer, mut compressor) = (FrameWriter::default(), Compressor::new().unwrap());
+        let (mut writer, mut compressor) =
+            (FrameWriter::default(), Compressor::new(HistorySize::SMALL).unwrap());
         let expected_values = [1, 2, 3].map(|number| format!("value {number} ").repeat(100));
         for (value, is_compressed) in expected_values.iter().zip([true, false, true]) {
             let previous_count = writer.get_queued_byte_count();
@@ -398,6 +427,29 @@ mod tests {
         for bit_index in 0..8 * writer.get_queued_byte_count() {
             assert!(expected_values.starts_with(&read_values(Some(bit_index))), "bit {bit_index}");
         }
+    }
+
+    #[test]
+    fn compress_frames_of_any_size_in_order() {
+        let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::new(MAX_FRAME_BYTES));
+        let lengths = [1, 100_000, 100_000, 100_000, 2, MAX_FRAME_BYTES + 10, 3, MAX_BLOCK_INPUT_BYTES, 4];
+        let expected_values = lengths.map(|length| "x".repeat(length));
+        for value in &expected_values {
+            writer.push_value(value);
+            writer.finish_frame();
+        }
+        let mut compressor = Compressor::new(HistorySize::SMALL).unwrap();
+        writer.compress_last_frames(writer.get_queued_byte_count(), &mut compressor).unwrap();
+        assert!(writer.get_queued_byte_count() < MAX_FRAME_BYTES + MAX_BLOCK_INPUT_BYTES + 1000);
+        reader.buffer.extend_from_slice(writer.get_unsent_bytes());
+        let mut values = Vec::<String>::new();
+        while let Some(payload) = reader.take_frame().unwrap() {
+            let mut input = &payload[..];
+            while !input.is_empty() {
+                values.push(codec::decode_next(&mut input).unwrap());
+            }
+        }
+        assert!(values == expected_values);
     }
 
     #[test]

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
 use parking_lot::Mutex;
+use tailwater_compression::HistorySize;
 use tailwater_types::{LossRate, NodeId, WorkerIndex};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
-use super::compression::{Compressor, INPUT_BYTES_RANGE};
+use super::compression::LinkCompression;
 use super::frame::{EMPTY_FRAME, FrameWriter, MAX_CHUNK_BYTES};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
 use super::link_ack::{AckMonitor, CHECK_INTERVAL};
@@ -44,10 +45,9 @@ pub(super) struct Link {
     error: Option<io::Error>,
     /// The size of the frames at the end of the queue that no write has considered.
     new_byte_count: usize,
-    /// Whether the link has carried entries. Only those few links are worth a compressor's memory.
+    /// Whether the link has carried entries.
     pub carries_entries: bool,
-    allows_compression: bool,
-    compressor: Option<Compressor>,
+    compression: LinkCompression,
     loss_meter: LossMeter,
     acks: AckMonitor,
     /// Idle checks since the last frame.
@@ -124,11 +124,12 @@ impl Link {
         }
     }
 
-    fn set_stream(&mut self, stream: PeerStream, uses_compression: bool) {
+    fn set_stream(&mut self, stream: PeerStream, entry_history: Option<HistorySize>) {
         limit_unsent_bytes(&stream, MAX_UNSENT_SOCKET_BYTES);
-        self.allows_compression = uses_compression;
         self.acks.record_ack();
-        (self.stream, self.compressor, self.loss_meter) = (Some(stream), None, LossMeter::default());
+        (self.stream, self.compression, self.loss_meter) =
+            (Some(stream), Default::default(), LossMeter::default());
+        self.compression.begin_interval(entry_history);
     }
 
     fn reset_state(&mut self) {
@@ -140,11 +141,7 @@ impl Link {
     fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let new_byte_count = std::mem::take(&mut self.new_byte_count);
-        if self.allows_compression && self.carries_entries && INPUT_BYTES_RANGE.contains(&new_byte_count) {
-            let compressor = match &mut self.compressor {
-                Some(compressor) => compressor,
-                slot => slot.insert(Compressor::new()?),
-            };
+        if let Some(compressor) = self.compression.get_compressor(new_byte_count, self.carries_entries)? {
             self.writer.compress_last_frames(new_byte_count, compressor)?;
         }
         // An equal share keeps the bulk queue moving while other frames saturate the link.
@@ -196,6 +193,7 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
     let OutboundConfig { cluster_id, node_id: source, ref workers, .. } = *config;
     // This selects the reading worker, so it must differ among the nodes that send to `destination`.
     let source_worker = workers.start + (source.0 as usize % workers.len()) as WorkerIndex;
+    let choose_history = || config.compression.choose_history(&config.addresses, [source, destination]);
     let mut follows_loss = false;
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut previous_error_kind = None;
@@ -208,9 +206,9 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
             Ok(stream) => {
                 tracing::debug!(node = %destination, "connected to peer");
                 (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
-                link.lock().set_stream(stream, config.uses_compression);
+                link.lock().set_stream(stream, choose_history());
                 let result = tokio::select! {
-                    result = use_connection(&link, &config.metrics) => result,
+                    result = use_connection(&link, &config.metrics, choose_history) => result,
                     error = wait_for_readmission(config, destination, admission_version) => Err(error),
                 };
                 let Err(error) = result else {
@@ -254,7 +252,11 @@ async fn wait_for_demand(link: &Mutex<Link>) {
 }
 
 /// Returns when the connection has failed, or has been closed as idle without a loss of messages.
-async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::Result<()> {
+async fn use_connection(
+    link: &Mutex<Link>,
+    metrics: &TransportMetrics,
+    choose_history: impl Fn() -> Option<HistorySize>,
+) -> io::Result<()> {
     let mut stream = loop {
         let failure = poll_fn(|context| link.lock().poll_failure(context, metrics));
         if let Ok(error) = timeout(CHECK_INTERVAL, failure).await {
@@ -262,6 +264,7 @@ async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::R
         }
         let link = &mut *link.lock();
         link.acks.check_acks()?;
+        link.compression.begin_interval(choose_history());
         if link.get_queued_byte_count() == 0 {
             (link.writer, link.bulk_queue) = Default::default();
             link.idle_check_count += 1;

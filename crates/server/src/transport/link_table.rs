@@ -13,7 +13,7 @@ use tailwater_types::{ClusterId, NodeId, WorkerIndex};
 
 use super::link::run_link;
 use super::link_queue::LinkQueue;
-use super::{PeerSecurity, TransportMetrics};
+use super::{CompressionScope, PeerSecurity, TransportMetrics};
 use crate::batch_clock::BatchClock;
 
 /// What all links of a [`LinkTable`] share.
@@ -25,7 +25,7 @@ pub(crate) struct OutboundConfig {
     /// A connection that has more unsent bytes than this when a frame is added is dropped.
     /// So is the fullest connection when all together have more than twice this.
     pub max_queued_bytes: usize,
-    pub uses_compression: bool,
+    pub compression: CompressionScope,
     pub clock: Arc<BatchClock>,
     pub addresses: AddressBook,
     pub versions: Arc<VersionGate>,

@@ -23,6 +23,7 @@ mod tests;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+pub(crate) use compression::CompressionScope;
 pub(crate) use inbound::{InboundConnection, receive_connections};
 pub(crate) use link_table::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};

@@ -76,7 +76,7 @@ fn create_link_table(
         node_id: SENDER,
         workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
-        uses_compression: false,
+        compression: CompressionScope::NoLinks,
         clock: Arc::new(BatchClock::new(
             BatchConfig { max_batch_delay: Duration::from_secs(3600), ..BatchConfig::default() },
             Instant::now(),
