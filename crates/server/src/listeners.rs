@@ -120,11 +120,11 @@ pub(crate) async fn accept_peers(listener: TcpListener, port: Arc<PeerPort>) {
 }
 
 async fn find_route(server: &Server) -> Option<MessageRoute> {
-    let workers = timeout(WORKER_START_TIMEOUT, server.wait_for_workers()).await.ok()?;
+    timeout(WORKER_START_TIMEOUT, server.wait_for_workers()).await.ok()?;
     Some(MessageRoute {
         cluster_id: server.node.get_descriptor()?.cluster_id,
         node_id: server.settings.node_id,
         accepted_versions: server.node.get_version_gate().get_accepted_range(),
-        workers: workers.iter().map(|worker| worker.peer_connections.clone()).collect(),
+        readers: server.peer_readers.get()?.clone(),
     })
 }

@@ -57,6 +57,8 @@ pub(crate) struct Server {
     pub credentials: Credentials,
     pub forecast: parking_lot::Mutex<Forecast>,
     pub transport_metrics: Arc<TransportMetrics>,
+    /// Set before the workers start.
+    pub peer_readers: OnceLock<Arc<crate::transport::Readers>>,
     pub phase: watch::Sender<Phase>,
     pub health_checks: HealthChecks,
     /// Set before `phase` leaves [`Phase::Starting`].
@@ -191,6 +193,7 @@ async fn serve_until_stopped(
         credentials,
         forecast: Default::default(),
         transport_metrics: peer_port.metrics.clone(),
+        peer_readers: OnceLock::new(),
         phase: watch::Sender::new(Phase::Starting),
         health_checks: HealthChecks::default(),
         workers: OnceLock::new(),

@@ -22,7 +22,7 @@ use crate::client_tls::accept_tls_client;
 use crate::pacing::{Pacing, TaskSets, run_cycles};
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
-use crate::transport::{InboundConnection, LinkTable, OutboundConfig, TcpPeerSender, receive_connections};
+use crate::transport::{LinkTable, NewConnection, OutboundConfig, Readers, TcpPeerSender};
 
 /// Accepted connections that may wait for one worker.
 const CONNECTION_QUEUE_LENGTH: usize = 1024;
@@ -51,7 +51,6 @@ struct WorkerCounters {
 
 /// Other threads' access to a worker thread.
 pub(crate) struct WorkerHandle {
-    pub peer_connections: mpsc::Sender<InboundConnection>,
     client_connections: mpsc::Sender<std::net::TcpStream>,
     counters: Arc<WorkerCounters>,
     runtime: tokio::runtime::Handle,
@@ -96,12 +95,22 @@ pub(crate) fn start_worker_threads(
         polling_worker_count: server.settings.allows_polling.then_some(workers.len() as u32),
     };
     let clock = Arc::new(BatchClock::new(config, std::time::Instant::now()));
+    let (readers, peer_receivers) =
+        Readers::new(server.settings.node_id, server.node.get_mailboxes().clone());
+    server.peer_readers.get_or_init(|| readers);
     let shared_links =
         shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex, &clock));
     workers
         .into_iter()
-        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone()))
+        .zip(peer_receivers)
+        .map(|(parts, receiver)| {
+            start_worker_thread(server.clone(), parts, receiver, shared_links.clone(), clock.clone())
+        })
         .collect()
+}
+
+fn get_peer_readers(server: &Server) -> Arc<Readers> {
+    server.peer_readers.get().expect("the readers exist before the workers").clone()
 }
 
 fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<BatchClock>) -> Arc<LinkTable> {
@@ -115,6 +124,7 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<Ba
         addresses: server.node.get_addresses().clone(),
         versions: server.node.get_version_gate().clone(),
         mailboxes: server.node.get_mailboxes().clone(),
+        readers: get_peer_readers(server),
         security: server.get_peer_security(),
         metrics: server.transport_metrics.clone(),
     })
@@ -134,19 +144,15 @@ fn count_operations(server: &Server) -> u64 {
 fn start_worker_thread(
     server: Arc<Server>,
     parts: WorkerParts,
+    peer_receiver: mpsc::Receiver<NewConnection>,
     shared_links: Option<Arc<LinkTable>>,
     clock: Arc<BatchClock>,
 ) -> io::Result<WorkerHandle> {
-    let (peer_connections, peer_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let counters = Arc::<WorkerCounters>::default();
-    let handle = WorkerHandle {
-        peer_connections,
-        client_connections,
-        counters: counters.clone(),
-        runtime: runtime.handle().clone(),
-    };
+    let handle =
+        WorkerHandle { client_connections, counters: counters.clone(), runtime: runtime.handle().clone() };
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
@@ -156,8 +162,7 @@ fn start_worker_thread(
             let worker = Worker::new(parts);
             let gateway =
                 start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
-            let mailboxes = server.node.get_mailboxes().clone();
-            tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
+            tasks.peers.spawn_local(get_peer_readers(&server).receive_connections(peer_receiver, index));
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1, &clock));
             let worker = worker.run(TcpPeerSender::new(links.clone()));
             let count_operations = || count_operations(&server);

@@ -20,8 +20,6 @@ const CHUNK_FLAG: u32 = 1 << 29;
 pub(super) const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// A reader joins payloads of at most this many times its limit for one frame.
 const MAX_JOINED_FRAME_COUNT: usize = 16;
-/// Ends a connection on which no message was lost.
-pub(super) const EMPTY_FRAME: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// A frame ends after the message that takes it past this size.
 const TARGET_FRAME_BYTES: usize = 128 << 10;
 /// Largest payload of a frame of messages. A longer one continues in further frames.

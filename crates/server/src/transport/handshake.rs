@@ -9,6 +9,7 @@ use tailwater_node::UngatedPeerError;
 use tailwater_types::{ClusterId, NodeId, VersionRange, WorkerIndex, extensible};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::connection::ConnectionId;
 use super::frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES, build_protocol_error};
 use super::stream::{PeerSecurity, PeerStream};
 
@@ -25,8 +26,9 @@ pub(super) const MAX_HELLO_BYTES: usize = 1 << 20;
 pub(crate) struct LinkHeader {
     pub cluster_id: ClusterId,
     pub source: NodeId,
-    /// The sending worker, or any one of those that share the connection.
-    pub source_worker: WorkerIndex,
+    /// The sending worker. `None` if all workers share the connection.
+    pub source_worker: Option<WorkerIndex>,
+    pub connection_id: ConnectionId,
     pub destination: NodeId,
     /// Whether earlier messages of those workers to `destination` may have been lost.
     pub follows_loss: bool,

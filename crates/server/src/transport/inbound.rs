@@ -1,19 +1,22 @@
 //! Reads message connections on a worker thread.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use tailwater_node::{Mailboxes, MessageDispatcher};
 use tailwater_types::{Message, NodeId, WorkerIndex, extensible};
-use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::sync::{mpsc, oneshot};
 
+use super::connection::{Connection, ConnectionId, PairKey, PairTable, SIGNAL_TAG, Signal};
 use super::frame::{FrameReader, MAX_FRAME_BYTES, build_protocol_error};
-use super::handshake::{HelloResponse, LinkHeader, write_handshake};
-use super::link_ack::AckSender;
+use super::handshake::{HelloResponse, write_handshake};
+use super::link_ack::AckSchedule;
 use super::stream::{PeerStream, delay_acknowledgements, move_to_current_runtime};
+
+/// Connections that may wait for one worker.
+const CONNECTION_QUEUE_LENGTH: usize = 1024;
 
 /// The kernel returns to immediate acknowledgements after a pause, so they are delayed again this often.
 const DELAYED_ACK_READ_COUNT: u32 = 8;
@@ -47,90 +50,194 @@ impl Backlog {
     }
 }
 
-/// A message connection whose handshake is valid and not yet answered.
-pub(crate) struct InboundConnection {
-    pub(super) header: LinkHeader,
+/// How a [`NewConnection`] began.
+pub(super) enum Origin {
+    /// The other node has connected, and its valid handshake is not yet answered.
+    Accepted { follows_loss: bool },
+    /// A link has connected, and waits for the connection.
+    Opened(oneshot::Sender<Arc<Connection>>),
+}
+
+/// A message connection on its way to the worker that reads it.
+pub(crate) struct NewConnection {
+    pub(super) key: PairKey,
+    pub(super) id: ConnectionId,
+    pub(super) origin: Origin,
     pub(super) stream: PeerStream,
 }
 
-/// Starts a reader for each of `connections`, on the current `LocalSet`.
-///
-/// All connections from one remote worker arrive at the same local worker. A new one stops the
-/// reader of the previous one first, so messages are never reordered across a reconnect.
-pub(crate) async fn receive_connections(
-    mut connections: mpsc::Receiver<InboundConnection>,
+/// Reads all message connections of a node.
+pub(crate) struct Readers {
+    node_id: NodeId,
     mailboxes: Mailboxes,
-    worker: WorkerIndex,
-) {
-    let mut readers = FxHashMap::<(NodeId, WorkerIndex), JoinHandle<()>>::default();
-    while let Some(InboundConnection { header, stream }) = connections.recv().await {
-        let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), worker);
-        let key = (header.source, header.source_worker);
-        let previous_reader = readers.remove(&key).filter(|reader| !reader.is_finished());
-        if let Some(reader) = &previous_reader {
-            reader.abort();
+    /// One for each worker.
+    channels: Vec<mpsc::Sender<NewConnection>>,
+    pub(super) pairs: PairTable,
+}
+
+impl Readers {
+    /// Also returns each worker's argument of [`Self::receive_connections`].
+    pub fn new(node_id: NodeId, mailboxes: Mailboxes) -> (Arc<Self>, Vec<mpsc::Receiver<NewConnection>>) {
+        let (channels, receivers) =
+            (0..mailboxes.get_worker_count()).map(|_| mpsc::channel(CONNECTION_QUEUE_LENGTH)).unzip();
+        (Arc::new(Self { node_id, mailboxes, channels, pairs: PairTable::default() }), receivers)
+    }
+
+    pub(super) async fn add_connection(&self, connection: NewConnection) -> io::Result<()> {
+        let channel = &self.channels[connection.key.select_reader(self.channels.len())];
+        channel.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    /// Starts a reader for each of `connections`, on the current `LocalSet`.
+    pub async fn receive_connections(
+        self: Arc<Self>,
+        mut connections: mpsc::Receiver<NewConnection>,
+        worker: WorkerIndex,
+    ) {
+        while let Some(connection) = connections.recv().await {
+            let dispatcher = MessageDispatcher::new(self.mailboxes.clone(), worker);
+            tokio::task::spawn_local(self.clone().serve_connection(connection, dispatcher));
         }
-        if header.follows_loss || previous_reader.is_some() {
-            dispatcher.report_link_reset(header.source);
+    }
+
+    async fn serve_connection(self: Arc<Self>, connection: NewConnection, mut dispatcher: MessageDispatcher) {
+        let NewConnection { key, id, origin, mut stream } = connection;
+        let acks = AckSchedule::new();
+        let mut result = move_to_current_runtime(&mut stream);
+        if let (Ok(()), Origin::Accepted { .. }) = (&result, &origin) {
+            // A new socket accepts these bytes at once, so connections are registered in their order of arrival.
+            let response = HelloResponse::Ok(Bytes::new());
+            result = tokio::task::unconstrained(write_handshake(&mut stream, &response)).await;
         }
-        let reader = tokio::task::spawn_local(async move {
-            let Err(error) = read_messages(stream, header.source, &mut dispatcher).await else { return };
-            if error.kind() == io::ErrorKind::InvalidData {
-                tracing::warn!(node = %header.source, %error, "closed a peer connection");
+        if result.is_err() {
+            return;
+        }
+        let connection = Connection::new(id, stream);
+        match origin {
+            Origin::Accepted { follows_loss } => {
+                let previous = self.pairs.update_pair(key, |pair| pair.incoming.replace(connection.clone()));
+                // Its reader dispatches nothing more, so messages are never reordered across a reconnect.
+                previous.iter().for_each(|previous| {
+                    previous.close_socket(Err(io::Error::other("the peer has opened another connection")))
+                });
+                if follows_loss || previous.is_some() {
+                    dispatcher.report_link_reset(key.node);
+                }
             }
-            dispatcher.report_link_reset(header.source);
-        });
-        readers.insert(key, reader);
+            Origin::Opened(link) => {
+                if link.send(connection.clone()).is_err() {
+                    return;
+                }
+                self.pairs.update_pair(key, |pair| pair.opened = Some(connection.clone()));
+            }
+        }
+        let mut reader = Reader { readers: &self, key, connection, dispatcher, acks, backlog: None };
+        let result = reader.read_frames().await;
+        reader.finish_connection(result);
     }
 }
 
-/// Returns `Ok` if the sender closed the connection as idle.
-async fn read_messages(
-    mut stream: PeerStream,
-    source: NodeId,
-    dispatcher: &mut MessageDispatcher,
-) -> io::Result<()> {
-    move_to_current_runtime(&mut stream)?;
-    let mut acks = AckSender::new();
-    write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
-    let mut reader = FrameReader::new(MAX_FRAME_BYTES);
-    let (mut read_count, mut backlog) = (0u32, None::<Backlog>);
-    loop {
-        reader.fill_buffer(&mut stream).await?;
-        read_count = read_count.wrapping_add(1);
-        if read_count.is_multiple_of(DELAYED_ACK_READ_COUNT) {
-            delay_acknowledgements(&stream);
-        }
-        while let Some(payload) = reader.take_frame()? {
-            if payload.is_empty() {
-                dispatcher.flush_batches();
-                return Ok(());
+/// The state of one connection's task.
+struct Reader<'a> {
+    readers: &'a Readers,
+    key: PairKey,
+    connection: Arc<Connection>,
+    dispatcher: MessageDispatcher,
+    acks: AckSchedule,
+    backlog: Option<Backlog>,
+}
+
+impl Reader<'_> {
+    /// Returns `Ok` at an end without loss, with the connection on which the peer continues.
+    async fn read_frames(&mut self) -> io::Result<Option<ConnectionId>> {
+        let (mut frames, mut read_count) = (FrameReader::new(MAX_FRAME_BYTES), 0_u32);
+        loop {
+            if let Err(error) = frames.fill_buffer(&mut &*self.connection).await {
+                let is_expected = error.kind() == io::ErrorKind::UnexpectedEof
+                    && frames.get_partial_bytes() == 0
+                    && self.connection.lock_state().is_ending;
+                return if is_expected { Ok(None) } else { Err(error) };
             }
-            let mut input = &payload[..];
-            while !input.is_empty() {
-                let previous_length = input.len();
-                let Some(message) =
-                    extensible::decode_next_variant(&mut input).map_err(build_protocol_error)?
-                else {
+            read_count = read_count.wrapping_add(1);
+            if read_count.is_multiple_of(DELAYED_ACK_READ_COUNT) {
+                delay_acknowledgements(&self.connection.lock_state().stream);
+            }
+            let mut has_messages = false;
+            while let Some(payload) = frames.take_frame()? {
+                let Some((&SIGNAL_TAG, signal)) = payload.split_first() else {
+                    has_messages = true;
+                    self.dispatch_messages(&payload, frames.has_partial_bulk_frame())?;
                     continue;
                 };
-                if matches!(message, Message::Heartbeat(_)) {
-                    backlog = backlog
-                        .filter(|_| reader.has_partial_bulk_frame())
-                        .map(|backlog| Backlog { start_time: Instant::now(), ..backlog });
+                match extensible::decode(signal).map_err(build_protocol_error)? {
+                    Signal::Ack { shared_connection_id } => self.connection.record_ack(shared_connection_id),
+                    Signal::End { next_connection_id } => return Ok(next_connection_id),
                 }
-                dispatcher.dispatch_message(source, message, previous_length - input.len());
+            }
+            self.report_backlog(frames.get_partial_bytes());
+            self.dispatcher.flush_and_wait_for_capacity().await;
+            if (has_messages || frames.get_partial_bytes() > 0) && self.acks.record_read() {
+                self.send_ack()?;
             }
         }
-        if let partial_bytes @ 1.. = reader.get_partial_bytes() {
-            let now = Instant::now();
-            if backlog.get_or_insert_with(|| Backlog::new(now)).record_read(now) {
-                dispatcher.report_backlog(source, partial_bytes >= LARGE_MESSAGE_BYTES);
+    }
+
+    fn dispatch_messages(&mut self, mut input: &[u8], has_partial_bulk_frame: bool) -> io::Result<()> {
+        while !input.is_empty() {
+            let previous_length = input.len();
+            let Some(message) = extensible::decode_next_variant(&mut input).map_err(build_protocol_error)?
+            else {
+                continue;
+            };
+            if matches!(message, Message::Heartbeat(_)) {
+                self.backlog = (self.backlog.take().filter(|_| has_partial_bulk_frame))
+                    .map(|backlog| Backlog { start_time: Instant::now(), ..backlog });
             }
-        } else {
-            backlog = None;
+            self.dispatcher.dispatch_message(self.key.node, message, previous_length - input.len());
         }
-        dispatcher.flush_and_wait_for_capacity().await;
-        acks.acknowledge_read(&mut stream).await;
+        Ok(())
+    }
+
+    fn report_backlog(&mut self, partial_bytes: usize) {
+        if partial_bytes == 0 {
+            return self.backlog = None;
+        }
+        let now = Instant::now();
+        if self.backlog.get_or_insert_with(|| Backlog::new(now)).record_read(now) {
+            self.dispatcher.report_backlog(self.key.node, partial_bytes >= LARGE_MESSAGE_BYTES);
+        }
+    }
+
+    fn send_ack(&self) -> io::Result<()> {
+        let opened_id = self.readers.pairs.update_pair(self.key, |pair| Some(pair.opened.as_ref()?.id));
+        let shared_connection_id =
+            opened_id.filter(|&id| self.readers.node_id < self.key.node && id != self.connection.id);
+        self.connection.send_ack(Signal::Ack { shared_connection_id })
+    }
+
+    /// Reports a link reset if the connection was carrying the peer's messages, and some may be lost.
+    fn finish_connection(mut self, result: io::Result<Option<ConnectionId>>) {
+        self.dispatcher.flush_batches();
+        let is_own = |connection: &mut Arc<Connection>| Arc::ptr_eq(connection, &self.connection);
+        let has_loss = self.readers.pairs.update_pair(self.key, |pair| {
+            pair.opened.take_if(is_own);
+            match (pair.incoming.take_if(is_own), &result) {
+                (None, _) | (_, Ok(None)) => false,
+                (_, Ok(Some(next_id))) => {
+                    pair.incoming = pair.opened.clone().filter(|connection| connection.id == *next_id);
+                    pair.incoming.is_none()
+                }
+                (_, Err(_)) => true,
+            }
+        });
+        if has_loss {
+            self.dispatcher.report_link_reset(self.key.node);
+        }
+        if let Err(error) = &result
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            tracing::warn!(node = %self.key.node, %error, "closed a peer connection");
+        }
+        self.connection.close_socket(result.map(drop));
     }
 }

@@ -1,4 +1,4 @@
-//! The queue and the outgoing connection to one node.
+//! The queue and the connection of the messages to one node.
 
 use std::io;
 use std::pin::Pin;
@@ -7,30 +7,32 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
-use futures::future::poll_fn;
-use parking_lot::Mutex;
 use tailwater_compression::HistorySize;
-use tailwater_types::{LossRate, NodeId, WorkerIndex};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{sleep, timeout};
+use tailwater_types::LossRate;
+use tokio::io::AsyncWrite;
 
 use super::TransportMetrics;
 use super::compression::LinkCompression;
-use super::frame::{EMPTY_FRAME, FrameWriter, MAX_CHUNK_BYTES};
-use super::handshake::{Hello, LinkHeader, connect_to_peer};
+use super::connection::{Connection, ConnectionId};
+use super::frame::{FrameWriter, MAX_CHUNK_BYTES};
 use super::link_ack::{AckMonitor, CHECK_INTERVAL};
-use super::link_table::{LinkTable, OutboundConfig};
 use super::loss_meter::{LossMeter, count_retransmissions};
-use super::stream::{PeerStream, get_socket, limit_unsent_bytes};
+use super::stream::{get_socket, limit_unsent_bytes};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection without a message for this long is closed, so that open connections follow the traffic.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const ADMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A link whose peer closes the connection as idle counts its messages as lost if it has had fewer idle checks.
+const MIN_IDLE_CHECK_COUNT: u32 = 2;
 /// No message can overtake the bytes in the socket, whose buffer would otherwise grow to several MiB.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
+
+/// Why a link leaves its connection without a loss of messages.
+pub(super) enum Departure {
+    /// The peer has closed the connection as idle.
+    ClosedByPeer,
+    /// The link must send [`super::connection::Signal::End`], and then continue on this connection, if any.
+    End(Option<Arc<Connection>>),
+}
 
 /// Shared by the sending workers, which also write to the socket, and by the link's task.
 #[derive(Default)]
@@ -40,7 +42,7 @@ pub(super) struct Link {
     bulk_queue: FrameWriter,
     /// The bytes that have ever entered `bulk_queue`, or were dropped instead.
     bulk_end_position: u64,
-    stream: Option<PeerStream>,
+    connection: Option<Arc<Connection>>,
     /// Set when a write fails or the queue overflows. No frame is queued until the task resets the link.
     error: Option<io::Error>,
     /// The size of the frames at the end of the queue that no write has considered.
@@ -52,13 +54,13 @@ pub(super) struct Link {
     acks: AckMonitor,
     /// Idle checks since the last frame.
     idle_check_count: u32,
-    task_waker: Option<Waker>,
+    pub task_waker: Option<Waker>,
 }
 
 impl Link {
     #[cfg(test)]
     pub fn is_connected(&self) -> bool {
-        self.stream.is_some()
+        self.connection.is_some()
     }
 
     pub fn get_queued_byte_count(&self) -> usize {
@@ -100,7 +102,7 @@ impl Link {
     /// Writes as much as the socket accepts. The link's task connects if necessary, and writes the rest.
     pub fn start_write(&mut self, metrics: &TransportMetrics) {
         let Some(waker) = self.task_waker.take() else { return };
-        if self.stream.is_none() {
+        if self.connection.is_none() {
             waker.wake_by_ref();
         } else if let Poll::Ready(Err(error)) = self.poll_send(&mut Context::from_waker(&waker), metrics) {
             self.error = Some(error);
@@ -111,8 +113,9 @@ impl Link {
 
     /// Call it after each [`Self::start_write`].
     pub fn measure_loss(&mut self, now: Instant) -> LossRate {
-        let Some(stream) = &self.stream else { return LossRate::default() };
-        self.loss_meter.record_write(now, || count_retransmissions(get_socket(stream)));
+        let Some(connection) = &self.connection else { return LossRate::default() };
+        self.loss_meter
+            .record_write(now, || count_retransmissions(get_socket(&connection.lock_state().stream)));
         self.loss_meter.get_rate()
     }
 
@@ -124,190 +127,131 @@ impl Link {
         }
     }
 
-    fn set_stream(&mut self, stream: PeerStream, entry_history: Option<HistorySize>) {
-        limit_unsent_bytes(&stream, MAX_UNSENT_SOCKET_BYTES);
+    pub fn has_demand(&self) -> bool {
+        self.get_queued_byte_count() > 0 || self.error.is_some()
+    }
+
+    pub fn set_connection(&mut self, connection: Arc<Connection>, entry_history: Option<HistorySize>) {
+        let mut state = connection.lock_state();
+        limit_unsent_bytes(&state.stream, MAX_UNSENT_SOCKET_BYTES);
+        state.link_waker.clone_from(&self.task_waker);
+        drop(state);
         self.acks.record_ack();
-        (self.stream, self.compression, self.loss_meter) =
-            (Some(stream), Default::default(), LossMeter::default());
+        (self.connection, self.compression, self.loss_meter) =
+            (Some(connection), Default::default(), Default::default());
         self.compression.begin_interval(entry_history);
     }
 
-    fn reset_state(&mut self) {
+    pub fn reset_state(&mut self) {
         let (task_waker, bulk_end_position) = (self.task_waker.take(), self.bulk_end_position);
         *self = Self { task_waker, bulk_end_position, ..Self::default() };
     }
 
     /// Writes queued frames until the socket would block.
     fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
-        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        let Some(connection) = &self.connection else { return Poll::Pending };
         let new_byte_count = std::mem::take(&mut self.new_byte_count);
         if let Some(compressor) = self.compression.get_compressor(new_byte_count, self.carries_entries)? {
             self.writer.compress_last_frames(new_byte_count, compressor)?;
         }
         // An equal share keeps the bulk queue moving while other frames saturate the link.
         self.writer.take_chunks(&mut self.bulk_queue, new_byte_count);
+        // The peer does not acknowledge an ack.
+        let has_messages = self.get_queued_byte_count() > 0;
+        let state = &mut *connection.lock_state();
+        if std::mem::take(&mut state.has_new_ack) {
+            self.acks.record_ack();
+        }
+        if let Some(ack) = state.unsent_ack.take() {
+            self.writer.insert_frames(ack.into_frame());
+        }
         while self.writer.get_queued_byte_count() + self.bulk_queue.get_queued_byte_count() > 0 {
             if self.writer.get_queued_byte_count() == 0 {
                 self.writer.take_chunks(&mut self.bulk_queue, MAX_CHUNK_BYTES);
             }
             let byte_count =
-                ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
+                ready!(Pin::new(&mut state.stream).poll_write(context, self.writer.get_unsent_bytes()))?;
             self.writer.consume_bytes(byte_count);
-            self.acks.record_write();
+            if has_messages {
+                self.acks.record_write();
+            }
             metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             metrics.write_count.fetch_add(1, Ordering::Relaxed);
         }
-        Pin::new(stream).poll_flush(context)
+        Pin::new(&mut state.stream).poll_flush(context)
     }
 
-    /// Continues blocked writes, and resolves when the connection has failed.
-    fn poll_failure(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Error> {
-        if let Some(error) = self.error.take() {
-            // Other workers can add frames before the reset, and none may follow the lost ones.
-            self.stream = None;
-            return Poll::Ready(error);
-        }
-        if let Poll::Ready(Err(error)) = self.poll_send(context, metrics) {
-            return Poll::Ready(error);
-        }
-        let stream = self.stream.as_mut().expect("poll_failure requires a connection");
-        loop {
-            let mut bytes = [0; 64];
-            let mut buffer = ReadBuf::new(&mut bytes);
-            match ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer)) {
-                Ok(()) if buffer.filled().is_empty() => {
-                    return Poll::Ready(io::Error::other("connection closed by peer"));
+    /// Continues blocked writes. Resolves once the link has left its connection. `find_connection` returns the peer's
+    /// connection with an ID.
+    pub fn poll_departure(
+        &mut self,
+        context: &mut Context<'_>,
+        metrics: &TransportMetrics,
+        find_connection: impl FnOnce(ConnectionId) -> Option<Arc<Connection>>,
+    ) -> Poll<io::Result<Departure>> {
+        let connection = self.connection.clone().expect("poll_departure requires a connection");
+        let outcome = self.error.take().map(Err).or_else(|| connection.lock_state().get_outcome());
+        let result = match outcome {
+            Some(Ok(())) if self.idle_check_count >= MIN_IDLE_CHECK_COUNT => Ok(Departure::ClosedByPeer),
+            Some(Ok(())) => Err(io::Error::other("the peer has closed a connection that is no longer idle")),
+            Some(Err(error)) => Err(error),
+            None => match ready!(self.poll_send(context, metrics)) {
+                Ok(()) if self.is_idle() => Ok(Departure::End(None)),
+                Ok(()) => {
+                    let shared_connection_id = connection.lock_state().shared_connection_id.take();
+                    let Some(next) = shared_connection_id.and_then(find_connection) else {
+                        return Poll::Pending;
+                    };
+                    Ok(Departure::End(Some(next)))
                 }
-                Ok(()) => self.acks.record_ack(),
-                Err(error) => return Poll::Ready(error),
-            }
-        }
-    }
-}
-
-/// Maintains the connection to `destination`, and reports each loss of messages.
-pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table: Arc<LinkTable>) {
-    let task_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    link.lock().task_waker = Some(task_waker);
-    let config = &table.config;
-    let OutboundConfig { cluster_id, node_id: source, ref workers, .. } = *config;
-    // This selects the reading worker, so it must differ among the nodes that send to `destination`.
-    let source_worker = workers.start + (source.0 as usize % workers.len()) as WorkerIndex;
-    let choose_history = || config.compression.choose_history(&config.addresses, [source, destination]);
-    let mut follows_loss = false;
-    let mut reconnect_delay = MIN_RECONNECT_DELAY;
-    let mut previous_error_kind = None;
-    loop {
-        let admission_version = config.addresses.get_admission_version(destination);
-        let accepted_versions = config.versions.get_accepted_range();
-        let header =
-            LinkHeader { cluster_id, source, source_worker, destination, follows_loss, accepted_versions };
-        let error = match connect_link(header, config).await {
-            Ok(stream) => {
-                tracing::debug!(node = %destination, "connected to peer");
-                (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
-                link.lock().set_stream(stream, choose_history());
-                let result = tokio::select! {
-                    result = use_connection(&link, &config.metrics, choose_history) => result,
-                    error = wait_for_readmission(config, destination, admission_version) => Err(error),
-                };
-                let Err(error) = result else {
-                    follows_loss = false;
-                    wait_for_demand(&link).await;
-                    continue;
-                };
-                error
-            }
-            Err(error) => error,
+                Err(error) => Err(error),
+            },
         };
-        if previous_error_kind.replace(error.kind()) != Some(error.kind()) {
-            tracing::warn!(node = %destination, %error, "peer connection failed");
-        }
-        link.lock().reset_state();
-        follows_loss = true;
-        config.metrics.reset_count.fetch_add(1, Ordering::Relaxed);
-        workers.clone().for_each(|worker| config.mailboxes.report_send_failure(worker, destination));
-
-        sleep(reconnect_delay).await;
-        reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
-        wait_for_demand(&link).await;
+        // Other workers can add frames before a reset, and none may follow the lost ones.
+        self.connection = None;
+        Poll::Ready(result)
     }
-}
 
-/// A removed node can keep running, and must not receive the replicas of a node that joins with its ID.
-async fn wait_for_readmission(config: &OutboundConfig, node: NodeId, admission_version: u64) -> io::Error {
-    while config.addresses.get_admission_version(node) == admission_version {
-        sleep(ADMISSION_CHECK_INTERVAL).await;
+    /// Call it once in [`CHECK_INTERVAL`]. Fails if an ack is overdue.
+    pub fn check_connection(&mut self, entry_history: Option<HistorySize>) -> io::Result<()> {
+        self.compression.begin_interval(entry_history);
+        let state = &mut *self.connection.as_ref().expect("a check requires a connection").lock_state();
+        if std::mem::take(&mut state.has_new_ack) {
+            self.acks.record_ack();
+        }
+        if std::mem::take(&mut state.has_new_message) {
+            self.idle_check_count = 0;
+        }
+        if self.get_queued_byte_count() == 0 {
+            (self.writer, self.bulk_queue) = Default::default();
+            self.idle_check_count += 1;
+        }
+        self.acks.check_acks()
     }
-    io::Error::other("another node has joined with its ID")
-}
 
-async fn wait_for_demand(link: &Mutex<Link>) {
-    poll_fn(|_| {
-        let link = link.lock();
-        let has_demand = link.get_queued_byte_count() > 0 || link.error.is_some();
-        if has_demand { Poll::Ready(()) } else { Poll::Pending }
-    })
-    .await
-}
-
-/// Returns when the connection has failed, or has been closed as idle without a loss of messages.
-async fn use_connection(
-    link: &Mutex<Link>,
-    metrics: &TransportMetrics,
-    choose_history: impl Fn() -> Option<HistorySize>,
-) -> io::Result<()> {
-    let mut stream = loop {
-        let failure = poll_fn(|context| link.lock().poll_failure(context, metrics));
-        if let Ok(error) = timeout(CHECK_INTERVAL, failure).await {
-            return Err(error);
-        }
-        let link = &mut *link.lock();
-        link.acks.check_acks()?;
-        link.compression.begin_interval(choose_history());
-        if link.get_queued_byte_count() == 0 {
-            (link.writer, link.bulk_queue) = Default::default();
-            link.idle_check_count += 1;
-            if CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
-                break link.stream.take().expect("the link has a connection");
-            }
-        }
-    };
-    // The next connection must not arrive before the peer has finished reading this one.
-    let close = async {
-        stream.write_all(&EMPTY_FRAME).await?;
-        stream.flush().await?;
-        match tokio::io::copy(&mut stream, &mut tokio::io::sink()).await {
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
-            _ => Ok(()),
-        }
-    };
-    timeout(CONNECT_TIMEOUT, close).await?
-}
-
-async fn connect_link(header: LinkHeader, config: &OutboundConfig) -> io::Result<PeerStream> {
-    let address =
-        config.addresses.find_address(header.destination).ok_or_else(|| io::Error::other("unknown node"))?;
-    Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&config.security, &address, &Hello::Messages(header)))
-        .await??
-        .0)
+    fn is_idle(&self) -> bool {
+        CHECK_INTERVAL * self.idle_check_count > IDLE_TIMEOUT
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::future::poll_fn;
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::transport::stream::PeerStream;
 
     #[tokio::test]
     async fn write_nothing_between_overflow_and_reset() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (stream, task_waker) = (Some(PeerStream::Left(socket)), Some(Waker::noop().clone()));
+        let (connection, task_waker) =
+            (Some(Connection::new(1, PeerStream::Left(socket))), Some(Waker::noop().clone()));
         let (mut link, metrics) =
-            (Link { stream, task_waker, ..Link::default() }, TransportMetrics::default());
+            (Link { connection, task_waker, ..Link::default() }, TransportMetrics::default());
         link.discard_queue(0);
-        poll_fn(|context| link.poll_failure(context, &metrics)).await;
+        assert!(poll_fn(|context| link.poll_departure(context, &metrics, |_| None)).await.is_err());
 
         let mut frames = FrameWriter::default();
         frames.push_value(&"message");

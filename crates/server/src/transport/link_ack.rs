@@ -1,44 +1,39 @@
 //! Detects a message connection whose bytes no longer arrive.
 //!
 //! TCP's own timeouts end at a proxy, which acknowledges segments while its destination is gone. So the receiver
-//! answers a read with one byte, an *ack*, unless it has just sent one. An idle connection carries none.
+//! answers a read with an *ack*, unless it has just sent one. An idle connection carries none.
 
 use std::time::{Duration, Instant};
-
-use tokio::io::AsyncWriteExt;
-
-use super::stream::PeerStream;
 
 const MIN_ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval of [`AckMonitor::check_acks`]. The monitor counts checks, so a pause of the sender is no timeout.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A write that follows the last ack by this many checks must cause another.
 const ACK_DUE_CHECK_COUNT: u32 = 2;
-/// The connection has failed if that ack is missing at this many further checks.
+/// The connection has failed if that ack is missing at this many further checks. An ack can wait for one check.
 const FAILURE_CHECK_COUNT: u32 = 3;
 
 const _: () =
     assert!(CHECK_INTERVAL.as_millis() * (ACK_DUE_CHECK_COUNT as u128 - 1) > MIN_ACK_INTERVAL.as_millis());
 
 /// The receiver's side.
-pub(super) struct AckSender {
+pub(super) struct AckSchedule {
     last_ack_time: Instant,
 }
 
-impl AckSender {
+impl AckSchedule {
     /// Call it before the answer to the handshake, which counts as the first ack.
     pub fn new() -> Self {
         Self { last_ack_time: Instant::now() }
     }
 
-    /// Ignores a failure, which the next reads report after the remaining messages.
-    pub async fn acknowledge_read(&mut self, stream: &mut PeerStream) {
-        if self.last_ack_time.elapsed() >= MIN_ACK_INTERVAL {
+    /// Returns whether a read of messages must be acknowledged.
+    pub fn record_read(&mut self) -> bool {
+        let is_due = self.last_ack_time.elapsed() >= MIN_ACK_INTERVAL;
+        if is_due {
             self.last_ack_time = Instant::now();
-            if stream.write_u8(0).await.is_ok() {
-                stream.flush().await.ok();
-            }
         }
+        is_due
     }
 }
 

@@ -11,9 +11,9 @@ use rustc_hash::FxHashMap;
 use tailwater_node::{AddressBook, Mailboxes, VersionGate};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex};
 
-use super::link::run_link;
 use super::link_queue::LinkQueue;
-use super::{CompressionScope, PeerSecurity, TransportMetrics};
+use super::link_task::run_link;
+use super::{CompressionScope, PeerSecurity, Readers, TransportMetrics};
 use crate::batch_clock::BatchClock;
 
 /// What all links of a [`LinkTable`] share.
@@ -30,6 +30,7 @@ pub(crate) struct OutboundConfig {
     pub addresses: AddressBook,
     pub versions: Arc<VersionGate>,
     pub mailboxes: Mailboxes,
+    pub readers: Arc<Readers>,
     pub security: PeerSecurity,
     pub metrics: Arc<TransportMetrics>,
 }

@@ -1,6 +1,7 @@
 //! Handles new connections on the peer port, and makes control calls to other nodes' ports.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,15 +10,16 @@ use futures::future::BoxFuture;
 use tailwater_node::ControlTransport;
 use tailwater_types::{ClusterId, NodeId, VersionRange};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use super::connection::PairKey;
 use super::frame::build_protocol_error;
 use super::handshake::{
     Hello, HelloResponse, LinkHeader, MAX_HELLO_BYTES, connect_to_peer, read_handshake, write_handshake,
 };
+use super::inbound::{NewConnection, Origin, Readers};
 use super::resolver::SYSTEM_RESOLVER;
-use super::{InboundConnection, PeerSecurity, TransportMetrics};
+use super::{PeerSecurity, TransportMetrics};
 
 /// Limit on the life of a connection that has not been handed to a worker.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,13 +30,12 @@ pub(crate) struct MessageRoute {
     pub cluster_id: ClusterId,
     pub node_id: NodeId,
     pub accepted_versions: VersionRange,
-    /// One channel for each worker.
-    pub workers: Vec<mpsc::Sender<InboundConnection>>,
+    pub readers: Arc<Readers>,
 }
 
 impl MessageRoute {
-    fn select_worker(&self, header: &LinkHeader) -> Result<&mpsc::Sender<InboundConnection>, String> {
-        let Self { cluster_id, node_id, accepted_versions, workers } = self;
+    fn check_header(&self, header: &LinkHeader) -> Result<&Readers, String> {
+        let Self { cluster_id, node_id, accepted_versions, readers } = self;
         if (header.cluster_id, header.destination) != (*cluster_id, *node_id) {
             let LinkHeader { cluster_id: expected_cluster, destination, .. } = header;
             return Err(format!(
@@ -42,7 +43,7 @@ impl MessageRoute {
             ));
         }
         accepted_versions.negotiate_version(header.accepted_versions).map_err(|error| error.to_string())?;
-        Ok(&workers[usize::from(header.source_worker) % workers.len()])
+        Ok(readers)
     }
 }
 
@@ -63,10 +64,12 @@ pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloRespons
                 return write_handshake(&mut stream, &handle_control(request).await).await;
             }
             Ok(Hello::Messages(header)) => {
-                match route.await.as_ref().map(|route| route.select_worker(&header)) {
-                    Some(Ok(worker)) => {
-                        let connection = InboundConnection { header, stream };
-                        return worker.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into());
+                match route.await.as_ref().map(|route| route.check_header(&header)) {
+                    Some(Ok(readers)) => {
+                        let key = PairKey { node: header.source, worker: header.source_worker };
+                        let origin = Origin::Accepted { follows_loss: header.follows_loss };
+                        let connection = NewConnection { key, id: header.connection_id, origin, stream };
+                        return readers.add_connection(connection).await;
                     }
                     Some(Err(cause)) => cause,
                     None => "the node is not serving yet".into(),

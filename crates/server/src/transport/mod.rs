@@ -1,10 +1,11 @@
 //! The peer transport: TCP connections that carry frames of messages. See `docs/formats.md`.
 //!
-//! A message connection carries data in one direction, from one worker or from all workers of a node
-//! to another node. A control connection carries one request and its response.
+//! A *link* carries the messages of one worker, or of all workers of a node, to another node. A message connection
+//! carries one link, or two in opposite directions. A control connection carries one request and its response.
 
 mod bulk;
 mod compression;
+mod connection;
 mod frame;
 mod handshake;
 mod inbound;
@@ -12,6 +13,7 @@ mod link;
 mod link_ack;
 mod link_queue;
 mod link_table;
+mod link_task;
 mod listener;
 mod loss_meter;
 mod outbound;
@@ -24,7 +26,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub(crate) use compression::CompressionScope;
-pub(crate) use inbound::{InboundConnection, receive_connections};
+pub(crate) use inbound::{NewConnection, Readers};
 pub(crate) use link_table::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
 pub(crate) use outbound::TcpPeerSender;

@@ -1,5 +1,7 @@
 //! The transport between two nodes on loopback.
 
+mod duplex;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
@@ -17,7 +19,6 @@ use tailwater_types::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::*;
@@ -27,21 +28,26 @@ const CLUSTER: ClusterId = ClusterId(7);
 const SENDER: NodeId = NodeId(1);
 const RECEIVER: NodeId = NodeId(2);
 
+fn start_readers(node_id: NodeId, mailboxes: &Mailboxes) -> Arc<Readers> {
+    let (readers, receivers) = Readers::new(node_id, mailboxes.clone());
+    for (worker, receiver) in (0..).zip(receivers) {
+        spawn_local(readers.clone().receive_connections(receiver, worker));
+    }
+    readers
+}
+
 /// Starts a node with two workers that echoes control requests. Returns its address and queues.
 async fn start_receiver() -> (String, Mailboxes) {
+    let mailboxes = Mailboxes::new(2);
+    (start_listener(RECEIVER, start_readers(RECEIVER, &mailboxes)).await, mailboxes)
+}
+
+/// Returns the address.
+async fn start_listener(node_id: NodeId, readers: Arc<Readers>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, mailboxes) = (listener.local_addr().unwrap().to_string(), Mailboxes::new(2));
-    let mut route = MessageRoute {
-        cluster_id: CLUSTER,
-        node_id: RECEIVER,
-        accepted_versions: VersionRange::SUPPORTED,
-        workers: Vec::new(),
-    };
-    for worker in 0..2 {
-        let (sender, receiver) = mpsc::channel(1);
-        route.workers.push(sender);
-        spawn_local(receive_connections(receiver, mailboxes.clone(), worker));
-    }
+    let address = listener.local_addr().unwrap().to_string();
+    let route =
+        MessageRoute { cluster_id: CLUSTER, node_id, accepted_versions: VersionRange::SUPPORTED, readers };
     spawn_local(async move {
         loop {
             let (stream, _) = listener.accept().await.unwrap();
@@ -56,7 +62,7 @@ async fn start_receiver() -> (String, Mailboxes) {
             .await;
         }
     });
-    (address, mailboxes)
+    address
 }
 
 fn create_sender(cluster_id: ClusterId, address: &str) -> (TcpPeerSender, Mailboxes) {
@@ -69,25 +75,31 @@ fn create_link_table(
     address: &str,
     worker_count: WorkerIndex,
 ) -> (Arc<LinkTable>, Mailboxes) {
-    let (addresses, mailboxes) = (AddressBook::default(), Mailboxes::new(worker_count.into()));
-    addresses.set_address(RECEIVER, address);
-    let config = OutboundConfig {
-        cluster_id,
-        node_id: SENDER,
+    let config = OutboundConfig { cluster_id, ..build_config(SENDER, worker_count) };
+    config.addresses.set_address(RECEIVER, address);
+    let mailboxes = config.mailboxes.clone();
+    (LinkTable::new(config), mailboxes)
+}
+
+fn build_config(node_id: NodeId, worker_count: WorkerIndex) -> OutboundConfig {
+    let mailboxes = Mailboxes::new(worker_count.into());
+    OutboundConfig {
+        cluster_id: CLUSTER,
+        node_id,
         workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
-        compression: CompressionScope::NoLinks,
+        compression: CompressionScope::AllLinks,
         clock: Arc::new(BatchClock::new(
             BatchConfig { max_batch_delay: Duration::from_secs(3600), ..BatchConfig::default() },
             Instant::now(),
         )),
-        addresses,
+        addresses: AddressBook::default(),
         versions: Arc::default(),
-        mailboxes: mailboxes.clone(),
+        readers: start_readers(node_id, &mailboxes),
+        mailboxes,
         security: PeerSecurity::default(),
         metrics: Arc::default(),
-    };
-    (LinkTable::new(config), mailboxes)
+    }
 }
 
 /// Waits for `event_count` events of `worker`. A link reset is returned as `None`.
@@ -103,7 +115,7 @@ async fn wait_for_events(
         // A busy machine can be slow enough for the report of a backlog.
         events.retain(|event| !matches!(event, Event::LinkBacklog { .. } | Event::Send(..)));
         results.extend(events.into_iter().map(|event| match event {
-            Event::Message(SENDER, message) => Some(message),
+            Event::Message(SENDER | RECEIVER, message) => Some(message),
             Event::LinkReset(_) | Event::SendFailure(_) => None,
             _ => panic!("unexpected event"),
         }));
@@ -111,6 +123,13 @@ async fn wait_for_events(
     })
     .await;
     results
+}
+
+/// The clock is paused only while it skips ahead, so that no timeout overtakes the sockets.
+async fn advance_clock() {
+    tokio::time::pause();
+    tokio::time::advance(link::IDLE_TIMEOUT / 100).await;
+    tokio::time::resume();
 }
 
 fn build_message(group: u32) -> Message {
@@ -212,11 +231,8 @@ async fn close_idle_connection_without_link_reset() {
         sender.send(RECEIVER, build_message(0));
         sender.flush();
         assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(0))]);
-        // The clock is paused only while it skips ahead, so that no timeout overtakes the sockets.
         while sender.is_connected(RECEIVER) {
-            tokio::time::pause();
-            tokio::time::advance(link::IDLE_TIMEOUT / 100).await;
-            tokio::time::resume();
+            advance_clock().await;
         }
         sender.send(RECEIVER, build_message(2));
         sender.flush();
@@ -348,7 +364,8 @@ async fn report_backlog_while_a_frame_is_incomplete() {
             accepted_versions: VersionRange::SUPPORTED,
             cluster_id: CLUSTER,
             source: SENDER,
-            source_worker: 0,
+            source_worker: None,
+            connection_id: 1,
             destination: RECEIVER,
             follows_loss: false,
         };
@@ -542,7 +559,8 @@ async fn refuse_link_without_common_version_and_skip_messages_of_later_release()
             let header = handshake::LinkHeader {
                 cluster_id: CLUSTER,
                 source: SENDER,
-                source_worker: 0,
+                source_worker: None,
+                connection_id: 1,
                 destination: RECEIVER,
                 follows_loss: false,
                 accepted_versions: VersionRange { oldest, newest },
