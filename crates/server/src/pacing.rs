@@ -14,7 +14,7 @@ use tailwater_gateway::{Gateway, WriteDelay};
 use tokio::task::LocalSet;
 
 use crate::batch_clock::{BatchClock, CycleEnd};
-use crate::transport::LinkTable;
+use crate::transport::{LinkTable, SaturationMeter};
 
 /// The worker gets its turn after this long, even if connection tasks have more work.
 const MAX_TASK_TIME: Duration = Duration::from_millis(2);
@@ -99,6 +99,7 @@ pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pac
     let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut peers = Phase::new(tasks.peers, runtime_waker.clone());
     let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
+    let mut saturation = SaturationMeter::new(Instant::now());
     let worker = pin!(worker);
     let mut worker = Phase::new(worker, runtime_waker);
     poll_fn(|context| {
@@ -113,6 +114,9 @@ pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pac
         worker.poll_if_woken();
         if links.write_due_links() || write_delay != WriteDelay::default() {
             context.waker().wake_by_ref();
+        }
+        if let Some(end_time) = saturation.record_work(start, Instant::now()) {
+            links.pause_compression(end_time);
         }
         match clock.get_cycle_end(start) {
             _ if has_more_work => {}

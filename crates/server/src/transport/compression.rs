@@ -1,6 +1,7 @@
 //! Decides whether a link compresses its messages, and with how much memory.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use tailwater_compression::{Compressor, HistorySize};
 use tailwater_node::AddressBook;
@@ -13,12 +14,39 @@ const TOTAL_TEMPLATE_COUNT: usize = 16 << 10;
 /// A node replicates to about this many others, however large the cluster is.
 const TYPICAL_REPLICATION_PEER_COUNT: usize = 8;
 
+/// A worker is saturated if its cycles have taken this share of a [`SATURATION_WINDOW`], with the time in which other
+/// threads had its core. An overloaded one still waits now and then for the disk or for other nodes.
+const SATURATED_SHARE: f64 = 0.92;
+const SATURATION_WINDOW: Duration = Duration::from_millis(200);
+/// Compression pauses for this long after a saturated window.
+const PAUSE_DURATION: Duration = Duration::from_millis(500);
+
+/// Tells one worker when to stop compressing, so that the default costs little throughput in an overload.
+pub(crate) struct SaturationMeter {
+    window_start: Instant,
+    busy_time: Duration,
+}
+
+impl SaturationMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { window_start: now, busy_time: Duration::ZERO }
+    }
+
+    /// Returns the end of a pause of compression, if the work from `start_time` until `now` calls for one.
+    pub fn record_work(&mut self, start_time: Instant, now: Instant) -> Option<Instant> {
+        self.busy_time += now - start_time;
+        let window = Some(now - self.window_start).filter(|&window| window >= SATURATION_WINDOW)?;
+        let busy_time = std::mem::replace(self, Self::new(now)).busy_time;
+        (busy_time >= window.mul_f64(SATURATED_SHARE)).then(|| now + PAUSE_DURATION)
+    }
+}
+
 /// The value of `peer.compression`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CompressionScope {
     /// Saves CPU time where traffic between zones is free. See `journal/peer-compression.md`.
     NoLinks,
-    /// Traffic within a zone is usually free.
+    /// Traffic within a zone is usually free. A saturated node compresses nothing.
     #[default]
     LinksBetweenZones,
     /// For a network whose bandwidth is the limit.
@@ -51,6 +79,7 @@ pub(super) struct LinkCompression {
     entry_history: Option<HistorySize>,
     bytes_since_check: usize,
     compressor: Option<Compressor>,
+    pub is_paused: bool,
 }
 
 impl LinkCompression {
@@ -66,7 +95,9 @@ impl LinkCompression {
         byte_count: usize,
         carries_entries: bool,
     ) -> io::Result<Option<&mut Compressor>> {
-        let Some(entry_history) = self.entry_history.filter(|_| byte_count > 0) else { return Ok(None) };
+        let Some(entry_history) = self.entry_history.filter(|_| byte_count > 0 && !self.is_paused) else {
+            return Ok(None);
+        };
         let size = if carries_entries { entry_history } else { HistorySize::SMALL };
         self.bytes_since_check += byte_count;
         match &mut self.compressor {
@@ -77,5 +108,34 @@ impl LinkCompression {
             None => {}
         }
         Ok(self.compressor.as_mut())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_only_while_the_worker_is_saturated() {
+        let (mut now, cycle) = (Instant::now(), Duration::from_millis(10));
+        let mut meter = SaturationMeter::new(now);
+        let pauses = [0.85, 0.95, 0.85].map(|busy_share| {
+            let results = (0..40).map(|_| {
+                now += cycle;
+                meter.record_work(now - cycle.mul_f64(busy_share), now)
+            });
+            results.flatten().count()
+        });
+        assert_eq!(pauses, [0, 2, 0]);
+    }
+
+    #[test]
+    fn allocate_compressor_only_for_a_busy_link() {
+        let mut compression = LinkCompression::default();
+        for _ in 0..10 {
+            compression.begin_interval(Some(HistorySize::SMALL));
+            assert!(compression.get_compressor(MIN_BYTES_PER_CHECK - 1, true).unwrap().is_none());
+        }
+        assert!(compression.get_compressor(1, true).unwrap().is_some());
     }
 }

@@ -49,7 +49,7 @@ pub(super) struct Link {
     new_byte_count: usize,
     /// Whether the link has carried entries.
     pub carries_entries: bool,
-    compression: LinkCompression,
+    pub compression: LinkCompression,
     loss_meter: LossMeter,
     acks: AckMonitor,
     /// Idle checks since the last frame.

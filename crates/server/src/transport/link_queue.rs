@@ -10,7 +10,7 @@ use tailwater_types::{LossRate, Message};
 
 use super::frame::FrameWriter;
 use super::link::Link;
-use super::link_table::OutboundConfig;
+use super::link_table::LinkTable;
 
 /// This many bytes are due at once.
 const MAX_DEFERRED_BYTES: usize = 48 << 10;
@@ -79,8 +79,9 @@ impl LinkQueue {
     }
 
     /// Returns the number of bytes that the socket has yet to accept.
-    pub fn write_batch(&self, config: &OutboundConfig, now: Instant) -> usize {
-        let mut link = self.link.lock();
+    pub fn write_batch(&self, table: &LinkTable, now: Instant) -> usize {
+        let (config, mut link) = (&table.config, self.link.lock());
+        link.compression.is_paused = table.is_compression_paused(now);
         let mut batch = self.batch.lock();
         config.metrics.sent_message_count.fetch_add(batch.message_count.into(), Ordering::Relaxed);
         (batch.message_count, batch.write_time) = (0, Some(now));

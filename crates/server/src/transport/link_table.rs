@@ -41,11 +41,24 @@ pub(crate) struct LinkTable {
     queues: Mutex<FxHashMap<NodeId, Arc<LinkQueue>>>,
     /// The queues that hold messages.
     pending_queues: Mutex<Vec<Arc<LinkQueue>>>,
+    compression_pause_end: Mutex<Option<Instant>>,
 }
 
 impl LinkTable {
     pub fn new(config: OutboundConfig) -> Arc<Self> {
-        Arc::new(Self { config, queues: Mutex::default(), pending_queues: Mutex::default() })
+        let (queues, pending_queues, compression_pause_end) = Default::default();
+        Arc::new(Self { config, queues, pending_queues, compression_pause_end })
+    }
+
+    /// Has no effect if the operator has chosen the compressed links.
+    pub fn pause_compression(&self, end_time: Instant) {
+        if self.config.compression == CompressionScope::LinksBetweenZones {
+            *self.compression_pause_end.lock() = Some(end_time);
+        }
+    }
+
+    pub(super) fn is_compression_paused(&self, now: Instant) -> bool {
+        self.compression_pause_end.lock().is_some_and(|end_time| now < end_time)
     }
 
     /// Returns the queue for `destination`. The task of a new link runs on the caller's `LocalSet`.
@@ -73,7 +86,7 @@ impl LinkTable {
         let due_queues: Vec<_> = pending_queues.extract_if(.., |queue| queue.is_due(delay, now)).collect();
         let has_pending_queues = !pending_queues.is_empty();
         drop(pending_queues);
-        let blocked_bytes = due_queues.iter().map(|queue| queue.write_batch(&self.config, now)).max();
+        let blocked_bytes = due_queues.iter().map(|queue| queue.write_batch(self, now)).max();
         if let Some(byte_count @ 1..) = blocked_bytes {
             self.limit_total_bytes(byte_count);
         }

@@ -25,7 +25,7 @@ mod tests;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-pub(crate) use compression::CompressionScope;
+pub(crate) use compression::{CompressionScope, SaturationMeter};
 pub(crate) use inbound::{NewConnection, Readers};
 pub(crate) use link_table::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
