@@ -20,6 +20,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} groups have no leader among the scraped nodes."
+      - alert: TailwaterGroupsUnderReplicated
+        expr: sum by (job) (tailwater_under_replicated_groups) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups have a voter that is down, unverified or catching up."
+      - alert: TailwaterDiskSpaceLow
+        expr: tailwater_disk_headroom_bytes < 0.25 * (tailwater_disk_headroom_bytes + tailwater_row_bytes + tailwater_untiered_bytes)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B left, under a quarter of its usable disk space."
       - alert: TailwaterAppendsRefusedSoon
         expr: tailwater_minutes_until_appends_refused < 60
         for: 5m
@@ -101,3 +113,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot reload a key or certificate, and would not restart."
+      - alert: TailwaterCertificateExpiresSoon
+        expr: tailwater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.setting }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: TailwaterCertificateExpiring
+        expr: tailwater_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.setting }} of {{ $labels.instance }} expires within a day, or has expired."
+      - alert: TailwaterUpgradeUnfinished
+        expr: max by (job) (tailwater_node_version) > min by (job) (tailwater_cluster_version)
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "A node has supported cluster version {{ $value }} for a week, and the upgrade is not finalized."

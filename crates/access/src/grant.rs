@@ -119,6 +119,8 @@ pub struct Grant {
     pub expiry_time_ms: u64,
     /// A hash of the `sub` claim, or of the token if it has none. Absent on a node that has no keys.
     pub subject_hash: Option<u64>,
+    /// The `sub` claim.
+    pub subject: Option<Box<str>>,
 }
 
 impl Grant {
@@ -127,7 +129,18 @@ impl Grant {
         let actions =
             vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin, Action::Routes];
         let scope = Scope { selector: Selector::Prefix(String::new()), actions };
-        Self { scopes: vec![scope], expiry_time_ms: u64::MAX, subject_hash: None }
+        Self { scopes: vec![scope], expiry_time_ms: u64::MAX, subject_hash: None, subject: None }
+    }
+
+    /// Returns the `sub` claim, or else the first scope and a hash of the token, from which the token cannot be derived.
+    pub fn describe_subject(&self) -> String {
+        let scope = match self.scopes.first().map(|scope| &scope.selector) {
+            Some(Selector::Stream(name)) => format!("stream {name}"),
+            Some(Selector::Prefix(prefix)) => format!("prefix {prefix}*"),
+            None => "nothing".into(),
+        };
+        let hash = self.subject_hash.unwrap_or_default() as u32;
+        self.subject.as_deref().map_or_else(|| format!("(token {hash:08x} for {scope})"), String::from)
     }
 
     /// Authorizes `action` on the stream `name`.
@@ -166,8 +179,12 @@ mod tests {
     fn match_names_prefixes_and_actions() {
         let scopes =
             r#"[{"stream":"a/1","operations":["read"]},{"prefix":"b/","operations":["write","read"]}]"#;
-        let grant =
-            Grant { scopes: serde_json::from_str(scopes).unwrap(), expiry_time_ms: 0, subject_hash: None };
+        let grant = Grant {
+            scopes: serde_json::from_str(scopes).unwrap(),
+            expiry_time_ms: 0,
+            subject_hash: None,
+            subject: None,
+        };
         for (name, action, is_allowed) in [
             ("a/1", Action::Read, true),
             ("a/1", Action::Write, false),

@@ -147,7 +147,12 @@ impl KeySet {
                     let expiry_time_ms = (data.claims.exp.as_f64().unwrap_or(0.0) * 1e3) as u64;
                     let subject = data.claims.sub.as_str().map_or(token, str::as_bytes);
                     let subject_hash = Some(xxhash_rust::xxh3::xxh3_64(subject));
-                    return Ok(Grant { scopes: data.claims.tailwater, expiry_time_ms, subject_hash });
+                    return Ok(Grant {
+                        scopes: data.claims.tailwater,
+                        expiry_time_ms,
+                        subject_hash,
+                        subject: data.claims.sub.as_str().map(Into::into),
+                    });
                 }
                 Err(error) => error,
             };

@@ -84,6 +84,11 @@ impl TokenVerifier {
         })
     }
 
+    /// Iterates over the grants of the cached tokens.
+    pub fn iter_grants(&self) -> impl Iterator<Item = &Grant> {
+        self.new_entries.values().chain(self.old_entries.values()).map(|entry| &*entry.grant)
+    }
+
     fn find_grant(&mut self, token: &[u8], now_ms: u64) -> Option<Result<Rc<Grant>, Denial>> {
         let keys_version = self.keys.get_version();
         if keys_version != self.keys_version {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::backlog::Backlog;
 use crate::budgets::FIRST_READ_BYTES;
+use crate::load_sampler::LoadSampler;
 use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
 use crate::{ClientBudgets, GatewayMetrics};
@@ -23,6 +24,7 @@ const MAX_FIRST_READ_COUNT: usize = 256;
 pub struct WorkerResources {
     pub metrics: Arc<GatewayMetrics>,
     pub scheduler: Scheduler,
+    pub load_sampler: LoadSampler,
     pub page_cache: Backlog,
     /// Unsent output and incomplete input.
     pub backlog: Backlog,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_types::ClusterId;
+use tailwater_types::{ClusterId, ClusterSetting, SettingOverrides};
 
 use crate::AccessConfig;
 
@@ -19,6 +19,8 @@ pub struct GatewayConfig {
     pub long_poll_timeout: Duration,
     /// Age at which an SSE response is ended so that the client reconnects. `None` never ends it.
     pub sse_rotation_interval: Option<Duration>,
+    /// They take precedence over the two values above.
+    pub overrides: SettingOverrides,
     /// Interval between the comment lines that keep an SSE response alive in proxies.
     pub sse_heartbeat_interval: Duration,
     /// Time without progress after which a request head, request body or response is abandoned.
@@ -34,6 +36,16 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
+    pub(crate) fn get_long_poll_timeout(&self) -> Duration {
+        self.overrides.get_duration(ClusterSetting::LongPollTimeout, self.long_poll_timeout)
+    }
+
+    pub(crate) fn get_sse_rotation_interval(&self) -> Option<Duration> {
+        let configured_interval = self.sse_rotation_interval.unwrap_or_default();
+        Some(self.overrides.get_duration(ClusterSetting::SseRotationInterval, configured_interval))
+            .filter(|interval| !interval.is_zero())
+    }
+
     /// Returns how many connections may carry live reads. An eighth is reserved for all other requests.
     pub fn get_max_tail_connection_count(&self) -> usize {
         self.max_connection_count - self.max_connection_count / 8
@@ -48,6 +60,7 @@ impl Default for GatewayConfig {
             retention: Duration::from_hours(90 * 24),
             long_poll_timeout: Duration::from_secs(20),
             sse_rotation_interval: Some(Duration::from_secs(60)),
+            overrides: SettingOverrides::default(),
             sse_heartbeat_interval: Duration::from_secs(15),
             client_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(300),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustc_hash::FxHashMap;
 use tailwater_access::{Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenVerifier, is_local_host};
 use tailwater_types::ByteString;
 use tokio::time::Instant;
@@ -143,6 +144,17 @@ impl AccessGuard {
         let (key_version, verifier) =
             (self.get_key_version(), self.verifier.as_ref().ok_or(Denial::Missing)?);
         Ok(Identity { grant: verifier.borrow_mut().verify_token(token, read_unix_time_ms())?, key_version })
+    }
+
+    /// Returns the names of the subjects with a cached token whose hash `is_requested`.
+    pub(crate) fn find_subject_names(&self, is_requested: impl Fn(u64) -> bool) -> FxHashMap<u64, String> {
+        let (mut names, verifier) = (FxHashMap::default(), self.verifier.as_ref().map(RefCell::borrow));
+        for grant in verifier.iter().flat_map(|verifier| verifier.iter_grants()) {
+            if let Some(hash) = grant.subject_hash.filter(|&hash| is_requested(hash)) {
+                names.entry(hash).or_insert_with(|| grant.describe_subject());
+            }
+        }
+        names
     }
 
     pub(crate) fn get_key_version(&self) -> u64 {

@@ -15,6 +15,7 @@ mod client;
 mod config;
 mod fair_share;
 mod guard;
+mod load_sampler;
 mod metrics;
 mod protocol;
 mod scheduler;

@@ -1,10 +1,13 @@
 //! Counters of one worker's gateway.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tailwater_types::LatencyHistogram;
+use tailwater_types::{LatencyHistogram, LoadSample};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::ClientBudgets;
+use crate::load_sampler::SampleRequest;
 
 /// A value that one thread writes and any thread reads. Updates use no locked instruction.
 #[derive(Debug, Default)]
@@ -70,4 +73,18 @@ pub struct GatewayMetrics {
     pub refusals: parking_lot::Mutex<std::collections::BTreeMap<&'static str, u64>>,
     /// From the arrival of committed bytes at this worker to their SSE event for one reader.
     pub delivery_delay: LatencyHistogram,
+    pub(crate) sample_requests: OnceLock<mpsc::Sender<SampleRequest>>,
+}
+
+impl GatewayMetrics {
+    /// Makes the worker attribute its traffic for [`LoadSample::DURATION`], and returns the result.
+    pub async fn sample_load(&self) -> LoadSample {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(requests) = self.sample_requests.get() {
+            requests.send(sender).await.ok();
+        } else {
+            drop(sender);
+        }
+        receiver.await.unwrap_or_default()
+    }
 }

@@ -56,7 +56,8 @@ impl WorkClass {
     const fn get_weight(self) -> u32 {
         match self {
             Self::Append => 4,
-            Self::Delivery | Self::Read | Self::Handshake => 2,
+            Self::Handshake => 3,
+            Self::Delivery | Self::Read => 2,
             Self::Signature | Self::Bulk => 1,
         }
     }

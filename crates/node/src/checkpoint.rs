@@ -87,11 +87,13 @@ pub(crate) async fn run_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> R
 
 async fn write_due_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result<(), NodeError> {
     let state = &shared.checkpoints;
-    let interval = MAX_INTERVAL.min(node.config.flush_interval);
-    let upload_interval = interval.min(node.config.flush_interval / CHECKPOINTS_PER_FLUSH_INTERVAL);
+    let get_interval = || MAX_INTERVAL.min(node.get_flush_interval());
     // Replicas that checkpoint at different moments do not slow a quorum down together.
-    let mut deadline = Instant::now() + interval.mul_f64(node.generate_random_fraction());
+    let mut deadline = Instant::now() + get_interval().mul_f64(node.generate_random_fraction());
     loop {
+        let interval = get_interval();
+        let upload_interval = interval.min(node.get_flush_interval() / CHECKPOINTS_PER_FLUSH_INTERVAL);
+        deadline = deadline.min(Instant::now() + interval);
         let remaining_time = deadline.saturating_duration_since(Instant::now());
         let is_requested =
             timeout(upload_interval.min(remaining_time), state.requested.notified()).await.is_ok();

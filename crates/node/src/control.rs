@@ -186,6 +186,8 @@ pub(crate) enum ControlRequest {
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
     /// Answered with an `Option<Option<ScrubCursor>>`, which only that running node fills, with its next cursor.
     ScrubFragments { cluster_id: ClusterId, node: NodeId, cursor: tailwater_replica_store::ScrubCursor },
+    /// Answered after a second with an `Option<LoadSample>`, which only a node of that cluster fills.
+    SampleLoad(ClusterId),
 }
 
 impl ControlRequest {

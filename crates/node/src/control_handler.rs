@@ -143,6 +143,12 @@ impl Node {
             ControlRequest::EndStoreWait(cluster_id) => {
                 codec::encode(&(own_cluster_id == Some(cluster_id) && self.end_store_wait()))
             }
+            ControlRequest::SampleLoad(cluster_id) => {
+                codec::encode(&match find_cluster(cluster_id).and(local.sample_load.get()) {
+                    Some(sample_load) => Some(sample_load().await),
+                    None => None,
+                })
+            }
             ControlRequest::GetReport => {
                 let reporter = running.map(|running| &*running.reporter);
                 codec::encode(&StatusReport::collect_report(local, cluster, reporter).await)

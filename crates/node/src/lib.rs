@@ -14,6 +14,7 @@ mod bootstrap;
 mod checkpoint;
 mod clean_stop;
 mod cluster;
+mod cluster_load;
 mod commands;
 mod config;
 mod control;
@@ -58,6 +59,7 @@ mod worker_request;
 
 pub use bootstrap::InitError;
 pub use cluster::{BucketClaimError, ClusterStatus, NodeState, NodeStatus};
+pub use cluster_load::SampleLoad;
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::MessageDispatcher;

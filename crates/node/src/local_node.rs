@@ -2,13 +2,14 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
 use tailwater_tiering::MonitoredStore;
-use tailwater_types::{ClusterId, UnixMillis};
+use tailwater_types::{ClusterId, ClusterSetting, SettingOverrides, SettingValues, UnixMillis};
 use tokio::time::Instant;
 
 use crate::control::Introduction;
@@ -29,6 +30,9 @@ pub(crate) struct LocalNode {
     pub is_memory_low: AtomicBool,
     /// That of the identity file, once there is one.
     pub admission_version: OnceLock<MapVersion>,
+    /// Those of the current cluster map. They take precedence over `config`.
+    pub overrides: SettingOverrides,
+    pub sample_load: OnceLock<crate::SampleLoad>,
     random: Mutex<StdRng>,
 }
 
@@ -44,10 +48,31 @@ impl LocalNode {
             versions: Arc::new(versions),
             is_memory_low: AtomicBool::new(false),
             admission_version: OnceLock::new(),
+            overrides: SettingOverrides::default(),
+            sample_load: OnceLock::new(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,
         }
+    }
+
+    /// Like configured waits, overridden ones are limited by the erasure deadline.
+    pub fn adopt_settings(&self, values: &SettingValues) {
+        let limit_wait =
+            |time_ms| self.config.lifecycle.limit_wait(Duration::from_millis(time_ms)).as_millis() as u64;
+        for setting in ClusterSetting::ALL {
+            let value = setting.find_value(values);
+            let is_retention = setting == ClusterSetting::HotRetention;
+            self.overrides.set_value(setting, if is_retention { value.map(limit_wait) } else { value });
+        }
+    }
+
+    pub fn get_hot_budget_bytes(&self) -> u64 {
+        self.overrides.get_bytes(ClusterSetting::HotBudget, self.config.hot_budget_bytes)
+    }
+
+    pub fn get_flush_interval(&self) -> Duration {
+        self.overrides.get_duration(ClusterSetting::FlushInterval, self.config.flush_interval)
     }
 
     pub fn get_wall_time(&self) -> UnixMillis {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterDescriptor, ClusterMap};
-use tailwater_types::{ClusterId, ClusterVersion, Priority};
+use tailwater_types::{ClusterId, ClusterVersion, Priority, SettingOverrides, SettingValues};
 use tokio::sync::Notify;
 
 use crate::bootstrap::EmptyNode;
@@ -174,6 +174,16 @@ impl Node {
     /// Returns the node's settings.
     pub fn get_config(&self) -> &NodeConfig {
         &self.local.config
+    }
+
+    /// Returns the values of `cluster set` in the node's cluster map.
+    pub fn get_cluster_settings(&self) -> SettingValues {
+        self.get_joined().map(|joined| joined.cluster.get_map().settings.clone()).unwrap_or_default()
+    }
+
+    /// Returns a view of those values that follows their changes.
+    pub fn get_setting_overrides(&self) -> &SettingOverrides {
+        &self.local.overrides
     }
 
     /// Returns the node's cluster, or `None` while the node is empty.

@@ -85,6 +85,7 @@ impl JoinedNode {
                 .lifecycle
                 .limit_wait(self.node.config.tuning.store.change_retention),
             hot_budget_bytes: self.node.config.hot_budget_bytes,
+            overrides: self.node.overrides.clone(),
             max_compression_bytes_per_second: self.node.config.get_max_compression_rate(),
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
             min_available_bytes: 2 * self.node.config.get_budgets().reserved_disk_bytes,

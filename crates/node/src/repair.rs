@@ -141,7 +141,7 @@ impl DiskMonitor {
         let mut cursor = ScrubCursor::default();
         loop {
             let next_cursor = self.scrub_step(cursor, SCRUB_STEP_BYTES).await;
-            let pause = MAX_SCRUB_PAUSE.min(self.node.config.flush_interval);
+            let pause = MAX_SCRUB_PAUSE.min(self.node.get_flush_interval());
             sleep(if next_cursor.is_some() { SCRUB_STEP_INTERVAL } else { pause }).await;
             cursor = next_cursor.unwrap_or_default();
         }

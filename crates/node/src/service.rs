@@ -108,6 +108,7 @@ fn create_tiering_context(
     let budgets = node.config.get_budgets();
     let config = TieringConfig {
         flush_interval: node.config.flush_interval,
+        overrides: node.overrides.clone(),
         upload_budget_bytes: budgets.upload_bytes,
         max_concurrent_batches: node.config.worker_count.div_ceil(2),
         lifecycle: node.config.lifecycle,

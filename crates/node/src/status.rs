@@ -64,7 +64,7 @@ impl RunningNode {
         Some(StorageUsage {
             untiered_bytes: stats.untiered_bytes,
             row_bytes: self.node.environment.rows.get_usage().live_bytes,
-            hot_headroom_bytes: self.node.config.hot_budget_bytes.saturating_sub(stats.untiered_bytes),
+            hot_headroom_bytes: self.node.get_hot_budget_bytes().saturating_sub(stats.untiered_bytes),
             disk_headroom_bytes: usable_bytes.saturating_sub(reserved_bytes + stats.untiered_bytes),
         })
     }

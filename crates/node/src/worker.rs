@@ -275,8 +275,7 @@ impl Worker {
     }
 
     fn update_condition(&mut self) {
-        let is_over_budget =
-            self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
+        let is_over_budget = self.shared.store.get_stats().untiered_bytes >= self.node.get_hot_budget_bytes();
         let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         self.is_superseded = permit == ServingPermit::Denied;

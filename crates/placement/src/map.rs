@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{GroupId, NodeId, NodeList};
+use tailwater_types::{GroupId, NodeId, NodeList, SettingValues};
 
 use crate::{ClusterDescriptor, Placement};
 
@@ -92,6 +92,9 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Indexed by group ID. The last entry is the metadata group.
     pub groups: Vec<GroupPlacement>,
+    /// The values of `cluster set`. They are encoded separately, so that a map without them keeps its format.
+    #[serde(skip)]
+    pub settings: SettingValues,
 }
 
 /// The entries of a map that changed after `base_version`.
@@ -105,12 +108,14 @@ pub struct MapChanges {
     pub members: BTreeMap<NodeId, Member>,
     /// The changed groups.
     pub groups: BTreeMap<GroupId, GroupPlacement>,
+    /// If present, they replace all settings.
+    pub settings: Option<SettingValues>,
 }
 
 impl MapChanges {
     /// Returns whether no entry changes.
     pub fn is_empty(&self) -> bool {
-        self.members.is_empty() && self.groups.is_empty()
+        self.members.is_empty() && self.groups.is_empty() && self.settings.is_none()
     }
 
     pub(crate) fn set_member(&mut self, node: NodeId, member: Member) {
@@ -141,7 +146,13 @@ impl ClusterMap {
         let mut groups: Vec<_> =
             Placement::compute(descriptor).iter().map(|(_, voters)| build_entry(voters)).collect();
         groups.push(groups[0].clone());
-        Self { version: 1, replica_count: descriptor.replica_count, members: members.collect(), groups }
+        Self {
+            version: 1,
+            replica_count: descriptor.replica_count,
+            members: members.collect(),
+            groups,
+            ..Self::default()
+        }
     }
 
     /// Returns the ID of the metadata group, which equals the number of groups that own streams.
@@ -211,6 +222,7 @@ impl ClusterMap {
             version: self.version,
             members: members.map(|(&node, member)| (node, member.clone())).collect(),
             groups: groups.map(|(group, placement)| (group, placement.clone())).collect(),
+            settings: Some(self.settings.clone()),
         }
     }
 
@@ -226,6 +238,7 @@ impl ClusterMap {
             map.members.clear();
         }
         map.members.extend(changes.members);
+        map.settings = changes.settings.unwrap_or(map.settings);
         for (group, placement) in changes.groups {
             *map.groups.get_mut(group.0 as usize)? = placement;
         }

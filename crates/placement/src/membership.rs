@@ -1,11 +1,13 @@
-//! Changes of the node list that a new node or an operator asks for.
+//! Changes of the node list and of the settings that a new node or an operator asks for.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::NodeId;
 
 use crate::{ClusterMap, MapChanges, Member, MemberState, NodeDescriptor};
 
-/// A request to change the node list. Repeating one has no further effect.
+/// A request to change the node list or the settings. Repeating one has no further effect.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberChange {
     /// Adds an empty node.
@@ -16,6 +18,8 @@ pub enum MemberChange {
     Undrain(Vec<NodeId>),
     /// Drains the nodes, which may be dead, and then takes them out of the cluster.
     Remove(Vec<NodeId>),
+    /// Sets or removes these entries of [`ClusterMap::settings`].
+    Configure(BTreeMap<String, Option<u64>>),
 }
 
 /// Why a [`MemberChange`] was not made.
@@ -79,6 +83,12 @@ impl ClusterMap {
                         Member { zone, address, state: MemberState::Active, version: 0, admission_version },
                     );
                 }
+                return Ok(());
+            }
+            MemberChange::Configure(values) => {
+                let settings = changes.settings.get_or_insert_with(|| self.settings.clone());
+                settings.retain(|key, _| !values.contains_key(key));
+                settings.extend(values.iter().filter_map(|(key, value)| Some((key.clone(), (*value)?))));
                 return Ok(());
             }
             MemberChange::Drain(nodes) => (nodes, MemberState::Draining),

@@ -27,13 +27,9 @@ pub(crate) struct MoveTimeouts {
 }
 
 impl MoveTimeouts {
-    pub fn new(timeout: Duration) -> Self {
-        Self { timeout, ..Self::default() }
-    }
-
     /// Advances the time, and makes the tables match `map`.
-    pub fn synchronize_with_map(&mut self, map: &ClusterMap, now: Duration) {
-        self.now = now;
+    pub fn synchronize_with_map(&mut self, map: &ClusterMap, timeout: Duration, now: Duration) {
+        (self.timeout, self.now) = (timeout, now);
         self.starts.retain(|&group, (version, _)| map.get_group(group).version == *version);
         for (group, placement) in map.iter_groups().filter(|(_, placement)| placement.is_moving()) {
             self.starts.entry(group).or_insert((placement.version, now));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tailwater_types::{GroupId, NodeId, NodeList};
+use tailwater_types::{ClusterSetting, GroupId, NodeId, NodeList, SettingValues};
 
 use crate::capacity::ReplicaCapacities;
 use crate::goal::compute_goal_within;
@@ -50,6 +50,19 @@ impl Default for PlannerConfig {
     }
 }
 
+impl PlannerConfig {
+    fn apply_overrides(self, settings: &SettingValues) -> Self {
+        let find_duration = |setting: ClusterSetting| setting.find_value(settings).map(Duration::from_millis);
+        let move_concurrency = ClusterSetting::MoveConcurrency.find_value(settings);
+        Self {
+            repair_timeout: find_duration(ClusterSetting::RepairTimeout).unwrap_or(self.repair_timeout),
+            move_concurrency: move_concurrency.map_or(self.move_concurrency, |count| count as usize),
+            move_timeout: find_duration(ClusterSetting::MoveTimeout).unwrap_or(self.move_timeout),
+            ..self
+        }
+    }
+}
+
 /// The placement that the moves lead to.
 #[derive(Debug, Default)]
 struct Goal {
@@ -66,6 +79,8 @@ struct Goal {
 /// The decisions of one leader of the metadata group. Its state is only a cache of reports.
 #[derive(Debug, Default)]
 pub struct Planner {
+    own_config: PlannerConfig,
+    /// With the overrides of the latest map.
     config: PlannerConfig,
     observations: Observations,
     goal: Goal,
@@ -79,7 +94,7 @@ impl Planner {
     /// Creates a planner that has heard from no node.
     pub fn new(config: PlannerConfig, map: &ClusterMap, now: Duration) -> Self {
         let mut planner =
-            Self { config, move_timeouts: MoveTimeouts::new(config.move_timeout), ..Self::default() };
+            Self { own_config: config, config: config.apply_overrides(&map.settings), ..Self::default() };
         planner.observations.synchronize_with_map(map, now);
         planner
     }
@@ -114,8 +129,9 @@ impl Planner {
         requests: &[MemberChange],
         now: Duration,
     ) -> (MapChanges, Vec<Result<(), MemberChangeError>>) {
+        self.config = self.own_config.apply_overrides(&map.settings);
         self.observations.synchronize_with_map(map, now);
-        self.move_timeouts.synchronize_with_map(map, now);
+        self.move_timeouts.synchronize_with_map(map, self.config.move_timeout, now);
         let mut changes = map.begin_changes();
         self.update_members(map, &mut changes);
         let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();

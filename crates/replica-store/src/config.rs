@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tailwater_types::{ClusterSetting, SettingOverrides};
+
 /// Settings of a [`crate::ReplicaStore`]. All may change between restarts.
 #[derive(Debug, Clone)]
 pub struct StoreConfig {
@@ -9,6 +11,8 @@ pub struct StoreConfig {
     pub hot_retention: Duration,
     /// Uploaded fragments are trimmed early while all local fragments together exceed this size.
     pub hot_budget_bytes: u64,
+    /// They take precedence over the two values above.
+    pub overrides: SettingOverrides,
     /// Below this much free disk space, uploaded fragments are trimmed early. Below half of it, snapshots are refused.
     pub min_available_bytes: u64,
     /// The zstd level of fragments. See journal/checkpoints.md.
@@ -34,11 +38,22 @@ pub struct StoreConfig {
     pub change_budget_bytes: u64,
 }
 
+impl StoreConfig {
+    pub(crate) fn get_hot_retention(&self) -> Duration {
+        self.overrides.get_duration(ClusterSetting::HotRetention, self.hot_retention)
+    }
+
+    pub(crate) fn get_hot_budget_bytes(&self) -> u64 {
+        self.overrides.get_bytes(ClusterSetting::HotBudget, self.hot_budget_bytes)
+    }
+}
+
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             hot_retention: Duration::from_secs(600),
             hot_budget_bytes: u64::MAX,
+            overrides: SettingOverrides::default(),
             min_available_bytes: 256 << 20,
             compression_level: 1,
             max_compression_bytes_per_second: u64::MAX,

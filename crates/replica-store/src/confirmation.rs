@@ -81,7 +81,7 @@ impl SnapshotSegments {
 impl ReplicaStore {
     /// Returns whether the local segments, committed or not, fill half of the hot budget. Does not block.
     pub fn is_half_full(&self) -> bool {
-        self.get_stats().live_bytes >= self.config.hot_budget_bytes / 2
+        self.get_stats().live_bytes >= self.config.get_hot_budget_bytes() / 2
     }
 
     fn list_groups(&self, is_listed: impl Fn(GroupId, &MachineRecord) -> bool) -> Vec<GroupId> {

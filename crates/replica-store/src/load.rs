@@ -41,7 +41,7 @@ impl Writer {
         self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second;
         let machines = self.groups.values().filter_map(|record| record.machine.as_ref());
         let untiered_bytes: u64 = machines.map(|machine| machine.untiered_bytes).sum();
-        self.load.has_backlog = untiered_bytes >= self.config.hot_budget_bytes / BACKLOG_DIVISOR;
+        self.load.has_backlog = untiered_bytes >= self.config.get_hot_budget_bytes() / BACKLOG_DIVISOR;
     }
 }
 

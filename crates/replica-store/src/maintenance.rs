@@ -143,10 +143,10 @@ impl Writer {
     }
 
     fn get_trim_timer(&self, entry: &TrimEntry, is_disk_low: bool) -> Timer {
-        if is_disk_low || self.get_live_bytes() > self.config.hot_budget_bytes {
+        if is_disk_low || self.get_live_bytes() > self.config.get_hot_budget_bytes() {
             return Timer::EXPIRED;
         }
-        Timer { start: entry.saved_at, duration: self.config.hot_retention }
+        Timer { start: entry.saved_at, duration: self.config.get_hot_retention() }
     }
 
     fn trim_segments(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {

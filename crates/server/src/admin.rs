@@ -69,6 +69,10 @@ pub(crate) async fn handle_admin_request(
         }
         "/metrics" if is_read => build_text("text/plain; version=0.0.4", render_metrics(&server).await),
         "/v1/cluster/status" if is_read => build_json(&server.node.get_cluster_status().await),
+        "/v1/cluster/top" if is_read => crate::top::describe_cluster_load(&server).await,
+        "/v1/cluster/settings" if is_read || request.method == Method::POST => {
+            crate::cluster_settings::handle_settings_request(&server, &request).await
+        }
         "/v1/cluster/init" if request.method == Method::POST => {
             initialize_cluster(&server, &request.body).await
         }
@@ -98,6 +102,8 @@ pub(crate) async fn handle_admin_request(
         | "/readyz"
         | "/metrics"
         | "/v1/cluster/status"
+        | "/v1/cluster/top"
+        | "/v1/cluster/settings"
         | "/v1/cluster/init"
         | "/v1/cluster/finalize-upgrade"
         | "/v1/cluster/claim-bucket"

@@ -1,13 +1,14 @@
 //! Token keys and TLS certificates, which are reloaded when their files change.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tailwater_access::{KeySet, SharedKeys};
 use tailwater_tls::HttpServerConfig;
 use tailwater_tls::{PeerConfig, build_http_server_config, parse_certificates};
@@ -31,12 +32,15 @@ pub(crate) struct Credentials {
     pub peer_tls: Option<Reloadable<PeerConfig>>,
     /// File sets whose current content was refused.
     pub invalid_file_count: Arc<AtomicUsize>,
+    /// The Unix time in seconds at which the loaded certificates of each setting expire.
+    pub expiry_times: Arc<Mutex<BTreeMap<&'static str, u64>>>,
 }
 
 impl Credentials {
     /// Loads the files, and starts the thread that reloads them.
     pub fn load(settings: &SecuritySettings) -> anyhow::Result<Self> {
         let mut watches = Vec::new();
+        let expiry_times = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let token_keys = settings.token_keys_file.clone().map(|path| {
             let issuer = settings.token_issuer.clone();
             let parse = move |[text]: &[Vec<u8>; 1]| {
@@ -51,17 +55,29 @@ impl Credentials {
         });
         let http_tls = settings.http_tls_files.clone().map(|paths| {
             // At the start, there is no better certificate, and the node's replicas must not wait for one.
-            let is_reload = Cell::new(false);
+            let (is_reload, expiry_times) = (Cell::new(false), expiry_times.clone());
             let parse = move |[chain, key]: &[Vec<u8>; 2]| {
                 if is_reload.replace(true) {
                     check_server_certificate(chain)?;
                 }
-                Ok(build_http_server_config(chain, key)?)
+                let config = build_http_server_config(chain, key)?;
+                expiry_times
+                    .lock()
+                    .extend(list_expiry_times(chain).next().map(|time| ("http.tls_certificate", time)));
+                Ok(config)
             };
             watch_files(&mut watches, "http.tls_*", paths, parse, share_value, replace_value)
         });
         let peer_tls = settings.peer_tls_files.clone().map(|paths| {
-            let parse = |[chain, key, roots]: &[Vec<u8>; 3]| Ok(PeerConfig::new(chain, key, roots)?);
+            let expiry_times = expiry_times.clone();
+            let parse = move |[chain, key, roots]: &[Vec<u8>; 3]| {
+                let config = PeerConfig::new(chain, key, roots)?;
+                let mut expiry_times = expiry_times.lock();
+                expiry_times
+                    .extend(list_expiry_times(chain).min().map(|time| ("peer.tls_certificate", time)));
+                expiry_times.extend(list_expiry_times(roots).min().map(|time| ("peer.tls_ca", time)));
+                Ok(config)
+            };
             watch_files(&mut watches, "peer.tls_*", paths, parse, share_value, replace_value)
         });
         let credentials = Self {
@@ -69,6 +85,7 @@ impl Credentials {
             http_tls: http_tls.transpose()?,
             peer_tls: peer_tls.transpose()?,
             invalid_file_count: Arc::default(),
+            expiry_times,
         };
         if !watches.is_empty() {
             let invalid_file_count = credentials.invalid_file_count.clone();
@@ -82,6 +99,21 @@ impl Credentials {
         }
         Ok(credentials)
     }
+}
+
+/// Iterates over the Unix times in seconds at which the certificates in the PEM `text` expire.
+fn list_expiry_times(text: &[u8]) -> impl Iterator<Item = u64> {
+    parse_certificates(text).into_iter().flatten().filter_map(|der| {
+        Some(
+            Certificate::from_der(&der)
+                .ok()?
+                .tbs_certificate()
+                .validity()
+                .not_after
+                .to_unix_duration()
+                .as_secs(),
+        )
+    })
 }
 
 /// Fails if every client would now refuse the first certificate of `chain`, whichever authorities it trusts.

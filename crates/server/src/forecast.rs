@@ -27,8 +27,12 @@ impl Forecast {
         self.0.push_back((time, usage));
     }
 
+    pub fn get_latest_usage(&self) -> Option<&StorageUsage> {
+        self.0.back().map(|(_, usage)| usage)
+    }
+
     pub fn get_headroom_bytes(&self) -> Option<u64> {
-        self.0.back().map(|(_, usage)| usage.hot_headroom_bytes.min(usage.disk_headroom_bytes))
+        self.get_latest_usage().map(|usage| usage.hot_headroom_bytes.min(usage.disk_headroom_bytes))
     }
 
     /// Returns zero while appends are refused, and infinity unless the backlog or the rows have grown.

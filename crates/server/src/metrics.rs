@@ -8,7 +8,7 @@ use std::time::Duration;
 use tailwater_gateway::{ClientBudgets, GatewayMetrics, Metric};
 use tailwater_node::{Impairment, NodeStats, RouterStats, ShardStats};
 use tailwater_tiering::Ownership;
-use tailwater_types::LatencyHistogram;
+use tailwater_types::{ClusterSetting, LatencyHistogram};
 
 use crate::admin::check_readiness;
 use crate::memory::read_resident_bytes;
@@ -136,7 +136,16 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     output.add_metric(
         "hot_budget_bytes",
         "The setting storage.hot_budget.",
-        server.settings.hot_budget_bytes,
+        server
+            .node
+            .get_setting_overrides()
+            .get_bytes(ClusterSetting::HotBudget, server.settings.hot_budget_bytes),
+    );
+    output.add_labelled_metric(
+        "certificate_expiry_timestamp_seconds",
+        "The Unix time at which the loaded certificates of a setting expire.",
+        "setting",
+        server.credentials.expiry_times.lock().clone(),
     );
     output.0
 }
@@ -354,6 +363,11 @@ fn add_forecast_metrics(output: &mut Exposition, server: &Server) {
             "Untiered bytes that fit before appends are refused.",
             byte_count,
         );
+    }
+    if let Some(usage) = forecast.get_latest_usage() {
+        output.add_metric("row_bytes", "Size of the row store.", usage.row_bytes);
+        let help = "How much rows and untiered bytes can grow before the disk is full.";
+        output.add_metric("disk_headroom_bytes", help, usage.disk_headroom_bytes);
     }
 }
 

@@ -199,6 +199,7 @@ async fn serve_until_stopped(
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });
+    crate::top::register_load_sampler(&server);
     start_memory_monitor(server.clone(), thread_pools, release_free_memory)?;
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));

@@ -261,6 +261,7 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
         max_connection_count: max_connection_count
             .min(budgeted_connection_count)
             .min(defaults.max_connection_count),
+        overrides: server.node.get_setting_overrides().clone(),
         max_tail_count: (server.settings.memory_budget_bytes / BUDGET_BYTES_PER_TAIL) as usize
             / server.settings.worker_count,
         max_buffered_body_bytes: server.node.get_config().get_budgets().http_body_bytes,

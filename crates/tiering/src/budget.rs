@@ -76,13 +76,18 @@ impl UploadWindow {
 
 /// Paces work to a number of bytes per second. Idle time earns no burst.
 pub(crate) struct RateLimit {
-    bytes_per_second: u64,
+    get_bytes_per_second: Box<dyn Fn() -> u64 + Send + Sync>,
     next_start: Mutex<Instant>,
 }
 
 impl RateLimit {
     pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second: bytes_per_second.max(1), next_start: Mutex::new(Instant::now()) }
+        Self::follow_rate(move || bytes_per_second)
+    }
+
+    /// Creates a limit that asks for the current rate at each use.
+    pub fn follow_rate(get_bytes_per_second: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
+        Self { get_bytes_per_second: Box::new(get_bytes_per_second), next_start: Mutex::new(Instant::now()) }
     }
 
     /// Waits until the earlier callers' bytes have passed.
@@ -94,7 +99,8 @@ impl RateLimit {
     pub fn add_bytes(&self, byte_count: u64) -> Instant {
         let mut next_start = self.next_start.lock();
         let start = Instant::now().max(*next_start);
-        *next_start = start + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        *next_start =
+            start + Duration::from_secs_f64(byte_count as f64 / (self.get_bytes_per_second)().max(1) as f64);
         start
     }
 }

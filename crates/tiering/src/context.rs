@@ -8,7 +8,9 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
-use tailwater_types::{BlockingExecutor, ClusterId, GroupId, LatencyHistogram, RestoreSource};
+use tailwater_types::{
+    BlockingExecutor, ClusterId, ClusterSetting, GroupId, LatencyHistogram, RestoreSource, SettingOverrides,
+};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -46,6 +48,8 @@ pub struct TieringConfig {
     pub max_concurrent_batches: usize,
     /// When stored data is merged and removed.
     pub lifecycle: LifecycleConfig,
+    /// They take precedence over `flush_interval` and the compaction rate.
+    pub overrides: SettingOverrides,
     /// The limits of the row archive.
     pub archive: ArchiveConfig,
     /// Memory for merging and erasure. A merged object has at most three eighths of this size.
@@ -76,6 +80,16 @@ pub struct TieringConfig {
     pub seed: u64,
 }
 
+impl TieringConfig {
+    pub(crate) fn get_flush_interval(&self) -> Duration {
+        self.overrides.get_duration(ClusterSetting::FlushInterval, self.flush_interval)
+    }
+
+    pub(crate) fn get_compaction_rate(&self) -> u64 {
+        self.overrides.get_bytes(ClusterSetting::CompactionRate, self.lifecycle.compaction_bytes_per_second)
+    }
+}
+
 impl Default for TieringConfig {
     fn default() -> Self {
         Self {
@@ -85,6 +99,7 @@ impl Default for TieringConfig {
             max_concurrent_uploads: 128,
             max_concurrent_batches: 1,
             lifecycle: LifecycleConfig::default(),
+            overrides: SettingOverrides::default(),
             archive: ArchiveConfig::default(),
             compaction_budget_bytes: 64 << 20,
             max_merged_bytes: 32 << 20,

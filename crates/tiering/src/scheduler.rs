@@ -177,7 +177,6 @@ fn iter_upload_delays(flush_interval: Duration) -> impl Iterator<Item = Duration
 
 struct Scheduler<'a> {
     context: &'a TieringContext,
-    seal_policy: SealPolicy,
     groups: FxHashMap<LeadershipKey, GroupState>,
     poll_index: u64,
     start_instant: Instant,
@@ -190,7 +189,6 @@ impl<'a> Scheduler<'a> {
     fn new(context: &'a TieringContext, start_wall_time: Duration) -> Self {
         Self {
             context,
-            seal_policy: SealPolicy::new(&context.config),
             groups: FxHashMap::default(),
             poll_index: 0,
             start_instant: Instant::now(),
@@ -203,8 +201,8 @@ impl<'a> Scheduler<'a> {
     /// Returns the due jobs, and cancels the jobs of groups that are not in `led_groups`.
     fn plan_jobs(&mut self, led_groups: &[LedGroup], access: WriteAccess) -> Vec<Job> {
         let now = self.start_wall_time + self.start_instant.elapsed();
-        let mut jobs = Vec::new();
-        let mut upload_delays = iter_upload_delays(self.context.config.flush_interval);
+        let (mut jobs, seal_policy) = (Vec::new(), SealPolicy::new(&self.context.config));
+        let mut upload_delays = iter_upload_delays(self.context.config.get_flush_interval());
         self.poll_index += 1;
         self.needs_checkpoint = false;
         for &led_group in led_groups {
@@ -213,7 +211,7 @@ impl<'a> Scheduler<'a> {
             state.last_poll_index = self.poll_index;
             self.context.pacing.ingested_bytes.add(state.take_ingested_bytes(&status));
             if state.seal.can_start(status.open_segment)
-                && self.seal_policy.is_seal_due(&mut state.seal_timer, group, &status, now)
+                && seal_policy.is_seal_due(&mut state.seal_timer, group, &status, now)
             {
                 jobs.push(Job { kind: JobKind::Seal, led_group });
             }
@@ -264,7 +262,8 @@ impl<'a> Scheduler<'a> {
     fn take_checkpoint_request(&mut self) -> bool {
         let is_due = self.needs_checkpoint && Instant::now() >= self.next_checkpoint_request;
         if is_due {
-            let interval = (self.context.config.flush_interval / 2).max(MIN_CHECKPOINT_REQUEST_INTERVAL);
+            let interval =
+                (self.context.config.get_flush_interval() / 2).max(MIN_CHECKPOINT_REQUEST_INTERVAL);
             self.next_checkpoint_request = Instant::now() + interval;
         }
         is_due

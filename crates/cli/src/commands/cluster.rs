@@ -3,7 +3,9 @@
 mod members;
 mod recover;
 mod restore;
+mod settings;
 mod table;
+mod top;
 
 use std::io::Write;
 use std::time::{Duration, Instant};
@@ -78,6 +80,10 @@ enum Operation {
         #[arg(long)]
         json: bool,
     },
+    /// Show the busiest streams, prefixes and token subjects of the next second
+    Top(top::TopArgs),
+    /// Change budgets, rates and intervals on all nodes without a restart, or list them
+    Set(settings::SetArgs),
     /// Let this cluster merge and delete objects. Any other copy of it must be stopped, and what only that copy has
     /// acknowledged is lost. A superseded cluster needs `recover` instead
     ClaimBucket {
@@ -157,6 +163,8 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
+        Operation::Top(args) => client.describe_load(&args)?,
+        Operation::Set(args) => client.change_settings(args)?,
         Operation::ClaimBucket { accept_loss } => {
             eprintln!("Checking the bucket, and that no other copy of the cluster is running.");
             client.post_operation(
@@ -281,9 +289,13 @@ impl ClusterClient {
     }
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {
-        let url = format!("{}/status", self.base_url);
+        self.get_json("status")
+    }
+
+    fn get_json<T: serde::de::DeserializeOwned>(&self, resource: &str) -> anyhow::Result<T> {
+        let url = format!("{}/{resource}", self.base_url);
         let body = read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))?;
-        serde_json::from_str(&body).with_context(|| format!("{url} did not return a cluster status"))
+        serde_json::from_str(&body).with_context(|| format!("{url} did not return a cluster {resource}"))
     }
 }
 

@@ -23,6 +23,7 @@ mod lifecycle;
 mod main_job;
 mod metadata;
 mod monitoring;
+mod operator_tools;
 mod partition_keys;
 mod recovery;
 mod released_data;

@@ -18,7 +18,8 @@ fn list_series(cluster: &TestCluster) -> BTreeSet<String> {
 
 #[test]
 fn export_every_metric_that_alerts_dashboard_and_manual_name() {
-    let cluster = start_cluster(ClusterOptions::default().with_setting("log.format", "json"));
+    let keys = KeyDirectory::generate();
+    let cluster = start_cluster(keys.build_options(&["peer"]).with_setting("log.format", "json"));
     wait_until("the storage usage is sampled", || {
         list_series(&cluster).contains("tailwater_storage_headroom_bytes")
     });
@@ -128,7 +129,8 @@ fn attribute_a_slow_append_to_its_stages_and_its_trace() {
             let names: Vec<_> = stages.map(|stage| stage.split_once(";dur=").unwrap().0).collect();
             assert_eq!(names, ["queue", "forward", "commit", "total"]);
         });
-        cluster.read_node_log(0).contains(TRACEPARENT)
+        let is_complete = |line: &str| line.contains(TRACEPARENT) && line.contains("stream=\"chat\" group=");
+        cluster.read_node_log(0).lines().any(is_complete)
     });
     assert!(cluster.get_metric(0, "tailwater_append_duration_seconds_sum") >= 0.25);
 }

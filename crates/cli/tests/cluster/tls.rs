@@ -44,11 +44,9 @@ fn run_every_command_over_tls_and_replace_certificates() {
 #[test]
 fn resume_readers_with_their_own_tokens_and_the_sessions_of_other_nodes() {
     let keys = KeyDirectory::generate();
-    let (signing_key, key_file) = (keys.get_path("signing-key"), keys.get_path("token-keys.json"));
+    let signing_key = keys.get_path("signing-key");
     let public_key = run_tailwater(&["bench", "signing-key", &signing_key], b"").expect_success();
-    let mut key_set: serde_json::Value = serde_json::from_slice(&fs::read(&key_file).unwrap()).unwrap();
-    key_set["keys"].as_array_mut().unwrap().push(serde_json::from_slice(&public_key).unwrap());
-    fs::write(key_file, key_set.to_string()).unwrap();
+    keys.add_public_key(serde_json::from_slice(&public_key).unwrap());
     let key = rcgen::KeyPair::from_pem(&fs::read_to_string(keys.get_path("http-key.pem")).unwrap()).unwrap();
     assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
 

@@ -101,6 +101,11 @@ impl StreamService {
         let mut encoder = BodyEncoder::new(is_json, is_gzip);
         let body = if data.len() <= MAX_COMPLETE_BODY_BYTES && data.len() as u64 == byte_count {
             self.metrics.delivered_bytes.add(data.len());
+            self.worker.load_sampler.record_delivery(
+                query.name.as_str(),
+                client.get_client_id(query),
+                data.len(),
+            );
             ResponseBody::Complete(encoder.encode_part(data, true))
         } else {
             let (stream_id, client_id) = (info.stream_id, client.get_client_id(query));

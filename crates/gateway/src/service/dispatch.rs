@@ -20,6 +20,7 @@ use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
 use crate::guard::{Authentication, Identity, is_health_path};
+use crate::load_sampler::LoadSampler;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
@@ -85,6 +86,21 @@ impl ParsedRequest {
     pub fn is_live_read(&self) -> bool {
         matches!(&self.route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode != ReadMode::CatchUp)
             || matches!(self.route, Ok(Route::MultiTail(_)))
+    }
+
+    /// The items of a batch are recorded when it is parsed.
+    fn record_load(&self, sampler: &LoadSampler, body_bytes: usize) {
+        match &self.route {
+            Ok(Route::Stream(request)) => sampler.record_request(
+                request.get_name().map(|name| name.as_str()),
+                self.subject_id,
+                body_bytes,
+            ),
+            Ok(Route::Batch(_) | Route::Admin(_)) => {}
+            Ok(Route::MultiTail(_) | Route::Routes(_)) | Err(_) => {
+                sampler.record_request(None, self.subject_id, body_bytes)
+            }
+        }
     }
 
     /// Returns the largest allowed body, or `None` if the request is answered without its body.
@@ -198,6 +214,10 @@ impl RequestDispatcher {
         client: &Rc<Client>,
     ) -> LocalBoxFuture<'static, Response> {
         let (dispatcher, options, write_count) = (self.clone(), request.options, request.write_count);
+        if client.worker.load_sampler.is_active() {
+            request
+                .record_load(&client.worker.load_sampler, body.as_ref().map_or(0, |(bytes, _)| bytes.len()));
+        }
         if let Some(delay) = request.refusal_delay {
             return Box::pin(async move {
                 dispatcher.service.wait_before_refusal(delay).await;
@@ -283,7 +303,17 @@ impl RequestDispatcher {
             }
             Route::Batch(grant) => {
                 Box::pin(async {
+                    let subject_id = grant.as_ref().and_then(|grant| grant.subject_hash).map(ClientId);
                     let mut items = authorize_batch(grant, parse_batch(&body)?)?;
+                    if client.worker.load_sampler.is_active() {
+                        for (head, body) in items.iter().flatten() {
+                            client.worker.load_sampler.record_request(
+                                Some(head.name.as_str()),
+                                subject_id,
+                                body.len(),
+                            );
+                        }
+                    }
                     items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
                     self.execute_batch(classify_client(write_count, items.len()), items, deadline).await
                 })

@@ -83,7 +83,7 @@ impl StreamService {
     }
 
     fn get_poll_deadline(&self, query: &ReadQuery) -> Instant {
-        let deadline = Instant::now() + self.config.long_poll_timeout;
+        let deadline = Instant::now() + self.config.get_long_poll_timeout();
         query.token_deadline.map_or(deadline, |token_deadline| token_deadline.min(deadline))
     }
 

@@ -89,6 +89,7 @@ impl StreamService {
             worker: Rc::new(WorkerResources {
                 metrics: metrics.clone(),
                 scheduler: Scheduler::new(),
+                load_sampler: Default::default(),
                 page_cache,
                 backlog,
             }),

@@ -125,8 +125,10 @@ impl PageReader {
         }
     }
 
-    pub fn get_client(&self) -> &Client {
-        &self.client
+    pub fn record_delivery(&self, byte_count: usize) {
+        let (worker, source) = (&self.client.worker, &self.source);
+        worker.metrics.delivered_bytes.add(byte_count);
+        worker.load_sampler.record_delivery(source.name.as_str(), source.client_id, byte_count);
     }
 
     pub fn get_name(&self) -> &StreamName {

@@ -101,7 +101,7 @@ impl PageStream {
             return Poll::Ready(Some(Err(BodyAborted)));
         }
         self.unsent.start += stored.len() as u64;
-        self.pages.get_client().worker.metrics.delivered_bytes.add(stored.len());
+        self.pages.record_delivery(stored.len());
         Poll::Ready(Some(Ok(self.encoder.encode_part(stored, self.unsent.is_empty()))))
     }
 

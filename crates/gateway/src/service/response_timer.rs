@@ -45,7 +45,7 @@ impl ResponseTimer {
         let now = Instant::now();
         let add_jitter =
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
-        let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
+        let rotation_time = config.get_sse_rotation_interval().map(|interval| now + add_jitter(interval));
         let token_keys = config.access.keys.clone().map(|keys| (keys, key_version));
         let is_token_outdated =
             token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);

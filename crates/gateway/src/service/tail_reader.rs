@@ -111,6 +111,13 @@ impl TailReader {
         }
         worker.metrics.sse_events.add(usize::from(ends_event));
         worker.metrics.delivered_bytes.add(chunk.data.len());
+        if worker.load_sampler.is_active() {
+            worker.load_sampler.record_delivery(
+                self.tail.get_name().as_str(),
+                self.client_id,
+                chunk.data.len(),
+            );
+        }
     }
 
     /// Moves the bytes that wait for the client to the page cache.

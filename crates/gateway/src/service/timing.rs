@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tailwater_router::RequestTiming;
+use tailwater_types::StreamName;
 
 use super::StreamService;
 
@@ -59,9 +60,10 @@ impl SlowLog {
 }
 
 impl StreamService {
-    /// Records an append that took `total`. Returns the value of `Server-Timing`, if `trace` requests it.
+    /// Records an append to `name` that took `total`. Returns the value of `Server-Timing`, if `trace` requests it.
     pub(super) fn record_timing(
         &self,
+        name: &StreamName,
         total: Duration,
         timing: RequestTiming,
         trace: Option<&TraceOptions>,
@@ -77,7 +79,18 @@ impl StreamService {
         if total >= SLOW_APPEND_DURATION && self.slow_log.take_turn() {
             let [total_ms, queue_ms, forward_ms, commit_ms] = convert_durations();
             let traceparent = trace.and_then(|trace| trace.traceparent.as_deref());
-            tracing::warn!(total_ms, queue_ms, forward_ms, commit_ms, leader, traceparent, "slow append");
+            let (stream, group) = (name.as_str(), self.router.find_group(name).map(|group| group.0));
+            tracing::warn!(
+                stream,
+                group,
+                total_ms,
+                queue_ms,
+                forward_ms,
+                commit_ms,
+                leader,
+                traceparent,
+                "slow append"
+            );
         }
         trace.is_some_and(|trace| trace.requests_timing).then(|| {
             let [total, queue, forward, commit] = convert_durations();

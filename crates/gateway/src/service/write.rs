@@ -61,9 +61,9 @@ impl StreamService {
         let sequence = operation.get_producer().map(|producer| producer.sequence);
         let is_producer_keep_alive = matches!(operation, Operation::ProducerKeepAlive(_));
         let start_time = std::time::Instant::now();
-        self.router.submit_write_with_timeout(name, operation, condition, class, timeout).map(
+        self.router.submit_write_with_timeout(name.clone(), operation, condition, class, timeout).map(
             move |(outcome, timing)| {
-                let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
+                let server_timing = self.record_timing(&name, start_time.elapsed(), timing, trace.as_deref());
                 let mut head = self.describe_append(outcome?, byte_count, sequence, server_timing)?;
                 if is_producer_keep_alive {
                     head.expected_sequence =

@@ -17,6 +17,7 @@ use super::admission::refuse_connection;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::backlog::Backlog;
+use crate::load_sampler::run_sampler;
 use crate::scheduler::WorkClass;
 use crate::service::StreamService;
 use crate::service::dispatch::RequestDispatcher;
@@ -29,6 +30,9 @@ const TICK_SLICE_COUNT: usize = 256;
 const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a connection beyond the limit has to send its request and to take the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Further requests for a load sample wait for the next one.
+const MAX_SAMPLE_REQUEST_COUNT: usize = 64;
 
 /// One worker's HTTP server. Clones share all state.
 #[derive(Clone)]
@@ -59,6 +63,9 @@ impl Gateway {
             tick_count: Cell::new(0),
         }));
         tokio::task::spawn_local(gateway.clone().run_ticks());
+        let (sender, requests) = tokio::sync::mpsc::channel(MAX_SAMPLE_REQUEST_COUNT);
+        gateway.get_service().metrics.sample_requests.get_or_init(|| sender);
+        tokio::task::spawn_local(run_sampler(gateway.0.dispatcher.clone(), requests));
         gateway
     }
 

@@ -57,7 +57,7 @@ impl Coordination {
 
 /// Returns the nodes that must learn of `changes` at once. The others learn with their next report.
 fn list_affected_nodes(previous_map: &ClusterMap, changes: &MapChanges) -> BTreeSet<NodeId> {
-    if !changes.members.is_empty() {
+    if !changes.members.is_empty() || changes.settings.is_some() {
         return previous_map.iter_members().map(|(node, _)| node).collect();
     }
     let placements =
@@ -158,6 +158,9 @@ impl CoordinatorService {
         }
         for (node, member) in &changes.members {
             tracing::info!(%node, state = ?member.state, member.zone, member.address, "changed a member");
+        }
+        if let Some(settings) = &changes.settings {
+            tracing::info!(?settings, "changed the cluster's settings");
         }
         self.cluster.install_map(cached);
         let recipients: Vec<_> = self.update_coordination(|coordination| {

@@ -21,6 +21,8 @@ use crate::worker_request::WorkerRequest;
 const PATH: &str = "cluster-map";
 /// Also the format of the map in the metadata group's log.
 const FORMAT: FileFormat = FileFormat { magic: *b"TWCM", version: 2, corruption_message: "it is damaged" };
+/// A map and its settings. It is written only while there are settings, which needs cluster version 3.
+const FORMAT_WITH_SETTINGS: FileFormat = FileFormat { version: 3, ..FORMAT };
 /// Its members have no admission version.
 const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,12 +37,19 @@ pub(crate) struct CachedMap {
 
 impl CachedMap {
     pub fn new(map: ClusterMap) -> Self {
-        let encoding = FORMAT.encode(&map);
+        let encoding = if map.settings.is_empty() {
+            FORMAT.encode(&map)
+        } else {
+            FORMAT_WITH_SETTINGS.encode(&(&map, &map.settings))
+        };
         let checksum = compute_checksum(&encoding[..encoding.len() - size_of::<u32>()]);
         Self { map: Arc::new(map), encoding: encoding.into(), checksum }
     }
 
     pub fn decode(encoding: &[u8]) -> Result<Self, String> {
+        if let Ok((map, settings)) = FORMAT_WITH_SETTINGS.decode(encoding) {
+            return Ok(Self::new(ClusterMap { settings, ..map }));
+        }
         let Ok((version, replica_count, members, groups)) =
             FORMAT_V1.decode::<(_, _, Vec<(_, (_, _, _, _))>, _)>(encoding)
         else {
@@ -49,7 +58,13 @@ impl CachedMap {
         let members = members.into_iter().map(|(node, (zone, address, state, version))| {
             (node, Member { zone, address, state, version, admission_version: 0 })
         });
-        Ok(Self::new(ClusterMap { version, replica_count, members: members.collect(), groups }))
+        Ok(Self::new(ClusterMap {
+            version,
+            replica_count,
+            members: members.collect(),
+            groups,
+            ..ClusterMap::default()
+        }))
     }
 }
 
@@ -79,6 +94,7 @@ impl ClusterView {
         node.addresses.set_member_states(cached.map.members.iter().map(|(&id, member)| (id, member.state)));
         node.addresses.set_admission_versions(iter_admission_versions(&cached.map));
         node.addresses.set_zones(collect_zones(&cached.map));
+        node.adopt_settings(&cached.map.settings);
         let map_changed = Notify::new();
         map_changed.notify_one();
         Self {
@@ -118,6 +134,7 @@ impl ClusterView {
         }
         self.node.addresses.set_member_states(map.members.iter().map(|(&id, member)| (id, member.state)));
         self.node.addresses.set_admission_versions(iter_admission_versions(&map));
+        self.node.adopt_settings(&map.settings);
         *current = Arc::new(cached);
         self.map_changed.notify_one();
         // Workers read the whole map when they start. The lock keeps these calls in order.
@@ -165,7 +182,13 @@ mod tests {
         let member = Member { zone, address, state: MemberState::Draining, version: 6, admission_version: 0 };
         assert_eq!(
             *map,
-            ClusterMap { version: 7, replica_count: 1, members: [(NodeId(2), member)].into(), groups }
+            ClusterMap {
+                version: 7,
+                replica_count: 1,
+                members: [(NodeId(2), member)].into(),
+                groups,
+                ..ClusterMap::default()
+            }
         );
     }
 }

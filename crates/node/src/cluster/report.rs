@@ -302,7 +302,7 @@ impl Reporter {
             lost_replica_count,
             missing_object_count: shared.tiering.count_missing_objects(),
             untiered_bytes: shared.store.get_stats().untiered_bytes,
-            hot_budget_bytes: self.node.config.hot_budget_bytes,
+            hot_budget_bytes: self.node.get_hot_budget_bytes(),
             row_bytes: disk_space.rows.live_bytes,
             row_capacity_bytes: disk_space.get_row_capacity_bytes(),
             is_disk_full: disk_space.is_full(),

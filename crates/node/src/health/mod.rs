@@ -165,7 +165,7 @@ impl HealthMonitor {
         let (shared, pacing) = (&self.shared, &self.shared.tiering.pacing);
         let entry_bytes: u64 = shards.iter().map(|shard| shard.catch_up_bytes).sum();
         let untiered_bytes = shared.store.get_stats().untiered_bytes;
-        let hot_budget_ratio = untiered_bytes as f64 / self.node.config.hot_budget_bytes.max(1) as f64;
+        let hot_budget_ratio = untiered_bytes as f64 / self.node.get_hot_budget_bytes().max(1) as f64;
         let disk_space = *shared.disk_space.lock();
         BackgroundLoad {
             sent_bytes: TrafficClasses {

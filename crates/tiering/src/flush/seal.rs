@@ -12,9 +12,9 @@ use tailwater_types::{GroupId, SegmentId};
 use crate::TieringConfig;
 use crate::phase::get_phase_delay;
 
-/// The age deadline of one group's open segment.
+/// The age deadline of one group's open segment, with the interval that it follows from.
 #[derive(Debug, Default)]
-pub(crate) struct SealTimer(Option<(SegmentId, Duration)>);
+pub(crate) struct SealTimer(Option<((SegmentId, Duration), Duration)>);
 
 /// The size and age limits of open segments.
 pub(crate) struct SealPolicy {
@@ -24,7 +24,10 @@ pub(crate) struct SealPolicy {
 
 impl SealPolicy {
     pub fn new(config: &TieringConfig) -> Self {
-        Self { interval: config.lifecycle.limit_wait(config.flush_interval), seal_bytes: config.seal_bytes }
+        Self {
+            interval: config.lifecycle.limit_wait(config.get_flush_interval()),
+            seal_bytes: config.seal_bytes,
+        }
     }
 
     /// Returns whether the open segment should be sealed, and starts `timer` for a new segment.
@@ -38,9 +41,9 @@ impl SealPolicy {
         if status.open_since.is_none() {
             return false;
         }
-        timer.0.take_if(|(segment, _)| *segment != status.open_segment);
-        let (_, deadline) =
-            *timer.0.get_or_insert_with(|| (status.open_segment, self.get_deadline(group, now)));
+        let inputs = (status.open_segment, self.interval);
+        timer.0.take_if(|(previous_inputs, _)| *previous_inputs != inputs);
+        let (_, deadline) = *timer.0.get_or_insert_with(|| (inputs, self.get_deadline(group, now)));
         now >= deadline || status.open_byte_count >= self.seal_bytes
     }
 

@@ -119,14 +119,16 @@ impl Maintenance {
         let config = &context.config;
         let plan_bytes = MIN_PLAN_BYTES.max(config.compaction_budget_bytes / 4);
         let rewrite_bytes = config.compaction_budget_bytes / 4 * 3;
+        let create_rate_limit =
+            |config: crate::TieringConfig| RateLimit::follow_rate(move || config.get_compaction_rate());
         Self {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
             batches: ConcurrencyLimit::new(config.max_concurrent_batches),
             rewrite_memory: RewriteMemory::new(rewrite_bytes, upload_memory),
             plan_memory: Budget::new(plan_bytes),
-            bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
-            erasure_bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
+            bandwidth: create_rate_limit(config.clone()),
+            erasure_bandwidth: create_rate_limit(config.clone()),
             merge_turns: ConcurrencyLimit::new(1),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,

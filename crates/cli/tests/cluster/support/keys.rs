@@ -43,6 +43,13 @@ impl KeyDirectory {
         options
     }
 
+    pub fn add_public_key(&self, key: serde_json::Value) {
+        let path = self.get_path("token-keys.json");
+        let mut key_set: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        key_set["keys"].as_array_mut().unwrap().push(key);
+        fs::write(path, key_set.to_string()).unwrap();
+    }
+
     /// Replaces `peer.pem` by a certificate of the same key that is valid until `expiry_time`.
     pub fn issue_peer_certificate(&self, expiry_time: SystemTime) {
         let read_key = |name| KeyPair::from_pem(&fs::read_to_string(self.get_path(name)).unwrap()).unwrap();

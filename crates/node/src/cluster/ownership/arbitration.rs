@@ -223,7 +223,7 @@ impl Arbitration<'_> {
         let is_restoring = descriptor.restore_source.is_some()
             && !heartbeat_chain.history.has_all_groups(descriptor.group_count);
         let has_new_progress = (is_restoring
-            || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
+            || self.heartbeat_time.elapsed() >= service.node.get_flush_interval() / 2)
             && service.update_upload_progress(&mut heartbeat_chain.history);
         // A running peer also continues the session of a metadata group that has started on backups.
         let may_write_on_backups = if has_foreign_heartbeat {
