@@ -10,8 +10,10 @@ use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, StreamId, StreamOffs
 use crate::StoreError;
 
 /// A stored fragment ends once it has this much content, and holds at most about twice as much.
-/// It is the unit of disk reads, copies and snapshot transfers.
+/// It is the unit of reads that miss the page cache, of copies and of snapshot transfers.
 const FRAGMENT_BYTES: usize = 128 << 10;
+/// A fragment is read once for each of its streams, and kept for minutes. See `journal/stored-read-cost.md`.
+const MIN_BLOCK_BYTES: usize = 12 << 10;
 /// Most runs in a stored fragment, which bounds the size of its row.
 const MAX_RUN_COUNT: usize = 256;
 /// An estimate of the tags, lengths and offsets in the records of a run.
@@ -72,7 +74,8 @@ pub(crate) fn encode_fragment(
     compression_level: i32,
 ) -> impl Iterator<Item = EncodedFragment> {
     let identity = SegmentIdentity::for_fragment(group, fragment.segment_id);
-    let options = WriterOptions { compression_level, ..WriterOptions::default() };
+    let options =
+        WriterOptions { compression_level, min_block_bytes: MIN_BLOCK_BYTES, ..WriterOptions::default() };
     let mut runs = fragment.runs;
     if runs.iter().any(|run| get_content_bytes(run) > FRAGMENT_BYTES) {
         runs = runs.into_iter().flat_map(split_run).collect();

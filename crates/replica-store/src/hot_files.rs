@@ -75,6 +75,14 @@ impl HotFiles {
         }
     }
 
+    /// Returns the bytes if the file is open and they are in the page cache. Does not block.
+    pub(crate) fn try_read_range(&self, file_id: FileId, offset: u64, byte_count: usize) -> Option<Vec<u8>> {
+        // The holder of the lock may be opening a file.
+        let file = self.open_files.try_lock()?.iter().find(|(id, _)| *id == file_id)?.1.clone();
+        let mut buffer = vec![0; byte_count];
+        file.try_read_at(&mut buffer, offset).then_some(buffer)
+    }
+
     pub(crate) fn remove_file(&self, file_id: FileId) -> io::Result<()> {
         // Closing the last descriptor frees the blocks, so it happens outside the lock.
         let _file = take_file(&mut self.open_files.lock(), file_id);

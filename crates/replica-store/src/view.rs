@@ -1,5 +1,6 @@
 //! Consistent reads of one group's checkpointed state.
 
+use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ use crate::writer::FilePin;
 
 /// Every fragment repeats the names of its streams, so a segment's runs are merged while it is read.
 const MAX_UNMERGED_RUN_COUNT: usize = 16_384;
+/// The end of a fragment that is read for its footer, which has about 25 bytes for each block.
+const FRAGMENT_SUFFIX_BYTES: u64 = 2 << 10;
 
 /// The result of [`GroupView::find_hot_receipt`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -84,16 +87,23 @@ impl GroupView {
         range: Range<StreamOffset>,
     ) -> Result<Option<Bytes>, StoreError> {
         let Some(keyspace) = self.get_local_keyspace(segment_id) else { return Ok(None) };
-        let mut output = Vec::new();
+        let mut output = Vec::with_capacity((range.end - range.start) as usize);
         let mut next_offset = range.start;
         self.visit_fragments_until(keyspace, segment_id, |fragment| {
             if fragment.summary.find_range(stream_id)?.is_some_and(|stored| stored.contains(&next_offset)) {
-                let (footer, data) = self.load_fragment(segment_id, fragment)?;
-                if let Some(span) = footer.find_blocks(stream_id, next_offset..range.end) {
-                    let blocks = get_slice(&data, &span.byte_range);
-                    next_offset =
-                        footer.copy_range(&span, blocks, stream_id, next_offset..range.end, &mut output)?;
-                }
+                let unread = next_offset..range.end;
+                next_offset = match self.copy_cached_blocks(
+                    segment_id,
+                    fragment,
+                    stream_id,
+                    unread.clone(),
+                    &mut output,
+                ) {
+                    Some(end_offset) => end_offset,
+                    None => {
+                        self.copy_from_whole_fragment(segment_id, fragment, stream_id, unread, &mut output)?
+                    }
+                };
             }
             Ok(next_offset >= range.end)
         })?;
@@ -104,6 +114,48 @@ impl GroupView {
             )));
         }
         Ok(Some(output.into()))
+    }
+
+    /// Like [`Footer::copy_range`], and reads only the footer and the blocks of `range`. Returns `None` unless they are
+    /// intact and in the page cache.
+    fn copy_cached_blocks(
+        &self,
+        segment_id: SegmentId,
+        fragment: &FragmentRecord,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+        output: &mut Vec<u8>,
+    ) -> Option<StreamOffset> {
+        let read_bytes = |range: &Range<u64>| {
+            let byte_count = (range.end - range.start) as usize;
+            self.hot_files.try_read_range(fragment.file_id, fragment.offset + range.start, byte_count)
+        };
+        let byte_count = u64::from(fragment.summary.byte_count);
+        let suffix_start = byte_count.saturating_sub(FRAGMENT_SUFFIX_BYTES);
+        let suffix = read_bytes(&(suffix_start..byte_count))?;
+        let identity = SegmentIdentity::for_fragment(self.group, segment_id);
+        let footer = Footer::decode_authenticated(&suffix, identity, fragment.summary.checksum).ok()?;
+        let span =
+            footer.find_blocks(stream_id, range.clone()).filter(|span| span.byte_range.end <= byte_count)?;
+        let blocks = match span.byte_range.start.checked_sub(suffix_start) {
+            Some(start) => Cow::Borrowed(get_slice(&suffix, &(start..span.byte_range.end - suffix_start))),
+            None => Cow::Owned(read_bytes(&span.byte_range)?),
+        };
+        footer.copy_range(&span, &blocks, stream_id, range, output).ok()
+    }
+
+    /// Like [`Footer::copy_range`]. One request to the disk also caches the fragment for the readers of its other streams.
+    fn copy_from_whole_fragment(
+        &self,
+        segment_id: SegmentId,
+        fragment: &FragmentRecord,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+        output: &mut Vec<u8>,
+    ) -> Result<StreamOffset, StoreError> {
+        let (footer, data) = self.load_fragment(segment_id, fragment)?;
+        let Some(span) = footer.find_blocks(stream_id, range.clone()) else { return Ok(range.start) };
+        Ok(footer.copy_range(&span, get_slice(&data, &span.byte_range), stream_id, range, output)?)
     }
 
     /// Looks for the receipt of the append with the tuple `producer` in `segment_id`.

@@ -9,6 +9,7 @@ use tailwater_types::{GroupId, SegmentId, StreamId, StreamOffset, codec};
 
 use crate::SegmentError;
 use crate::block::{MAX_BLOCK_BYTES, verify_checksum};
+use crate::checksum::combine_checksums;
 
 /// The version that this build reads and writes.
 pub const FORMAT_VERSION: u8 = 1;
@@ -71,6 +72,8 @@ impl BlockEntry {
 pub struct BlockSpan {
     /// The bytes to fetch, relative to the start of the encoded segment.
     pub byte_range: Range<u64>,
+    /// Their size after decompression.
+    pub decoded_byte_count: usize,
     pub(crate) blocks: Range<usize>,
 }
 
@@ -160,6 +163,24 @@ impl Footer {
         Ok(footer)
     }
 
+    /// Like [`Self::decode_expected`], and fails unless the whole segment has the CRC32C `segment_checksum` when its
+    /// blocks match their checksums. So that one value authenticates each block, although `suffix` has none.
+    pub fn decode_authenticated(
+        suffix: &[u8],
+        expected: SegmentIdentity,
+        segment_checksum: u32,
+    ) -> Result<Self, SegmentError> {
+        let footer = Self::decode_expected(suffix, expected)?;
+        let footer_bytes = &suffix[suffix.len() - Self::decode_byte_count(suffix)?..];
+        let actual = (footer.blocks.iter().map(|block| (block.checksum, block.byte_count)))
+            .chain([(compute_checksum(footer_bytes), footer_bytes.len() as u32)])
+            .fold(0, |prefix, (checksum, byte_count)| combine_checksums(prefix, checksum, byte_count));
+        if actual != segment_checksum {
+            return Err(SegmentError::Checksum { expected: segment_checksum, actual });
+        }
+        Ok(footer)
+    }
+
     /// Returns the group and the segment range.
     pub fn get_identity(&self) -> SegmentIdentity {
         self.identity
@@ -210,6 +231,36 @@ impl Footer {
 
     fn build_span(&self, blocks: Range<usize>) -> BlockSpan {
         let start = self.blocks[blocks.start].file_offset;
-        BlockSpan { byte_range: start..self.blocks[blocks.end - 1].get_end_file_offset(), blocks }
+        let byte_range = start..self.blocks[blocks.end - 1].get_end_file_offset();
+        let decoded_sizes = self.blocks[blocks.clone()].iter().map(|block| block.decoded_byte_count as usize);
+        BlockSpan { byte_range, decoded_byte_count: decoded_sizes.sum(), blocks }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{Bytes, StreamName, StreamRun};
+
+    use super::*;
+    use crate::encode_segment;
+
+    #[test]
+    fn reject_intact_footer_of_segment_with_other_content() {
+        let identity = SegmentIdentity::for_fragment(GroupId(1), SegmentId(2));
+        let [segment, other_segment] = [1, 2].map(|byte| {
+            let run = StreamRun {
+                stream_id: StreamId(1),
+                name: StreamName::parse("name").unwrap(),
+                start_offset: StreamOffset::ZERO,
+                data: vec![byte; 200_000].into(),
+                receipts: Vec::new(),
+                descriptor: Bytes::new(),
+            };
+            encode_segment(identity, &[run])
+        });
+        let footer = &segment.bytes[segment.bytes.len() - segment.footer_byte_count as usize..];
+        let decode_for = |bytes| Footer::decode_authenticated(footer, identity, compute_checksum(bytes));
+        assert_eq!(decode_for(&segment.bytes).unwrap().blocks.len(), 4);
+        assert!(matches!(decode_for(&other_segment.bytes), Err(SegmentError::Checksum { .. })));
     }
 }

@@ -12,6 +12,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod block;
+mod checksum;
 mod error;
 mod footer;
 mod merge;

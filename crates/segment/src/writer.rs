@@ -20,6 +20,8 @@ pub const MAX_RECEIPTS_PER_RECORD: usize = 2048;
 pub struct WriterOptions {
     /// A block ends once it has this many bytes before compression. At most 512 KiB.
     pub block_bytes: usize,
+    /// From this size on, a block also ends before a run, so that a read of one stream decodes little of the others.
+    pub min_block_bytes: usize,
     /// The zstd level, or [`crate::UNCOMPRESSED_LEVEL`].
     pub compression_level: i32,
 }
@@ -27,7 +29,7 @@ pub struct WriterOptions {
 impl Default for WriterOptions {
     /// See journal/segment-format.md for the measurements behind these values.
     fn default() -> Self {
-        Self { block_bytes: 64 << 10, compression_level: 1 }
+        Self { block_bytes: 64 << 10, min_block_bytes: usize::MAX, compression_level: 1 }
     }
 }
 
@@ -101,6 +103,9 @@ impl SegmentWriter {
     pub fn add_run(&mut self, run: &StreamRun) {
         let start = (run.stream_id, run.start_offset);
         assert!(self.position <= start, "run at {start:?} precedes position {:?}", self.position);
+        if self.records.len() >= self.options.min_block_bytes.max(1) {
+            self.finish_block();
+        }
         let end_offset = self.add_data(run.stream_id, run.start_offset, &run.data);
         let range = run.start_offset..end_offset;
         self.end_run(run.stream_id, range, &run.receipts, run.name.as_str(), &run.descriptor);

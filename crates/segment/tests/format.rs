@@ -51,7 +51,7 @@ fn generate_runs(random: &mut SmallRng) -> Vec<StreamRun> {
 
 fn encode_runs(runs: &[StreamRun], block_bytes: usize) -> Vec<u8> {
     let mut writer =
-        SegmentWriter::with_options(IDENTITY, WriterOptions { block_bytes, compression_level: 1 });
+        SegmentWriter::with_options(IDENTITY, WriterOptions { block_bytes, ..WriterOptions::default() });
     runs.iter().for_each(|run| writer.add_run(run));
     let segment = writer.finish();
     let bytes = segment.bytes.to_vec();

@@ -11,7 +11,7 @@ use tailwater_storage::{Disk, DiskOperation, RowStore};
 use tailwater_types::{GroupId, SegmentId, StreamId, StreamOffset, UnixMillis};
 
 use crate::harness::*;
-use crate::model::GroupModel;
+use crate::model::{GroupModel, build_payload};
 
 const GROUP_COUNT: u32 = 3;
 const CHECKPOINT_COUNT: u64 = 16;
@@ -184,6 +184,35 @@ fn detect_flipped_bit_in_every_byte_of_a_fragment() {
         storage.disk.flip_bit(&path, offset * 8 + offset % 8).unwrap();
         assert_reads_are_corrupt(&store);
         storage.disk.flip_bit(&path, offset * 8 + offset % 8).unwrap();
+    }
+}
+
+#[test]
+fn verify_only_footer_and_requested_blocks_of_cached_fragment() {
+    let (storage, mut model) = (Storage::default(), GroupModel::default());
+    let store = storage.open(build_config());
+    (1..=4).for_each(|stream| model.append(stream, 16_000));
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    let (path, view) = (storage.list_hot_files().remove(0), store.open_view(GROUP));
+    let read_stream =
+        || view.read_hot_range(SegmentId(0), StreamId(1), StreamOffset::ZERO..StreamOffset(16_000));
+    let expected_data = Some(build_payload(1, 0..16_000));
+    assert_eq!(read_stream().unwrap(), expected_data);
+
+    let byte_count = store.get_stats().live_bytes;
+    let unused_bytes = 17_000..byte_count - 200;
+    for offset in (0..byte_count).filter(|offset| offset % 97 == 0 || *offset >= unused_bytes.end) {
+        storage.disk.flip_bit(&path, offset * 8).unwrap();
+        match read_stream() {
+            Ok(data) => assert!(
+                data == expected_data && (16_000..byte_count - 50).contains(&offset),
+                "offset {offset}"
+            ),
+            Err(error) => {
+                assert!(error.is_corruption() && !unused_bytes.contains(&offset), "offset {offset}")
+            }
+        }
+        storage.disk.flip_bit(&path, offset * 8).unwrap();
     }
 }
 

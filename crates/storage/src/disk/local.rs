@@ -162,9 +162,26 @@ struct LocalFile {
     path: PathBuf,
 }
 
+/// Fills `output` if that needs no I/O. Returns false otherwise, and on file systems that cannot tell.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_cached_bytes(file: &File, output: &mut [u8], offset: u64) -> bool {
+    let byte_count = output.len();
+    let flags = rustix::io::ReadWriteFlags::NOWAIT;
+    rustix::io::preadv2(file, &mut [io::IoSliceMut::new(output)], offset, flags) == Ok(byte_count)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_cached_bytes(_file: &File, _output: &mut [u8], _offset: u64) -> bool {
+    false
+}
+
 impl DiskFile for LocalFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         add_path(&self.path, self.file.read_exact_at(buffer, offset))
+    }
+
+    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        read_cached_bytes(&self.file, buffer, offset)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {

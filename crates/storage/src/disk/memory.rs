@@ -394,6 +394,14 @@ impl DiskFile for MemoryFile {
         })?
     }
 
+    /// Misses at a fifth of the offsets, so that callers take both of their paths. Leaves faults to blocking reads.
+    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let state = self.disk_state.lock();
+        let is_cached = state.fault.is_none() && state.bad_sectors.is_empty() && offset % 5 != 4;
+        drop(state);
+        is_cached && self.read_exact_at(buffer, offset).is_ok()
+    }
+
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.assert_alignment(data, offset);
         let end = offset.checked_add(data.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 pub use aligned::{AlignedBuffer, DIRECT_IO_ALIGNMENT};
 pub use fingerprint::{FileFingerprint, FileTimes};
 pub use local::LocalDisk;
+pub(crate) use local::read_cached_bytes;
 pub use memory::{DiskOperation, MemoryDisk};
 
 /// A directory tree. Paths are relative and `/`-separated; `""` is the root.
@@ -77,6 +78,9 @@ pub trait Disk: Send + Sync {
 pub trait DiskFile: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Like [`Self::read_exact_at`], but returns false instead of waiting for I/O or reporting an error.
+    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> bool;
 
     /// Writes all of `data` at `offset`, extending the file if necessary.
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;

@@ -25,7 +25,7 @@ const OBJECTS_PER_SCAN: usize = 1024;
 /// Merged objects are stored for months and rarely read, so they use larger blocks and a higher level
 /// than fresh ones. See journal/compaction-policy.md.
 pub(super) const WRITER_OPTIONS: WriterOptions =
-    WriterOptions { block_bytes: 256 << 10, compression_level: 3 };
+    WriterOptions { block_bytes: 256 << 10, min_block_bytes: usize::MAX, compression_level: 3 };
 
 /// What a leader remembers between passes, so that it does not read the whole manifest in each.
 #[derive(Default)]

@@ -35,6 +35,7 @@ pub use self::writer::{Compression, TableWriter};
 use crate::CorruptionError;
 use crate::descriptors::{is_descriptor_shortage, retry_descriptor_shortage};
 use crate::device_errors::{detect_bad_sector, is_device_error};
+use crate::disk::read_cached_bytes;
 use crate::full_disk::is_disk_full;
 
 /// The last bytes of a table file.
@@ -201,19 +202,6 @@ impl TableFile {
         file.and_then(|file| file.read_exact_at(output, offset))
             .map_err(|error| convert_error(&self.path, error))
     }
-}
-
-/// Fills `output` if that needs no I/O. Returns false otherwise, and on file systems that cannot tell.
-#[cfg(target_os = "linux")]
-fn read_cached_bytes(file: &File, output: &mut [u8], offset: u64) -> bool {
-    let byte_count = output.len();
-    let flags = rustix::io::ReadWriteFlags::NOWAIT;
-    rustix::io::preadv2(file, &mut [io::IoSliceMut::new(output)], offset, flags) == Ok(byte_count)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_cached_bytes(_file: &File, _output: &mut [u8], _offset: u64) -> bool {
-    false
 }
 
 impl Drop for TableFile {
