@@ -13,14 +13,18 @@ declare -A scenarios=(
   [handshakes]="--reader-count 4000 --concurrency 250 --connection-per-reader"
   [sessions]="--reader-count 4000 --concurrency 250 --connection-per-reader --resume-sessions"
   [phones]="--reader-count 4000 --concurrency 250 --connection-per-reader --resume-sessions --signing-key signing-key"
-  [gzip-small]="--reader-count 20000 --concurrency 100 --streams-per-connection 1 --gzip --initial-bytes 48KiB --streams 200"
-  [gzip-large]="--reader-count 1000 --concurrency 50 --streams-per-connection 1 --gzip --initial-bytes 1MiB --streams 20"
+  [plain-steady]="--reader-count 3000 --rate 1000 --streams-per-connection 1 --catch-up --initial-bytes 48KiB --streams 200"
+  [plain-small]="--reader-count 20000 --concurrency 100 --streams-per-connection 1 --catch-up --initial-bytes 48KiB --streams 200"
+  [plain-large]="--reader-count 600 --concurrency 50 --streams-per-connection 1 --catch-up --initial-bytes 1MiB --streams 20"
 )
+for size in steady small large; do
+  scenarios[gzip-$size]="${scenarios[plain-$size]} --gzip"
+done
 names=("$@")
-((${#names[@]})) || names=(none tokens handshakes sessions phones gzip-small gzip-large)
+((${#names[@]})) || names=(none tokens handshakes sessions phones {plain,gzip}-{steady,small,large})
 
 directory=$(mktemp -d) pids=()
-trap 'kill -9 "${pids[@]}"; wait; rm -rf "$directory"' EXIT
+trap 'kill -9 "${pids[@]}"; wait 2>/dev/null; rm -rf "$directory"' EXIT
 server=$(realpath "$server") bench=$(realpath "$bench")
 cd "$directory"
 "$server" keys generate --directory . >node.toml 2>/dev/null

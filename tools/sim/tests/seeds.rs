@@ -171,6 +171,12 @@ fn change_membership_under_faults() {
 }
 
 #[test]
+fn change_settings_under_faults() {
+    let coverage = assert_seeds_pass("settings", 0..30).coverage;
+    assert!(coverage.contains_key("settings changed"));
+}
+
+#[test]
 fn upgrade_roll_back_and_finalize_under_faults() {
     let coverage = assert_seeds_pass("upgrade", 0..60).coverage;
     for path in [

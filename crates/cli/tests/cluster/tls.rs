@@ -57,7 +57,7 @@ fn resume_readers_with_their_own_tokens_and_the_sessions_of_other_nodes() {
     for (options, expected_text) in [
         ("--connection-per-reader --resume-sessions", "200 resumed TLS sessions"),
         ("--connection-per-reader", "\n0 resumed TLS sessions"),
-        ("--gzip --initial-bytes 8KiB", "200 compressed responses"),
+        ("--catch-up --gzip --initial-bytes 8KiB", "200 compressed responses"),
     ] {
         let command = format!("bench resume --reader-count 200 --streams 10 {options}");
         let mut arguments: Vec<_> = command.split(' ').collect();

@@ -43,6 +43,24 @@ fn compress_catch_up_reads_on_request() {
 }
 
 #[test]
+fn send_a_burst_of_large_reads_partly_uncompressed_beside_live_traffic() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[TEXT], "text".repeat(2 << 20)).await;
+        client.create_stream("live", &[TEXT], "").await;
+        let mut encodings = Vec::new();
+        while !encodings.contains(&None) {
+            client.append_bytes("live", &[TEXT], "a").await;
+            encodings.push(
+                client.send("GET", "s", &[GZIP], "").await.get_header("content-encoding").map(String::from),
+            );
+            assert!(encodings.len() < 100, "every response is compressed");
+        }
+        assert_eq!(encodings[0].as_deref(), Some("gzip"));
+    });
+}
+
+#[test]
 fn send_short_random_live_and_http10_bodies_unchanged() {
     run_test(async |server| {
         let (client, mut content) = (server.create_http1_client(), vec![0; 10_000]);

@@ -53,8 +53,11 @@ pub struct ResumeOptions {
     /// Connect every reader once beforehand, and offer its TLS session ticket when it resumes
     #[arg(long, requires = "connection_per_reader")]
     resume_sessions: bool,
-    /// Send catch-up reads that accept gzip, instead of SSE reads
+    /// Send catch-up reads instead of SSE reads
     #[arg(long, conflicts_with = "connection_per_reader")]
+    catch_up: bool,
+    /// Accept gzip, as browsers do
+    #[arg(long, requires = "catch_up")]
     gzip: bool,
     /// Unix time in seconds at which the readers start, unless the setup takes longer
     #[arg(long, value_name = "SECONDS")]

@@ -90,7 +90,7 @@ impl<'a> ReaderLoop<'a> {
         let (ResumePlan { options, streams, config, .. }, (stream_index, position)) =
             (self.plan, self.locate_reader(index));
         let (name, mode) =
-            (streams.format_name(stream_index + 1), if options.gzip { "" } else { "&live=sse" });
+            (streams.format_name(stream_index + 1), if options.catch_up { "" } else { "&live=sse" });
         let path = format!("{}/{name}?offset={position}{mode}", streams.path_prefix);
         let authorization = self.tokens[index as usize].as_ref().map(|token| format!("Bearer {token}"));
         let headers: Vec<_> = (authorization.iter().map(|value| ("authorization", value.as_bytes())))
@@ -108,7 +108,7 @@ impl<'a> ReaderLoop<'a> {
         let Some(attempt) = self.attempts.get_mut(&index) else { return Ok(()) };
         match event {
             Event::Head(head) => (attempt.parser, attempt.head) = (EventParser::new(head.is_base64), head),
-            Event::Data(range) if attempt.head.status == 200 && !self.plan.options.gzip => {
+            Event::Data(range) if attempt.head.status == 200 && !self.plan.options.catch_up => {
                 let mut events = Vec::new();
                 attempt.parser.parse_events(&data[range], &mut events)?;
                 for event in events {

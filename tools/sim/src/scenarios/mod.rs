@@ -2,6 +2,7 @@
 
 mod archive;
 mod catch_up;
+mod cluster_settings;
 mod duplicate;
 mod fan_out;
 mod file_copies;
@@ -56,6 +57,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
     Scenario { name: "upgrade", run: || upgrade::run_upgrade().boxed_local() },
+    Scenario { name: "settings", run: || cluster_settings::run_cluster_settings().boxed_local() },
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "12-node-traffic", run: || peer_traffic::run_peer_traffic(12).boxed_local() },
