@@ -6,6 +6,8 @@ but neither can renew them. The stream then [expired under an open tail](bugs/tt
 **Decision** (3983a68f). A tail's renewal commits `HoldTtl`, with the time until which that tail may stay open: 25 s after its next renewal is due. The TTL counts from that
 time at the earliest. When a worker unsubscribes, the leader commits a shorter hold, which still covers the other workers and whatever it found in the row. So the
 safe state is the replicated one, and all that a leader forgets or misses delays an expiry by at most 25 s. A download of over 100 ms keeps a tail open.
+It does so also on a stream without a TTL, because a `PATCH` can set one. Before that, a download of 48 MiB that paused for 12 s after a `PATCH` to 1 s was cut after
+1 MiB. Checking the expiry of each page would not suffice, since a slow client can need longer than the TTL for one page.
 
 ## Options
 

@@ -11,8 +11,8 @@ use crate::GatewayConfig;
 pub(crate) const TAIL_BYTES: usize = 4 << 10;
 /// Reserved for the head and the state of a request that waits in the gateway.
 pub(crate) const REQUEST_BYTES: usize = 3 << 10;
-/// Charged for the state of each streamed response other than SSE, in addition to its stream's name.
-pub(crate) const DOWNLOAD_BYTES: usize = 1 << 10;
+/// Charged for the state of each streamed response other than SSE and of its TTL renewal, in addition to its stream's name.
+pub(crate) const DOWNLOAD_BYTES: usize = 2 << 10;
 /// Reserved for a refusal that is delayed.
 pub(crate) const REFUSAL_BYTES: usize = 1 << 10;
 /// The smallest size to which the router reduces a first page. Any more comes from its spare budget.

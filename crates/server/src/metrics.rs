@@ -189,7 +189,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
         (
             "http_tails",
-            "Open SSE tails, waiting long-polls, and long downloads of streams with a TTL.",
+            "Open SSE tails, waiting long-polls, and long downloads.",
             sum_routers(|r| r.open_tail_count),
         ),
         ("router_requests", "Requests that wait for a leader's reply.", sum_routers(|r| r.request_count)),

@@ -111,7 +111,7 @@ impl StreamService {
             let (stream_id, client_id) = (info.stream_id, client.get_client_id(query));
             let source =
                 PageSource { router: self.router.clone(), name: query.name.clone(), stream_id, client_id };
-            let ttl_renewal = TtlRenewal::start_renewals(&info, || source.clone());
+            let ttl_renewal = TtlRenewal::start_renewals(info.expiry, source.clone());
             let (pages, first_page) = (PageReader::new(source, client.clone()), Page { offset, data });
             ResponseBody::Pages(Box::new(PageStream::new(pages, range, first_page, encoder, ttl_renewal)))
         };

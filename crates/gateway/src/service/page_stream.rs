@@ -47,7 +47,7 @@ pub struct PageStream {
     pages: PageReader,
     unsent: Range<StreamOffset>,
     encoder: BodyEncoder,
-    ttl_renewal: Option<TtlRenewal>,
+    _ttl_renewal: TtlRenewal,
 }
 
 impl PageStream {
@@ -57,9 +57,9 @@ impl PageStream {
         range: Range<StreamOffset>,
         first_page: Page,
         encoder: BodyEncoder,
-        ttl_renewal: Option<TtlRenewal>,
+        ttl_renewal: TtlRenewal,
     ) -> Self {
-        Self { first_page, pages, unsent: range, encoder, ttl_renewal }
+        Self { first_page, pages, unsent: range, encoder, _ttl_renewal: ttl_renewal }
     }
 
     pub fn get_remaining_length(&self) -> Option<u64> {
@@ -71,8 +71,7 @@ impl PageStream {
 
     /// Returns the memory that the response holds besides its pages.
     pub fn get_state_bytes(&self) -> usize {
-        let renewal_bytes = if self.ttl_renewal.is_some() { DOWNLOAD_BYTES } else { 0 };
-        DOWNLOAD_BYTES + renewal_bytes + self.pages.get_name().as_str().len()
+        DOWNLOAD_BYTES + self.pages.get_name().as_str().len()
     }
 
     pub fn needs_bulk_turn(&self) -> bool {

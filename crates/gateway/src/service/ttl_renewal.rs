@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use tailwater_router::Tail;
-use tailwater_types::{Expiry, ReadStart, StreamInfo};
+use tailwater_types::{Expiry, ReadStart};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
@@ -15,20 +15,23 @@ const MAX_UNRENEWED_DURATION: Duration = Duration::from_millis(100);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Keeps a tail open until it is dropped, so that a download renews and holds the TTL as a tail does.
+/// A stream without a TTL gets one too, because only a tail learns of a `PATCH` that sets a TTL.
 pub struct TtlRenewal {
     _end_sender: oneshot::Sender<()>,
 }
 
+fn limit_to_renewal_interval(delay: Duration, expiry: Expiry) -> Duration {
+    let Expiry::IdleSeconds(ttl_seconds) = expiry else { return delay };
+    delay.min(Duration::from_millis(Expiry::compute_renewal_interval_ms(ttl_seconds)))
+}
+
 impl TtlRenewal {
-    /// Returns `None` if `info` has no TTL.
-    pub fn start_renewals(info: &StreamInfo, create_source: impl FnOnce() -> PageSource) -> Option<Self> {
-        let Expiry::IdleSeconds(ttl_seconds) = info.expiry else { return None };
-        let interval = Duration::from_millis(Expiry::compute_renewal_interval_ms(ttl_seconds));
-        let PageSource { router, name, stream_id, .. } = create_source();
+    pub fn start_renewals(mut expiry: Expiry, source: PageSource) -> Self {
+        let PageSource { router, name, stream_id, .. } = source;
         let (end_sender, mut end_receiver) = oneshot::channel();
         spawn_local(async move {
-            let (mut delay, mut tail) = (interval.min(MAX_UNRENEWED_DURATION), None);
-            while timeout(delay, &mut end_receiver).await.is_err() {
+            let (mut delay, mut tail) = (MAX_UNRENEWED_DURATION, None);
+            while timeout(limit_to_renewal_interval(delay, expiry), &mut end_receiver).await.is_err() {
                 if tail.as_ref().is_none_or(Tail::has_failed) {
                     match router.open_tail(name.clone(), ReadStart::Tail).await {
                         Ok(Ok(opened)) if opened.get_info().stream_id == stream_id => tail = Some(opened),
@@ -36,9 +39,10 @@ impl TtlRenewal {
                         Err(_) => {}
                     }
                 }
-                delay = interval.min(MAX_CHECK_INTERVAL);
+                expiry = tail.as_ref().map_or(expiry, |tail| tail.get_info().expiry);
+                delay = MAX_CHECK_INTERVAL;
             }
         });
-        Some(Self { _end_sender: end_sender })
+        Self { _end_sender: end_sender }
     }
 }

@@ -260,6 +260,22 @@ fn renew_ttl_until_slow_download_ends() {
 }
 
 #[test]
+fn renew_ttl_that_is_set_during_a_download() {
+    for expiry in [None, Some(("stream-ttl", "3600")), Some(("stream-expires-at", "2100-01-01T00:00:00Z"))] {
+        run_test(async |server| {
+            let (client, text) = (server.create_http1_client(), generate_text(3000));
+            client.create_stream("s", &[&[TEXT], expiry.as_slice()].concat(), &text).await;
+            let body = open_body(&mut connect_with_window(&server, 100).await, "s").await;
+            let renewal_count = count_renewals(&server);
+            wait_until(|| renewal_count.get() >= 1).await;
+            assert_eq!(client.send("PATCH", "s", &[], r#"{"ttl_seconds":1}"#).await.get_status(), 204);
+            wait_until(|| renewal_count.get() >= 5).await;
+            assert!(read_text(body).await == text);
+        });
+    }
+}
+
+#[test]
 fn accept_other_large_appends_beside_two_slow_uploads() {
     run_with_smallest_budgets(async |server| {
         let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
