@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod attributes;
 mod barrier;
 mod batch;
 mod client;
@@ -43,6 +44,7 @@ mod stream;
 mod tail_set;
 mod upload;
 
+pub use attributes::Attributes;
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
 pub use listing::{ListedStream, Listing, NewestStreams};

@@ -9,7 +9,7 @@ use tailwater_types::StreamName;
 use crate::barrier::list_pending_names;
 use crate::message::Request;
 use crate::replacement::list_stopped_names;
-use crate::{Client, ClientError};
+use crate::{Attributes, Client, ClientError};
 
 /// One stream of a [`Listing`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct ListedStream {
     /// The time of the creation, or of the last append, closure or patch, in RFC 3339 format.
     pub updated_at: String,
     /// An object, or `null` if the token may not read the stream.
-    pub attributes: serde_json::Value,
+    pub attributes: Attributes,
     /// An opaque value that differs between streams of one name.
     pub incarnation: String,
     /// An opaque value that each patch changes.
@@ -115,12 +115,12 @@ impl Client {
             /// Missing, and so an error, if the server has ignored the parameter.
             #[serde(rename = "includes_deleted")]
             _confirmation: bool,
-            #[serde(flatten)]
-            listing: Listing,
+            streams: Vec<ListedStream>,
+            next_after: Option<StreamName>,
         }
-        let ConfirmedListing { listing, .. } =
+        let ConfirmedListing { streams, next_after, .. } =
             self.fetch_listing(prefix, after, "&include_deleted=true").await?;
-        Ok(listing.convert_to_addressable_names())
+        Ok(Listing { streams, next_after }.convert_to_addressable_names())
     }
 
     async fn fetch_listing<T: DeserializeOwned>(

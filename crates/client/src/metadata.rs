@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use http::Method;
+use serde::Serialize;
 use serde_json::{Value, json};
 use tailwater_types::Expiry;
 use tokio::time::{Instant, sleep};
 
+use crate::attributes::Attributes;
 use crate::error::ClientError;
 use crate::incarnation::{INCARNATION_HEADER, METADATA_VERSION_HEADER};
 use crate::listing::{ListedStream, convert_to_addressable_name};
@@ -21,9 +23,17 @@ const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(1);
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct MetadataPatch {
     /// A JSON merge patch of the attributes: an object, in which `null` removes a key, or `null` to remove all.
-    pub attributes: Option<Value>,
+    pub attributes: Option<Attributes>,
     /// The new expiry. An earlier one needs a token that also allows `delete`.
     pub expiry: Option<Expiry>,
+}
+
+#[derive(Serialize)]
+struct PatchBody<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attributes: Option<&'a Attributes>,
+    #[serde(flatten)]
+    expiry_fields: Value,
 }
 
 impl Stream {
@@ -90,16 +100,15 @@ impl Stream {
     }
 
     fn build_patch(&self, patch: &MetadataPatch) -> Result<Request, ClientError> {
-        let mut body = match patch.expiry {
+        let expiry_fields = match patch.expiry {
             None => json!({}),
             Some(Expiry::Retention) => json!({ "ttl_seconds": null, "expires_at": null }),
             Some(Expiry::IdleSeconds(seconds)) => json!({ "ttl_seconds": seconds }),
             Some(Expiry::At(time)) => json!({ "expires_at": format_expiry_time(time)? }),
         };
-        if let Some(attributes) = &patch.attributes {
-            body["attributes"] = attributes.clone();
-        }
-        let mut request = Request { body: body.to_string().into(), ..self.build_request(Method::PATCH) };
+        let body = serde_json::to_vec(&PatchBody { attributes: patch.attributes.as_ref(), expiry_fields })
+            .expect("expiry_fields is an object");
+        let mut request = Request { body: body.into(), ..self.build_request(Method::PATCH) };
         request.set_header("content-type", "application/merge-patch+json")?;
         Ok(request)
     }

@@ -202,11 +202,16 @@ fn keep_every_write_out_of_later_incarnations() {
 #[test]
 fn keep_a_late_patch_from_undoing_a_later_one() {
     let proxy = RecordingProxy::start();
-    let build_patch =
-        |title: &str| MetadataPatch { attributes: Some(serde_json::json!({ "title": title })), expiry: None };
+    let build_patch = |title: &str| MetadataPatch {
+        attributes: Some(serde_json::json!({ "title": title }).into()),
+        expiry: None,
+    };
     run_async(async {
         let stream = open_stream(&proxy.url, "titled");
-        let get_title = async || stream.get_entry().await.unwrap().attributes["title"].clone();
+        let get_title = async || {
+            let attributes = stream.get_entry().await.unwrap().attributes;
+            attributes.as_str().parse::<serde_json::Value>().unwrap()["title"].clone()
+        };
         create_stream(&stream, "text").await;
         let intercepted =
             proxy.intercept_append("HTTP/1.1 504 Timeout\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");

@@ -217,13 +217,15 @@ fn erase_attributes_that_are_replaced_deleted_or_soft_deleted() {
     assert_eq!(fetch_entry(&cluster, "kept")["attributes"]["title"], titles[3]);
 }
 
+fn run_command(cluster: &TestCluster, arguments: &[&str]) -> String {
+    let arguments = [arguments, &["--endpoint", cluster.get_node_url(0)]].concat();
+    String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap()
+}
+
 #[test]
 fn update_and_list_with_commands() {
     let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
-    let run_command = |arguments: &[&str]| {
-        let arguments = [arguments, &["--endpoint", cluster.get_node_url(0)]].concat();
-        String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap()
-    };
+    let run_command = |arguments: &[&str]| run_command(&cluster, arguments);
     ["a", "b", "c"].iter().for_each(|suffix| create_stream(&cluster, suffix, &[]));
     run_command(&["update", "user/7/~/a", "--attributes", r#"{"title":"Trip"}"#, "--ttl", "1h"]);
     run_command(&["update", "user/7/~/b", "--expires-at", "2100-01-01T00:00:00Z"]);
@@ -236,4 +238,16 @@ fn update_and_list_with_commands() {
         run_command(&["list", KEY, "--order", "-updated", "--limit", "2"]),
         "user/7/~/b\nuser/7/~/a\n"
     );
+}
+
+#[test]
+fn keep_the_digits_of_numbers_in_commands() {
+    const ATTRIBUTES: &str = r#"{"id":12345678901234567890123,"longitude":103.34812530839287,"price":1.10}"#;
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    create_stream(&cluster, "a", &[]);
+    run_command(&cluster, &["update", "user/7/~/a", "--attributes", ATTRIBUTES]);
+    for arguments in [&["metadata", "user/7/~/a"][..], &["list", KEY, "--json"]] {
+        let output = run_command(&cluster, arguments);
+        assert!(output.contains(ATTRIBUTES), "{output}");
+    }
 }

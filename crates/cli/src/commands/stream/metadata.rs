@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use serde_json::Value;
-use tailwater_client::{Client, Expiry, ListedStream, Listing, MetadataPatch, StreamName};
+use tailwater_client::{Attributes, Client, Expiry, ListedStream, Listing, MetadataPatch, StreamName};
 
 use super::{ClusterArgs, StreamArgs, parse_expiry_time, parse_ttl};
 
@@ -40,8 +40,8 @@ pub struct UpdateArgs {
     #[command(flatten)]
     stream: StreamArgs,
     /// Keys to set, such as '{"title":"Trip"}'. The value null removes a key, and 'null' removes all
-    #[arg(long, value_name = "JSON", group = "change", value_parser = |text: &str| text.parse::<Value>())]
-    attributes: Option<Value>,
+    #[arg(long, value_name = "JSON", group = "change")]
+    attributes: Option<Attributes>,
     /// Delete the stream after this long without a read or a write, such as 30m
     #[arg(long, value_name = "DURATION", groups = ["change", "expiry"], value_parser = parse_ttl)]
     ttl: Option<Expiry>,
