@@ -126,6 +126,29 @@ fn tail_many_streams_across_a_killed_node() {
 }
 
 #[test]
+fn print_a_split_character_as_text_in_tail_many() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    expect_success(run_command(&cluster, &["create", "s", "--content-type", "text/plain"], b""));
+    let mut tail = spawn_command(&cluster, &["tail-many", "s"]);
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+    let mut expect_line = |expected_data: &str, expected_position: u64| {
+        let line = lines.next().unwrap().unwrap();
+        let has_position = line.ends_with(&format!("_{expected_position:016}\"}}"));
+        assert!(
+            line.contains(&format!("\"data\":{expected_data},\"next_offset\"")) && has_position,
+            "{line}"
+        );
+    };
+    expect_success(run_command(&cluster, &["append", "s"], b"a\xe2\x82"));
+    expect_line(r#""a""#, 1);
+    expect_success(run_command(&cluster, &["append", "s"], b"\xac\xe2"));
+    expect_line(r#""€""#, 4);
+    expect_success(run_command(&cluster, &["close", "s"], b""));
+    expect_line(r#""4g==","encoding":"base64""#, 5);
+    assert!(tail.wait().unwrap().success());
+}
+
+#[test]
 fn fork_stream_of_many_pages() {
     let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
     let run = |arguments: &[&str], input: &[u8]| expect_success(run_command(&cluster, arguments, input));

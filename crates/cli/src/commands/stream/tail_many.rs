@@ -1,5 +1,6 @@
 //! `tailwater tail-many`.
 
+use std::collections::HashMap;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::{Context, ensure};
@@ -38,9 +39,13 @@ pub fn print_tails(args: &Args) -> anyhow::Result<()> {
         args.names.iter().for_each(|name| tails.add_stream(name, args.offset));
         args.resume.iter().for_each(|(name, offset)| tails.add_stream(name, *offset));
         let (mut output, mut failure_count) = (BufWriter::new(io::stdout().lock()), 0);
+        let mut joiner = CharacterJoiner::default();
         while let Some((name, event)) = tails.read_event().await? {
             failure_count += usize::from(matches!(event, TailEvent::Failed(..)));
-            match write_event(&name, &event, &mut output) {
+            match joiner
+                .push_event(&name, event)
+                .try_for_each(|event| write_event(&name, &event, &mut output))
+            {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
                 result => result.context("cannot write standard output")?,
             }
@@ -48,6 +53,41 @@ pub fn print_tails(args: &Args) -> anyhow::Result<()> {
         ensure!(failure_count == 0, "{failure_count} of the streams could not be read to their end");
         Ok(())
     })
+}
+
+/// Holds a character that an append has split, so that valid text is never printed as base64.
+#[derive(Default)]
+struct CharacterJoiner {
+    incomplete_characters: HashMap<StreamName, Page>,
+}
+
+impl CharacterJoiner {
+    /// Returns the events to print in place of `event`.
+    fn push_event(&mut self, name: &StreamName, event: TailEvent) -> impl Iterator<Item = TailEvent> {
+        let held_page = self.incomplete_characters.remove(name);
+        let (page, last_event) = match event {
+            TailEvent::Page(mut page) => {
+                if let Some(held_page) = held_page {
+                    page.data = [held_page.data, page.data].concat().into();
+                }
+                if is_text(&page)
+                    && let Err(error) = str::from_utf8(&page.data)
+                    && error.error_len().is_none()
+                {
+                    let suffix = Page { data: page.data.split_off(error.valid_up_to()), ..page.clone() };
+                    page.end.offset = page.end.offset - suffix.data.len() as u64;
+                    self.incomplete_characters.insert(name.clone(), suffix);
+                }
+                (Some(page).filter(|page| !page.data.is_empty()), None)
+            }
+            TailEvent::Closed(_) | TailEvent::Failed(..) => (held_page, Some(event)),
+        };
+        page.map(TailEvent::Page).into_iter().chain(last_event)
+    }
+}
+
+fn is_text(page: &Page) -> bool {
+    page.media_type.as_str().starts_with("text/")
 }
 
 /// Writes one line of JSON.
@@ -70,7 +110,7 @@ fn format_data(page: &Page) -> String {
     match str::from_utf8(&page.data) {
         // In valid JSON, line breaks are only ever whitespace.
         Ok(array) if page.media_type == MediaType::Json => array.replace(['\r', '\n'], " "),
-        Ok(text) if page.media_type.as_str().starts_with("text/") => json!(text).to_string(),
+        Ok(text) if is_text(page) => json!(text).to_string(),
         _ => format!("\"{}\",\"encoding\":\"base64\"", BASE64.encode(&page.data)),
     }
 }
