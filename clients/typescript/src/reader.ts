@@ -143,9 +143,11 @@ class Reader {
 
   async #prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
     const [{ connection }, { waitForCreation, signal }] = [this, this.options];
+    // An offset token, saved or from a chunk, shows that the stream has existed. Incarnation zero names none.
+    const hasExisted = /^0*[1-9]\d*_/.test(this.#offset);
     if (error instanceof SharingRefusedError) {
       this.#canShare = false;
-    } else if (waitForCreation && !this.#hasChunk && hasErrorCode(error, "stream_not_found")) {
+    } else if (waitForCreation && !hasExisted && hasErrorCode(error, "stream_not_found")) {
       this.#retryState.reportSuccess();
       let delayMs = CREATION_POLL_INTERVAL_MS.min;
       do {

@@ -129,6 +129,25 @@ test("readers", TEST_OPTIONS, async (context) => {
       await stream.delete();
       for (const reader of readers) await assert.rejects(collectText(reader), { code: "stream_not_found" });
     });
+
+    await context.test(
+      `${liveReadMode}: does not wait for the deleted stream of a saved offset`,
+      async () => {
+        const { client, urls } = createRecordingClient({ endpoints, liveReadMode });
+        const [stream, controller] = [await createStream(), new AbortController()];
+        const { nextOffset: offset } = await stream.getMetadata();
+        await stream.delete();
+        const options = { offset, waitForCreation: true, signal: controller.signal };
+        const result = collectText(client.getStream(stream.name).readText(options)).catch((error) => error);
+        let hasEnded = false;
+        void result.then(() => {
+          hasEnded = true;
+        });
+        await waitUntil("the reader ends or polls", () => hasEnded || urls.length > 9);
+        controller.abort();
+        assert.equal((await result).code, "stream_not_found");
+      },
+    );
   }
 
   await context.test("a long-poll waits at the end of an incomplete character", async () => {
