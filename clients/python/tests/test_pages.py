@@ -1,10 +1,12 @@
 """Reads from the end."""
 
 import asyncio
+import gzip
 import itertools
 
 import pytest
-from support import FaultProxy
+from aiohttp import web
+from support import FaultProxy, HttpProxy
 
 from tailwater import AsyncClient, Client, ResponseError, TailwaterError
 
@@ -81,3 +83,26 @@ def test_repeat_compressed_page_that_is_cut(endpoints, stream):
                 assert page.data == text[-20_000:]
 
     asyncio.run(read_pages())
+
+
+def test_repeat_page_that_a_proxy_ends_as_if_it_were_complete(endpoints, stream):
+    stream.create()
+    text = "".join(f"{index}\n" for index in range(50_000))
+    stream.create_producer().append(text)
+    is_truncated = iter([True, False])
+
+    async def compress_response(request, forward_request):
+        response = await forward_request()
+        if "tail_bytes" not in request.query:
+            return response
+        body = gzip.compress(response.body)
+        headers = response.headers.copy()
+        headers["Content-Encoding"] = "gzip"
+        return web.Response(headers=headers, body=body[: len(body) // 2] if next(is_truncated) else body)
+
+    async def read_page():
+        async with HttpProxy(endpoints[0], compress_response) as proxy, AsyncClient([proxy.url]) as client:
+            return await client.get_stream(stream.name).read_text_page(tail_bytes=len(text))
+
+    page = asyncio.run(read_page())
+    assert len(page.data) == len(text) and page.data == text

@@ -37,6 +37,7 @@ from ._protocol import (
     parse_entry,
     parse_incarnation,
     parse_listing,
+    parse_media_type,
     parse_offset,
     parse_stream_info,
 )
@@ -246,7 +247,7 @@ class AsyncStream:
         After a value without an encoding, the producer refuses all later ones, so that they follow no gap.
         With `skips_refused_values`, it stores them.
         """
-        if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
+        if parse_media_type(content_type) == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
             self._connection,

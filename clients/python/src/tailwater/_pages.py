@@ -8,7 +8,17 @@ from urllib.parse import urlencode
 
 from ._barriers import complete_barriers
 from ._connection import Connection
-from ._protocol import CloseReason, build_stream_path, parse_closure, parse_offset, rewind_offset
+from ._protocol import (
+    JSON_CONTENT_TYPE,
+    CloseReason,
+    InvalidResponseError,
+    build_stream_path,
+    parse_closure,
+    parse_media_type,
+    parse_offset,
+    parse_position,
+    rewind_offset,
+)
 from ._transport import Request
 
 T = TypeVar("T")
@@ -53,6 +63,14 @@ def decode_page_text(body: bytes, is_closed: bool) -> tuple[str, int]:
     return text, len(body) - decoded_length
 
 
+def check_body_length(headers: Mapping[str, str], body: bytes, byte_count: int) -> None:
+    """A proxy can end an aborted body as if it were complete, and aiohttp accepts truncated gzip."""
+    is_json = parse_media_type(headers.get("content-type", "")) == JSON_CONTENT_TYPE
+    expected_length = byte_count + is_json
+    if byte_count and len(body) != expected_length:
+        raise InvalidResponseError(f"the response has {len(body)} bytes instead of {expected_length}")
+
+
 async def read_page(connection: Connection, options: PageOptions, decode_body: BodyDecoder[T]) -> Page[T]:
     # A node ignores an unknown parameter, so a misspelled one would read the whole stream.
     if unknown_names := options.keys() - PageOptions.__annotations__.keys():
@@ -62,6 +80,7 @@ async def read_page(connection: Connection, options: PageOptions, decode_body: B
 
     def parse_page(headers: Mapping[str, str], body: bytes) -> Page[T]:
         first_offset, closure = parse_offset(headers, "stream-first-offset"), parse_closure(headers)
+        check_body_length(headers, body, parse_position(closure.offset) - parse_position(first_offset))
         data, remainder_length = decode_body(body, "stream-closed" in headers)
         return Page(
             data,

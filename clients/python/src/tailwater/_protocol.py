@@ -165,6 +165,14 @@ def parse_listing(body: bytes) -> tuple[list[StreamInfo], str | None]:
         raise InvalidResponseError("the response is not a listing") from error
 
 
+def parse_media_type(content_type: str) -> str:
+    return content_type.partition(";")[0].strip().lower()
+
+
+def parse_position(offset: str) -> int:
+    return int(offset.partition("_")[2])
+
+
 def rewind_offset(offset: str, byte_count: int) -> str:
     """Returns the token of the position `byte_count` bytes before the token `offset`."""
     incarnation, position = offset.split("_")

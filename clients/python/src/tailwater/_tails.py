@@ -17,7 +17,7 @@ from typing import Any
 from ._barriers import complete_barriers
 from ._connection import Connection
 from ._errors import ResponseError, build_response_error
-from ._protocol import JSON_CONTENT_TYPE, CloseReason, InvalidResponseError, get_stored_name
+from ._protocol import JSON_CONTENT_TYPE, CloseReason, InvalidResponseError, get_stored_name, parse_media_type
 from ._reader import HEARTBEAT_SECONDS, parse_integer, parse_messages, receive_lines
 from ._retry import ATTEMPT_ERRORS, MIN_BACKOFF_SECONDS, RetryState, is_retryable, parse_retry_after
 from ._transport import Request
@@ -55,7 +55,7 @@ class Item:
     def decode_event(self, event: Any) -> TailEvent | None:
         """Returns `None` for a partial event."""
         if "content_type" in event:
-            self.media_type = event["content_type"].partition(";")[0].strip().lower()
+            self.media_type = parse_media_type(event["content_type"])
         data = event["data"]
         if event.get("encoding") == "base64":
             self.partial_data += base64.b64decode(data)
