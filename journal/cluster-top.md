@@ -20,3 +20,9 @@ less than 0.2% of that worker's requests. A subject is counted by its hash, whic
 looked up in the token cache at the end, so a tail needs no memory for it.
 
 The interval is one second because a control call times out after two. A node that is too busy to answer is listed as such.
+
+## Cost
+
+Three nodes of a development build served 20,000 appends/s over 20,000 streams with Zipf's law, on shared cores. In five alternating
+intervals of 5 s, they used 1.71-2.05 CPU seconds a second while `cluster top` ran without a pause, and 1.79-1.88 without it. The difference is
+below that noise. In a profile, the sampler's own functions had less than 0.1% of the samples. The command took 1.02 s, and named the busiest stream.

@@ -32,6 +32,9 @@ impl UnverifiedRequest {
     }
 
     pub fn add_bytes(&mut self, bytes: &[u8]) {
+        if self.body_head.is_ignored {
+            return;
+        }
         self.body = self.body.take().and_then(|(mut body, mut reservation)| {
             body.extend_from_slice(bytes);
             reservation.try_resize(body.capacity()).then_some((body, reservation))
