@@ -107,6 +107,10 @@ impl Group {
             QueryPlan::Stored(query) if is_exempt || context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =
                     QueryTicket { group: self.id, led_term: self.get_led_term(), requester, reserved_bytes };
+                if query.needs_archive(None) {
+                    // A second attempt would only repeat the requests to the object store.
+                    context.stored_requests.begin_job(requester, self.id, context.now);
+                }
                 context.output.start_job(Job::RunQuery { group: self.id, query, ticket });
             }
             QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Unavailability::Overloaded)),
@@ -127,6 +131,7 @@ impl Shard {
     pub fn complete_query(&mut self, ticket: QueryTicket, answer: Option<Answer>) {
         let context = &mut self.context;
         context.release_read_bytes(ticket.reserved_bytes);
+        context.stored_requests.end_job(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = match answer {
             // The rows of a former leader may have been replaced or removed before the view was opened.
@@ -147,6 +152,7 @@ impl Shard {
     /// Completes a [`Job::RunQuery`] that could not read the row archive.
     pub fn fail_query(&mut self, ticket: QueryTicket, failure: StoredReadFailure) {
         self.context.release_read_bytes(ticket.reserved_bytes);
+        self.context.stored_requests.end_job(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = group.build_lookup_failure_reply(failure, &mut self.context);
         self.context.send_reply(ticket.requester, reply);

@@ -48,8 +48,9 @@ pub(crate) struct ListingState {
     /// Those markers and the unsaved stream rows, once the first record has arrived.
     unsaved_rows: Option<BTreeMap<Bytes, Option<Bytes>>>,
     visited_count: usize,
-    /// Present once the listing has visited its most names.
     last_visited: Option<StreamName>,
+    /// Whether the runs may have names after `last_visited` that the listing does not visit.
+    is_truncated: bool,
     /// The streams that can be in the answer.
     streams: Vec<(UpdateTime, ArchivedStream)>,
 }
@@ -80,6 +81,7 @@ impl ArchiveScan {
                     unsaved_rows: None,
                     visited_count: 0,
                     last_visited: None,
+                    is_truncated: false,
                     streams: Vec::new(),
                 }))
             }
@@ -141,8 +143,17 @@ impl StoredQuery {
             listing.streams.truncate(listing.limit + 1);
         }
         listing.visited_count += 1;
-        listing.last_visited = (listing.visited_count >= listing.get_max_visited_count()).then_some(name);
-        Ok(listing.last_visited.is_none())
+        (listing.last_visited, listing.is_truncated) =
+            (Some(name), listing.visited_count >= listing.get_max_visited_count());
+        Ok(!listing.is_truncated)
+    }
+
+    /// Ends a listing by name at the last visited record, if it has one. Returns whether it did.
+    pub fn truncate_archive_listing(&mut self) -> bool {
+        self.scan.archive.listing.as_mut().is_some_and(|listing| {
+            listing.is_truncated |= listing.order == ListingOrder::Name && listing.last_visited.is_some();
+            listing.is_truncated
+        })
     }
 
     /// Returns the answer that `execute` gives once the query has its archived streams.
@@ -152,7 +163,9 @@ impl StoredQuery {
     ) -> io::Result<Answer> {
         let Some(listing) = self.scan.archive.listing.take() else { return execute(self) };
         listing.streams.iter().for_each(|(_, archived)| archived.add_rows_to_scan(&mut self.scan));
-        let Some(last_archived) = listing.last_visited else { return execute(self) };
+        let Some(last_archived) = listing.last_visited.filter(|_| listing.is_truncated) else {
+            return execute(self);
+        };
         if listing.order == ListingOrder::NewestFirst {
             return Ok(Answer::TooManyStreams);
         }

@@ -222,7 +222,9 @@ impl Simulation<'_> {
             for (name, record) in self.merge_saved_runs(usize::MAX) {
                 let is_visited =
                     name.as_str().as_bytes().starts_with(&prefix) && start <= name.as_str().as_bytes();
-                if is_visited && !stored.add_archived_stream(&self.replica.saved.rows, name, &record).unwrap()
+                if is_visited
+                    && (!stored.add_archived_stream(&self.replica.saved.rows, name, &record).unwrap()
+                        || (self.random.random_bool(0.2) && stored.truncate_archive_listing()))
                 {
                     break;
                 }

@@ -1,6 +1,7 @@
 //! Finds the records of archived streams: in memory, in the table cache, or in the bucket.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -11,6 +12,7 @@ use tailwater_streams::archive::{
 };
 use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{Answer, ClientId, GroupId, Priority, RequestClass, RequestContext, StreamName};
+use tokio::time::Instant;
 
 use super::local::{LocalReader, classify_storage_error};
 use super::{StoredReadError, StoredReader};
@@ -21,6 +23,8 @@ const TYPICAL_RECORD_BYTES: u64 = 128;
 /// Each request is a round trip, and the records of deleted streams can fill several small blocks.
 const MIN_LISTING_READ_AHEAD_BYTES: u64 = 16 << 10;
 const MAX_LISTING_READ_AHEAD_BYTES: u64 = 128 << 10;
+/// A page by name starts no request after this long, and is shorter instead.
+const MAX_LISTING_DURATION: Duration = Duration::from_secs(1);
 
 impl StoredReader {
     /// Returns the newest record of `name` in the last checkpoint, which must have reached `min_version`.
@@ -107,6 +111,7 @@ impl StoredReader {
         let listing = query.get_archive_listing(header).ok_or(StoredReadError::Replan)?;
         let read_ahead_bytes = (listing.limit as u64 * TYPICAL_RECORD_BYTES)
             .clamp(MIN_LISTING_READ_AHEAD_BYTES, MAX_LISTING_READ_AHEAD_BYTES);
+        let deadline = Instant::now() + MAX_LISTING_DURATION;
         let mut scan =
             RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes);
         loop {
@@ -124,7 +129,7 @@ impl StoredReader {
             };
             let chunks;
             (scan, query, chunks) = self.run_archive_task(group, continue_scan).await?;
-            if chunks.is_empty() {
+            if chunks.is_empty() || (Instant::now() >= deadline && query.truncate_archive_listing()) {
                 let execute = move || query.execute(&listing_view, |_| true);
                 return self.run_archive_task(group, execute).await;
             }
