@@ -45,7 +45,7 @@ The archiver makes a pass four times in each `tiering.archive_delay` (default `1
 
 The first model had eight rules, and neither expiry, forks, recovery nor attribute changes. The present one has 18 rules, and a
 counterexample without each. Its tests visit 624,134 states in 2.3 s. With the bounds of `cargo run -p tailwater-model-check archive/`, the
-version of c94b8a11 held in 116 million states (5 minutes on up to three cores).
+earlier version of c94b8a11 held in 116 million states (5 minutes on up to three cores); that run was not repeated.
 
 - **A row can return to an earlier value.** An unpin undoes a pin, and the first model's patch undid a patch. Run 1 has state A, an open
   run 2 takes state B, the row returns to A, and a late eviction for run 1 finds an equal hash. Run 2 then commits B as the newest record. I had
@@ -96,6 +96,16 @@ On three real nodes (release build without LTO, one core each on a shared machin
 
 Archiving them took 52 s. All 2 million then read back without a violation, and a listing returned all of them in 71 s.
 
+## Checks
+
+| Check | Result |
+|---|---|
+| Random logs on a replica that archives and one that does not (`crates/streams/tests/state_machine/archive.rs`) | Equal answers and rows. It finds all of nine planted bugs; one only after I had added appends without a producer |
+| Simulator, on 3f85c488 or shortly after | No failure in 500 seeds of `archive`, 280 of `archive-churn`, 280 of `archive-metadata`, 200 each of `archive-recovery` and `archive-retention`, 100 each of `archive-restore` and `archive-outage`, and 60 of `archive-barriers` |
+| The fault harness on a build that supports the version: kills, pauses, cuts, wipes and store faults for 60 s, with `tiering.archive_delay=1s` | No violation in one run without the table cache and one with it |
+
+For such a build, set `Tuning::supported_versions` in `crates/server/src/wiring.rs`, and the range in `crates/server/src/upgrade.rs`.
+
 ## What failed
 
 - Simulator seed 86 of `archive-churn` never finished its read-back. Without a block cache, a read fetched its record twice, once for the
@@ -104,6 +114,8 @@ Archiving them took 52 s. All 2 million then read back without a violation, and 
   because such entries had filled the log's budget. That budget no longer refuses a write after its lookup.
 - Three of 120 seeds of `archive-forks` reported corruption. A listing had cached several blocks under the offset of the first, and a lookup
   decoded all of them as one block.
+- Seed 67 never finished a listing. The router repeated it after 3 s, and the second attempt was refused. The leader now extends the attempt, and
+  ends a page after a second.
 - Replaced tables first became orphans for the sweep. Three of 24 simulator seeds kept some forever: after a recovery, the sweep visits an
   earlier epoch only once in a period of leadership.
 - Eviction first went through the common path of stream changes, which closed the streams of an earlier epoch as a side effect. The
@@ -120,14 +132,15 @@ In this order. Items 1 to 4 must be done before a release supports the version.
    stay and runs accumulate. `cluster recover` and `cluster claim-bucket` count such a table as a missing object, but no test covers that, and only
    `cluster restore` helps. Build a way to accept the loss, or to rebuild the records from the segments, and use the caches of followers.
 2. **A restore needs local space for all rows,** because the archiver starts after it. `RestoreRun` needs a lookup, like a write.
-3. **Tests on real processes:** the fault harness with `tiering.archive_delay=1s`, an upgrade that activates the version, and entries in the golden
-   log. The simulator does not check how late an archived stream's retention ends. An independent tester has not seen any of this.
-   **`archive-forks` fails 2 of 170 seeds** (67 and 162), so CI does not run it. Both give no wrong answer, but never finish a request that
-   visits hundreds of archived streams with tiny budgets and a slow store.
+3. **Missing tests:** the fault harness in CI, an upgrade that activates the version, entries in the golden log, a forced recovery from a survivor
+   that lacks a merge, and a bound on how late an archived stream's retention ends. No independent tester has seen any of this.
+   **CI does not run `archive-forks`,** because about one seed in 200 fails. Its last check lists all names within 30 s, and hundreds of archived
+   ones take longer with pages of 15, one stored read at a time and a store with 400 ms. Each page reads again the blocks that the previous one had.
 4. **The release:** give the version its number, add it to `VersionRange::SUPPORTED`, and describe the two settings, the four `archive*` counters, the
    directory `archive/` and the limits in the manual. A listing without a partition key or a directory prefix reads a block of each run of each group.
 5. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.
    Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load.
 6. Lookups share one client ID in the queue of cold reads, so one client's lookups can delay another's. A creation looks its name up twice.
+   A listing holds its share of the shard's read budget while it waits for the store.
 7. Merges by size use the rate of erasure, and do not yield to the pacer. A merge holds its share of the rewrite memory until it ends.
 8. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
