@@ -17,27 +17,30 @@ const TYPICAL_REPLICATION_PEER_COUNT: usize = 8;
 /// A worker is saturated if its cycles have taken this share of a [`SATURATION_WINDOW`], with the time in which other
 /// threads had its core. An overloaded one still waits now and then for the disk or for other nodes.
 const SATURATED_SHARE: f64 = 0.92;
-const SATURATION_WINDOW: Duration = Duration::from_millis(200);
-/// Compression pauses for this long after a saturated window.
-const PAUSE_DURATION: Duration = Duration::from_millis(500);
+/// It stays so down to this share, at which compression fits again. Alternating raised the p99 sixfold.
+const RECOVERED_SHARE: f64 = 0.7;
+/// A shorter one takes the burst after a slow sync for saturation.
+const SATURATION_WINDOW: Duration = Duration::from_secs(1);
 
 /// Tells one worker when to stop compressing, so that the default costs little throughput in an overload.
 pub(crate) struct SaturationMeter {
     window_start: Instant,
     busy_time: Duration,
+    is_saturated: bool,
 }
 
 impl SaturationMeter {
     pub fn new(now: Instant) -> Self {
-        Self { window_start: now, busy_time: Duration::ZERO }
+        Self { window_start: now, busy_time: Duration::ZERO, is_saturated: false }
     }
 
     /// Returns the end of a pause of compression, if the work from `start_time` until `now` calls for one.
     pub fn record_work(&mut self, start_time: Instant, now: Instant) -> Option<Instant> {
         self.busy_time += now - start_time;
         let window = Some(now - self.window_start).filter(|&window| window >= SATURATION_WINDOW)?;
-        let busy_time = std::mem::replace(self, Self::new(now)).busy_time;
-        (busy_time >= window.mul_f64(SATURATED_SHARE)).then(|| now + PAUSE_DURATION)
+        let min_share = if self.is_saturated { RECOVERED_SHARE } else { SATURATED_SHARE };
+        *self = Self { is_saturated: self.busy_time >= window.mul_f64(min_share), ..Self::new(now) };
+        self.is_saturated.then(|| now + 2 * SATURATION_WINDOW)
     }
 }
 
@@ -117,16 +120,16 @@ mod tests {
 
     #[test]
     fn pause_only_while_the_worker_is_saturated() {
-        let (mut now, cycle) = (Instant::now(), Duration::from_millis(10));
+        let (mut now, cycle) = (Instant::now(), SATURATION_WINDOW / 20);
         let mut meter = SaturationMeter::new(now);
-        let pauses = [0.85, 0.95, 0.85].map(|busy_share| {
+        let pauses = [0.85, 0.95, 0.75, 0.65, 0.85].map(|busy_share| {
             let results = (0..40).map(|_| {
                 now += cycle;
                 meter.record_work(now - cycle.mul_f64(busy_share), now)
             });
             results.flatten().count()
         });
-        assert_eq!(pauses, [0, 2, 0]);
+        assert_eq!(pauses, [0, 2, 2, 0, 0]);
     }
 
     #[test]
