@@ -8,8 +8,8 @@ use std::hash::{BuildHasher, Hash};
 use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
 use tailwater_types::{
-    Append, CloseReason, CommandTags, Entry, GroupId, LogIndex, LogPosition, Message, QuorumTime,
-    RequestContext, StreamId, StreamOffset, Term, WorkerIndex, WorkerSet, codec,
+    Append, CloseReason, CommandTags, Entry, GroupId, LogIndex, LogPosition, Message, NodeId, QuorumTime,
+    RequestContext, SequencePosition, StreamId, StreamOffset, Term, WorkerIndex, WorkerSet, codec,
 };
 
 /// The indexes of enum variants.
@@ -17,6 +17,8 @@ mod variant {
     pub const MESSAGE_RAFT: u8 = 0;
     pub const MESSAGE_REQUEST: u8 = 1;
     pub const MESSAGE_PUSH: u8 = 3;
+    pub const MESSAGE_FORWARDED: u8 = 13;
+    pub const CONTENT_NUMBERED: u8 = 0;
     pub const RAFT_APPEND: u8 = 0;
     pub const PAYLOAD_COMMAND: u8 = 0;
     pub const COMMAND_STREAM: u8 = 0;
@@ -105,6 +107,16 @@ impl<'a, F: FnMut(Record<'a>)> Splitter<'a, F> {
                 {
                     let (_, data, _) = take_value::<(StreamOffset, &[u8], Option<CloseReason>)>(&mut input)?;
                     self.end_record(input, (message_variant, group, stream_id), Some(data));
+                    return Some(());
+                }
+            }
+            variant::MESSAGE_FORWARDED => {
+                if let (path, variant::CONTENT_NUMBERED) =
+                    take_value::<((NodeId, NodeId, WorkerIndex), u8)>(&mut input)?
+                {
+                    // The content follows its length, and so is split like the next message.
+                    take_value::<(SequencePosition, usize)>(&mut input)?;
+                    self.end_record(input, (message_variant, path), None);
                     return Some(());
                 }
             }

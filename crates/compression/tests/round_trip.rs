@@ -22,8 +22,8 @@ impl Connection {
     }
 }
 
-/// Returns the request, the entry and the push of an append.
-fn build_messages(stream_number: u64, sequence: u64, data: Bytes) -> [Message; 3] {
+/// Returns the request, the entry, the push and the forwarded request of an append.
+fn build_messages(stream_number: u64, sequence: u64, data: Bytes) -> [Message; 4] {
     let mut random = StdRng::seed_from_u64(stream_number);
     let name = StreamName::parse(&format!("chat/{:032x}", random.random::<u128>())).unwrap();
     let id = format!("{:032x}", random.random::<u128>()).as_str().into();
@@ -44,10 +44,20 @@ fn build_messages(stream_number: u64, sequence: u64, data: Bytes) -> [Message; 3
     };
     let request = Box::new(Request::Write(command));
     let event = TailEvent::Appended { offset: StreamOffset(100 * sequence), data, close_reason: None };
+    let request =
+        Message::Request { group, worker: 0, request_id: sequence, context: Default::default(), request };
+    let position = SequencePosition { run_id: RunId(u64::MAX), session: 0, sequence };
+    let content = ForwardedContent::Numbered(position, codec::encode(&request).into());
     [
-        Message::Request { group, worker: 0, request_id: sequence, context: Default::default(), request },
+        request,
         Message::Raft { group, message: RaftMessage { term: Term(2), body } },
         Message::Push { workers: WorkerSet(1), group, stream_id, event },
+        Message::Forwarded(ForwardedMessage {
+            source: NodeId(1),
+            destination: NodeId(2),
+            worker: 0,
+            content,
+        }),
     ]
 }
 
@@ -60,7 +70,7 @@ fn draw_bytes(random: &mut StdRng, max_length: usize) -> Vec<u8> {
 fn send_names_and_producer_ids_only_once() {
     const STREAM_COUNT: u64 = 500;
     const DATA_BYTES: usize = 300;
-    for (message_index, max_overhead_bytes) in [(0, 12), (1, 20), (2, 10)] {
+    for (message_index, max_overhead_bytes) in [(0, 12), (1, 20), (2, 10), (3, 16)] {
         let (mut connection, mut random) =
             (Connection::new(HistorySize::create_large(2000)), StdRng::seed_from_u64(1));
         let mut transfer_round = |sequence| {
@@ -92,7 +102,7 @@ fn preserve_damaged_messages_while_templates_are_replaced_and_the_history_grows(
             let (stream_number, sequence) =
                 (random.random_range(0..stream_count), random.random::<u64>() >> random.random_range(8..64));
             let message = &build_messages(stream_number, sequence, draw_bytes(&mut random, 200).into());
-            codec::encode_into(&message[random.random_range(0..3)], &mut messages);
+            codec::encode_into(&message[random.random_range(0..4)], &mut messages);
         }
         if !messages.is_empty() && random.random_bool(0.5) {
             let index = random.random_range(0..messages.len());

@@ -62,6 +62,8 @@ pub struct Tuning {
     pub planner: PlannerConfig,
     /// Replaces the size up to which a Raft append holds more than one entry.
     pub max_raft_append_bytes: Option<usize>,
+    /// Replaces the number of members up to which all send to each other directly.
+    pub max_mesh_node_count: Option<usize>,
     /// The cluster versions at which the node runs. Tests change it to stand in for other releases.
     pub supported_versions: VersionRange,
 }

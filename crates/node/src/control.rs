@@ -17,6 +17,7 @@ use tailwater_types::{
     Bytes, ClusterId, ClusterVersion, GroupId, NodeId, ObjectDescriptor, VersionRange, codec, extensible,
 };
 
+use crate::forwarding::Topology;
 use crate::local_node::LocalNode;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,6 +47,7 @@ struct Addresses {
     inactive_states: BTreeMap<NodeId, MemberState>,
     admission_versions: BTreeMap<NodeId, MapVersion>,
     zones: tailwater_replication::ZoneMap,
+    topology: Topology,
 }
 
 impl Addresses {
@@ -102,6 +104,14 @@ impl AddressBook {
     pub fn are_in_different_zones(&self, nodes: [NodeId; 2]) -> bool {
         let zones = &self.0.read().zones;
         matches!(nodes.map(|node| zones.get(&node)), [Some(first), Some(second)] if first != second)
+    }
+
+    pub(crate) fn get_topology(&self) -> Topology {
+        self.0.read().topology.clone()
+    }
+
+    pub(crate) fn update_topology(&self, update: impl FnOnce(&mut Topology)) {
+        update(&mut self.0.write().topology);
     }
 
     pub(crate) fn set_zones(&self, zones: tailwater_replication::ZoneMap) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_types::{Message, NodeId, WorkerIndex, WorkerSet};
+use tailwater_types::{ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
 
 use crate::mailbox::{Event, Mailboxes};
 use crate::relay::build_backlog_notice;
@@ -56,6 +56,19 @@ impl MessageDispatcher {
             self.add_event(worker, Event::Message(source, message.clone()), byte_count);
         }
         self.add_event(first_worker, Event::Message(source, message), byte_count);
+    }
+
+    /// Like [`Self::dispatch_message`], for a message that a third node has carried. It may be empty.
+    pub(crate) fn dispatch_encoded_message(&mut self, source: NodeId, encoded: &[u8]) {
+        match extensible::decode_next_variant(&mut &*encoded) {
+            Ok(Some(message)) => self.dispatch_message(source, message, encoded.len()),
+            Ok(None) => {}
+            Err(_) if encoded.is_empty() => {}
+            Err(error) => {
+                tracing::warn!(%source, %error, "dropping an invalid relayed message");
+                self.report_link_reset(source);
+            }
+        }
     }
 
     /// Tells every worker, after the messages dispatched so far, that messages from `source` may
@@ -135,7 +148,9 @@ impl MessageDispatcher {
                 heartbeat.worker
             }
             Message::Heartbeat(_) | Message::SubscriptionsLost { .. } => return all_workers,
-            Message::Relay { worker, .. } => (usize::from(*worker) % worker_count) as WorkerIndex,
+            Message::Relay { worker, .. } | Message::Forwarded(ForwardedMessage { worker, .. }) => {
+                (usize::from(*worker) % worker_count) as WorkerIndex
+            }
             Message::Ping { .. } => self.own_worker,
             Message::Push { workers, .. } => return WorkerSet(workers.0 & all_workers.0),
             Message::Snapshot(_) | Message::Control(_) => SERVICE_WORKER,

@@ -27,6 +27,7 @@ mod erasure;
 mod error;
 mod fingerprint;
 mod forced_recovery;
+mod forwarding;
 mod founder;
 mod handover;
 mod health;

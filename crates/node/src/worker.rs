@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
 use crate::dispatch::SERVICE_WORKER;
+use crate::forwarding::Forwarding;
 use crate::health::HealthMonitor;
 use crate::jobs::start_jobs;
 use crate::local_node::LocalNode;
@@ -128,6 +129,7 @@ impl WorkerParts {
 struct WorkerOutbox<S> {
     node_id: NodeId,
     local: MessageDispatcher,
+    forwarding: Forwarding,
     remote: RelayingSender<S>,
 }
 
@@ -136,7 +138,7 @@ impl<S: PeerSender> Outbox for WorkerOutbox<S> {
         if destination == self.node_id {
             self.local.dispatch_message(destination, message, 0);
         } else {
-            self.remote.send(destination, message);
+            self.forwarding.send_message(destination, message, &mut self.remote);
         }
     }
 
@@ -239,6 +241,13 @@ impl Worker {
         let mut outbox = WorkerOutbox {
             node_id: self.node.config.node_id,
             local,
+            forwarding: Forwarding::new(
+                self.node.config.node_id,
+                self.node.environment.run_id,
+                self.index,
+                &self.node.workers.mailboxes,
+                self.node.addresses.get_topology(),
+            ),
             remote: RelayingSender::new(sender, &self.node, self.index),
         };
         let mut events = Vec::new();
@@ -260,6 +269,7 @@ impl Worker {
                 self.context.shard.set_relayed_nodes(outbox.remote.iter_relayed_nodes());
                 self.handle_tick(now);
                 outbox.remote.handle_tick(now);
+                outbox.forwarding.handle_tick(now, self.node.addresses.get_topology(), &outbox.remote);
             }
             self.pending_tasks.poll_releases(task);
             self.flush_output(now, &mut events, &mut outbox);
@@ -317,8 +327,11 @@ impl Worker {
         start_jobs(&self.node, &self.shared, self.index.into(), &mut self.context);
         self.handle_own_events(now, events, outbox);
         outbox.local.flush_batches();
+        outbox.forwarding.flush_batches();
         outbox.remote.flush();
-        self.context.shard.update_send_queues(|node| outbox.remote.get_queued_bytes(node));
+        self.context
+            .shard
+            .update_send_queues(|node| outbox.remote.get_queued_bytes(outbox.forwarding.get_next_hop(node)));
     }
 
     /// Delivers the messages between this worker's router and shard, without the mailbox.
@@ -365,6 +378,7 @@ impl Worker {
             Event::Message(source, message) => self.handle_message(source, message, now, outbox),
             Event::SendFailure(node) if outbox.remote.is_relayed(node) => {}
             Event::LinkReset(node) | Event::SendFailure(node) => {
+                outbox.forwarding.handle_link_reset(node, &mut outbox.remote);
                 self.context.shard.handle_link_reset(node, now);
                 self.context.router.handle_link_reset(node, now);
                 if self.index == SERVICE_WORKER {
@@ -419,6 +433,9 @@ impl Worker {
                 router.receive_message(source, message, now);
             }
             Message::Relay { worker, payload } => outbox.remote.receive_payload(source, worker, &payload),
+            Message::Forwarded(message) => {
+                outbox.forwarding.receive_message(source, message, &mut outbox.remote)
+            }
             Message::Snapshot(payload) => self.shared.snapshots.receive_message(source, payload),
             Message::Control(payload) => drop(self.shared.cluster_messages.try_send((source, payload))),
         }

@@ -102,6 +102,7 @@ pub struct Settings {
     pub(crate) allows_polling: bool,
     /// `None` lets the size of the cluster decide.
     pub(crate) shares_connections: Option<bool>,
+    pub(crate) max_mesh_node_count: Option<usize>,
     pub(crate) compression: crate::transport::CompressionScope,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
@@ -206,6 +207,7 @@ impl Settings {
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 900)?,
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
             shares_connections: values.take_value("peer.share_connections")?,
+            max_mesh_node_count: values.take_value("peer.max_mesh_nodes")?,
             compression: values.take_value::<bool>("peer.compression")?.into(),
             peer_advertise: values.take_value("peer.advertise")?,
             security: SecuritySettings::parse(values)?,

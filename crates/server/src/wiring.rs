@@ -49,6 +49,7 @@ pub(crate) fn open_node(
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
         tuning: Tuning {
             planner: settings.planner,
+            max_mesh_node_count: settings.max_mesh_node_count,
             store: StoreConfig { change_retention: settings.catch_up_window, ..StoreConfig::default() },
             ..Tuning::default()
         },

@@ -1,12 +1,12 @@
 //! Messages between workers, on the same node or on different nodes.
 //!
 //! Messages from one worker to one worker arrive in order, with two exceptions. [`Message::DelayedRequests`] overtakes
-//! all others, and so do relayed pings and pongs. And a large Raft message, write, push, reply or snapshot message can be
+//! all others, and so do relayed or forwarded pings and pongs. And a large Raft message, write, push, reply or snapshot message can be
 //! overtaken, except by a Raft message of its group, a write to its stream, a push or [`Message::SubscriptionsLost`] of
 //! its group, a reply to its attempt, or a snapshot message, respectively.
 //!
 //! Whenever some may have been lost, the transport reports a link reset for the sending node to every worker of the
-//! receiving node. A relay can lose the messages of the first exception without one.
+//! receiving node. A relay or forwarder can lose the messages of the first exception without one.
 
 use std::num::NonZeroU64;
 
@@ -298,6 +298,15 @@ pub enum Message {
         /// Their streams. Empty if they are unknown, or too many to list.
         names: Vec<crate::StreamName>,
     },
+    /// To the forwarding of the worker that it names.
+    Forwarded(crate::ForwardedMessage),
+}
+
+impl Message {
+    /// Returns whether the message is repeated anyway, and must not wait behind large ones on its way through a third node.
+    pub fn is_repeated_report(&self) -> bool {
+        matches!(self, Self::DelayedRequests { .. } | Self::Ping { .. } | Self::Pong { .. })
+    }
 }
 
 /// Accepts outgoing messages without blocking. `destination` may be the sender's own node.

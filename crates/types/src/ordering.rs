@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::{GroupId, Message, Request};
+use crate::{ForwardedContent, GroupId, Message, NodeId, Request, WorkerIndex};
 
 /// The messages of one worker with the same key arrive in order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -21,6 +21,8 @@ pub enum OrderingKey {
     Snapshots,
     /// The numbered messages on their way through a relay.
     Relayed,
+    /// The numbered messages from one source and worker through a forwarder to one destination.
+    Forwarded(NodeId, WorkerIndex, NodeId),
 }
 
 /// Returns `None` for a message that is always small, and may overtake any large one.
@@ -36,6 +38,8 @@ pub fn find_ordering_key(message: &Message) -> Option<OrderingKey> {
             Request::Read(_) | Request::Query(_) => None,
         },
         Message::Snapshot(_) => Some(OrderingKey::Snapshots),
+        Message::Forwarded(message) => matches!(message.content, ForwardedContent::Numbered(..))
+            .then_some(OrderingKey::Forwarded(message.source, message.worker, message.destination)),
         _ => None,
     }
 }

@@ -23,6 +23,7 @@ impl Message {
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
                     && is_counter(heartbeat.wall_time.0)
             }
+            Self::Forwarded(message) => is_worker(message.worker) && message.source != message.destination,
             _ => true,
         }
     }

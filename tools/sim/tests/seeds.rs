@@ -190,6 +190,11 @@ fn upgrade_roll_back_and_finalize_under_faults() {
 }
 
 #[test]
+fn keep_promises_while_messages_pass_through_forwarders() {
+    assert_seeds_reach("forwarding", 0..30, &["message forwarded", "message relayed"]);
+}
+
+#[test]
 fn heal_cluster_of_one_hundred_nodes() {
     assert_seeds_pass("100-nodes", 0..1);
 }

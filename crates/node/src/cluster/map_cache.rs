@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::ClusterView;
+use crate::forwarding::Grid;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
 
@@ -26,6 +27,8 @@ const FORMAT_WITH_SETTINGS: FileFormat = FileFormat { version: 3, ..FORMAT };
 /// Its members have no admission version.
 const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The grid bounds the sockets, but has saved no packets on 96 nodes. See `journal/forwarding-grid.md`.
+const DEFAULT_MAX_MESH_NODE_COUNT: usize = 100;
 
 /// A map with its encoding.
 pub(crate) struct CachedMap {
@@ -72,6 +75,12 @@ pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
     Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
 }
 
+fn install_grid(node: &LocalNode, map: &ClusterMap) {
+    let max_mesh_node_count = node.config.tuning.max_mesh_node_count.unwrap_or(DEFAULT_MAX_MESH_NODE_COUNT);
+    let grid = Grid::build(map, node.config.node_id, max_mesh_node_count).map(Arc::new);
+    node.addresses.update_topology(|topology| topology.grid = grid);
+}
+
 fn iter_admission_versions(map: &ClusterMap) -> impl Iterator<Item = (NodeId, MapVersion)> {
     map.members.iter().map(|(&node, member)| (node, member.admission_version))
 }
@@ -95,6 +104,7 @@ impl ClusterView {
         node.addresses.set_admission_versions(iter_admission_versions(&cached.map));
         node.addresses.set_zones(collect_zones(&cached.map));
         node.adopt_settings(&cached.map.settings);
+        install_grid(node, &cached.map);
         let map_changed = Notify::new();
         map_changed.notify_one();
         Self {
@@ -135,6 +145,7 @@ impl ClusterView {
         self.node.addresses.set_member_states(map.members.iter().map(|(&id, member)| (id, member.state)));
         self.node.addresses.set_admission_versions(iter_admission_versions(&map));
         self.node.adopt_settings(&map.settings);
+        install_grid(&self.node, &map);
         *current = Arc::new(cached);
         self.map_changed.notify_one();
         // Workers read the whole map when they start. The lock keeps these calls in order.

@@ -82,6 +82,9 @@ impl RoutePublisher {
         let route_map =
             state.table.build_route_map(&self.cluster.get_map(), self.node.config.node_id, own_endpoint);
         if route_map != *state.route_map {
+            let unready_nodes = route_map.nodes.iter().filter(|(_, node)| !node.is_ready).map(|(&id, _)| id);
+            let unready_nodes = Arc::new(unready_nodes.collect());
+            self.node.addresses.update_topology(|topology| topology.unready_nodes = unready_nodes);
             state.route_map = Arc::new(route_map);
             for worker in 0..self.node.config.worker_count {
                 self.node.workers.send_request(worker, WorkerRequest::SetRouteMap(state.route_map.clone()));

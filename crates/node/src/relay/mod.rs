@@ -14,10 +14,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, WorkerIndex, codec, extensible,
+    BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, SequencePosition, WorkerIndex, codec,
+    extensible,
 };
 
 use self::path::{Path, PathAction};
+use crate::forwarding::HopSender;
 use crate::local_node::LocalNode;
 use crate::{AddressBook, Event, Mailboxes, MessageDispatcher, PeerSender, RelayedOrder};
 
@@ -25,7 +27,7 @@ use crate::{AddressBook, Event, Mailboxes, MessageDispatcher, PeerSender, Relaye
 /// slow paths would open connections to the whole cluster. It continues with all active nodes, at its decreasing rate.
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// In a larger cluster, the timers of all paths slow down in proportion. A node that stalls is probed
-/// by every other node at once, and those probes must not keep it overloaded.
+/// by every other node at once, and those probes must not keep it overloaded. With a grid, only its neighbors probe it.
 const MAX_FULL_RATE_NODE_COUNT: usize = 100;
 
 /// The payload of a [`Message::Relay`].
@@ -50,22 +52,13 @@ enum Body {
     Answer(Option<NodeId>),
     /// An encoded [`Message`]. If empty, it only reveals the loss of earlier ones, or a change of path.
     Data {
-        position: Position,
+        position: SequencePosition,
         message: Bytes,
     },
     /// The receiver's bytes are arriving at the sender, ahead of its probes.
     Backlog,
     /// An encoded [`Message::DelayedRequests`], ping or pong. Each is repeated, and must not wait behind large messages.
     Report(Bytes),
-}
-
-/// A message's index in the traffic from one worker to one node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Position {
-    run_id: RunId,
-    /// Increases with each change of path.
-    session: u64,
-    sequence: u64,
 }
 
 /// Returns the final destination and the content of a message to a relay, for checks of invariants.
@@ -95,7 +88,7 @@ pub(crate) struct RelayingSender<S> {
     dispatcher: MessageDispatcher,
     paths: BTreeMap<NodeId, Path>,
     /// The next position from each worker that has relayed to this node.
-    expected_positions: BTreeMap<(NodeId, WorkerIndex), Position>,
+    expected_positions: BTreeMap<(NodeId, WorkerIndex), SequencePosition>,
     session_count: u64,
     /// Rotates the candidates for a relay.
     search_count: usize,
@@ -142,7 +135,9 @@ impl<S: PeerSender> RelayingSender<S> {
 
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
-        self.now += elapsed / self.addresses.count_nodes().div_ceil(MAX_FULL_RATE_NODE_COUNT).max(1) as u32;
+        let probing_node_count =
+            if self.addresses.get_topology().grid.is_some() { 1 } else { self.addresses.count_nodes() };
+        self.now += elapsed / probing_node_count.div_ceil(MAX_FULL_RATE_NODE_COUNT).max(1) as u32;
         let now = self.now;
         self.paths.retain(|_, path| !path.is_idle(now));
         let actions: Vec<_> =
@@ -206,29 +201,21 @@ impl<S: PeerSender> RelayingSender<S> {
         }
     }
 
-    fn receive_data(&mut self, source: NodeId, worker: WorkerIndex, position: Position, message: &[u8]) {
-        let expected = self.expected_positions.get(&(source, worker)).copied();
-        let is_outdated = |expected: Position| {
-            expected.run_id == position.run_id
-                && (position.session, position.sequence) < (expected.session, expected.sequence)
-        };
-        if expected.is_some_and(is_outdated) {
-            return;
-        }
-        let next_position = Position { sequence: position.sequence.wrapping_add(1), ..position };
-        self.expected_positions.insert((source, worker), next_position);
-        if expected != Some(position) {
+    fn receive_data(
+        &mut self,
+        source: NodeId,
+        worker: WorkerIndex,
+        position: SequencePosition,
+        message: &[u8],
+    ) {
+        // The first relayed message follows a change of path, and no session has this number.
+        let unused_position = SequencePosition { session: 0, sequence: 0, ..position };
+        let expected = self.expected_positions.entry((source, worker)).or_insert(unused_position);
+        let Some(has_gap) = expected.advance_past(position) else { return };
+        if has_gap {
             self.dispatcher.report_link_reset(source);
         }
-        match extensible::decode_next_variant(&mut &*message) {
-            Ok(Some(decoded)) => self.dispatcher.dispatch_message(source, decoded, message.len()),
-            Ok(None) => {}
-            Err(_) if message.is_empty() => {}
-            Err(error) => {
-                tracing::warn!(%source, %error, "dropping an invalid relayed message");
-                self.dispatcher.report_link_reset(source);
-            }
-        }
+        self.dispatcher.dispatch_encoded_message(source, message);
     }
 
     fn probe_paths(&mut self, node: NodeId) {
@@ -277,7 +264,8 @@ impl<S: PeerSender> RelayingSender<S> {
             }
             None => {
                 path.session = None;
-                let position = Position { run_id: self.run_id, session: self.session_count, sequence: 0 };
+                let position =
+                    SequencePosition { run_id: self.run_id, session: self.session_count, sequence: 0 };
                 self.send_body(node, None, self.worker, Body::Data { position, message: Bytes::new() });
             }
         }
@@ -287,8 +275,11 @@ impl<S: PeerSender> RelayingSender<S> {
     fn send_data(&mut self, destination: NodeId, message: Bytes) {
         let session = self.paths.get_mut(&destination).and_then(|path| path.session.as_mut());
         let session = session.expect("data is relayed only within a session");
-        let position =
-            Position { run_id: self.run_id, session: session.number, sequence: session.next_sequence };
+        let position = SequencePosition {
+            run_id: self.run_id,
+            session: session.number,
+            sequence: session.next_sequence,
+        };
         session.next_sequence += 1;
         let relay = session.relay;
         self.send_body(destination, Some(relay), self.worker, Body::Data { position, message });
@@ -338,7 +329,7 @@ impl<S: PeerSender> RelayingSender<S> {
 
 impl<S: PeerSender> Outbox for RelayingSender<S> {
     fn send(&mut self, destination: NodeId, message: Message) {
-        if matches!(message, Message::DelayedRequests { .. } | Message::Ping { .. } | Message::Pong { .. })
+        if message.is_repeated_report()
             && let Some(session) = self.paths.get(&destination).and_then(|path| path.session)
         {
             let body = Body::Report(codec::encode(&message).into());
@@ -355,6 +346,12 @@ impl<S: PeerSender> Outbox for RelayingSender<S> {
         self.send_on_path(destination, append, encode, |transport, append| {
             transport.send_append(destination, group, append)
         });
+    }
+}
+
+impl<S: PeerSender> HopSender for RelayingSender<S> {
+    fn is_reachable(&self, node: NodeId) -> bool {
+        self.paths.get(&node).is_none_or(|path| path.session.is_some() || !path.is_suspect(self.now))
     }
 }
 

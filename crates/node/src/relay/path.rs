@@ -134,7 +134,7 @@ impl Path {
         })
     }
 
-    fn is_suspect(&self, now: Duration) -> bool {
+    pub fn is_suspect(&self, now: Duration) -> bool {
         self.unanswered_since.is_some_and(|time| now >= time + self.extend_timeout(DIRECT_TIMEOUT))
     }
 

@@ -65,6 +65,9 @@ impl Invariants {
     }
 
     pub fn check_message(&self, cluster: &Cluster, sender: &Process, destination: NodeId, message: &Message) {
+        if matches!(message, Message::Forwarded(message) if message.source != sender.node_id) {
+            crate::run_state::count_path("message forwarded");
+        }
         if let Some((destination, message)) = tailwater_node::decode_relayed_message(message) {
             crate::run_state::count_path("message relayed");
             return self.check_message(cluster, sender, destination, &message);

@@ -43,6 +43,7 @@ pub struct Scenario {
 pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "swarm", run: || swarm::run_swarm().boxed_local() },
     Scenario { name: "overtaking", run: || swarm::run_overtaking().boxed_local() },
+    Scenario { name: "forwarding", run: || swarm::run_forwarding().boxed_local() },
     Scenario { name: "large-records", run: || swarm::run_large_records().boxed_local() },
     Scenario { name: "barriers", run: || swarm::run_barriers().boxed_local() },
     Scenario { name: "leader-change", run: || leader_change::run_leader_change().boxed_local() },

@@ -31,6 +31,8 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(20);
 const PHASE_DURATION: Duration = Duration::from_secs(5);
 /// The other nodes of the largest cell, and the voters of the metadata group.
 const MAX_ROUTED_PEER_COUNT: usize = 19;
+/// A larger cluster forwards through a grid.
+const MAX_MESH_NODE_COUNT: u32 = 100;
 /// An entry goes to two followers, which acknowledge it. The remainder allows for the variation of periodic traffic.
 const MAX_MESSAGES_PER_ROUTED_APPEND: f64 = 4.5;
 
@@ -96,12 +98,29 @@ pub(super) async fn run_peer_traffic(node_count: u32) {
     sleep(WARM_UP_DURATION).await;
     let idle = measure_traffic(&cluster, Load::Idle).await;
     let routed = measure_traffic(&cluster, Load::Routed).await;
-    // No bound holds here: a node forwards to every leader directly.
-    measure_traffic(&cluster, Load::Unrouted).await;
+    let unrouted = measure_traffic(&cluster, Load::Unrouted).await;
 
-    // The coordinator has the most peers, because it answers every node's reports.
-    let peer_count = routed.peer_counts[routed.peer_counts.len() - 2];
-    verify!(CHECK, peer_count <= MAX_ROUTED_PEER_COUNT, "a node has {peer_count} peers with routed clients");
+    if node_count <= MAX_MESH_NODE_COUNT {
+        // The coordinator has the most peers, because it answers every node's reports.
+        let peer_count = routed.peer_counts[routed.peer_counts.len() - 2];
+        verify!(
+            CHECK,
+            peer_count <= MAX_ROUTED_PEER_COUNT,
+            "a node has {peer_count} peers with routed clients"
+        );
+    } else {
+        // A row and a column of the grid, also for the coordinator.
+        let max_peer_count = 2 * node_count.isqrt() as usize + MAX_ROUTED_PEER_COUNT;
+        for peer_count in
+            [&idle, &routed, &unrouted].map(|phase| phase.peer_counts[phase.peer_counts.len() - 1])
+        {
+            verify!(
+                CHECK,
+                peer_count <= max_peer_count,
+                "a node has {peer_count} peers, over {max_peer_count}"
+            );
+        }
+    }
     let message_ratio =
         routed.message_count.saturating_sub(idle.message_count) as f64 / routed.append_count as f64;
     verify!(

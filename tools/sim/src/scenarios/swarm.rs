@@ -31,10 +31,23 @@ pub(super) async fn run_swarm() {
 /// The swarm, on links where a quarter of the largest record counts as large and takes up to 10 ms.
 pub(super) async fn run_overtaking() {
     let settings = Settings::draw_swarm();
+    let bulk_rate = Some(draw_bulk_rate(&settings));
+    run_with_settings(Settings { bulk_rate, omits_fork_offsets: true, ..settings }).await;
+}
+
+fn draw_bulk_rate(settings: &Settings) -> BulkRate {
     let max_ordinary_message_bytes = settings.max_record_bytes / 4 + 100;
     let bytes_per_second = max_ordinary_message_bytes as u64 * draw_magnitude(100, 2000);
-    let bulk_rate = Some(BulkRate { bytes_per_second, max_ordinary_message_bytes });
-    run_with_settings(Settings { bulk_rate, omits_fork_offsets: true, ..settings }).await;
+    BulkRate { bytes_per_second, max_ordinary_message_bytes }
+}
+
+/// The swarm, with so many nodes and so few groups that most requests and reports pass through a forwarder.
+pub(super) async fn run_forwarding() {
+    let mut settings = Settings::draw_swarm();
+    settings.node_count = u32::from(settings.replica_count).max(3) * draw_range(2..=4) + draw_range(0..2);
+    settings.node.tuning.max_mesh_node_count = Some(0);
+    settings.bulk_rate = draw_chance(0.3).then(|| draw_bulk_rate(&settings));
+    run_with_settings(settings).await;
 }
 
 /// Records of up to the largest size, with production limits, on links of 100 to 1,000 Mbit/s.
