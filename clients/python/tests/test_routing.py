@@ -66,6 +66,21 @@ async def test_compute_same_groups_as_cluster(endpoints):
             assert name_hash % len(route_map["leaders"]) == expected
 
 
+async def test_request_and_apply_changes_of_route_map():
+    class ChangingCluster(MockCluster):
+        def _handle_request(self, request):
+            response = super()._handle_request(request)
+            if request.url.params.get("since") == '"1"':
+                node = {"id": 4, "url": "https://n4.test", "ready": True, "route": "n4"}
+                response = httpx.Response(200, json={"changed_nodes": [node], "changed_leaders": [[1, 4]]})
+            response.headers["etag"] = '"1"'
+            return response
+
+    cluster = ChangingCluster()
+    async with cluster.create_client([f"n{node_id}.test" for node_id in (1, 2, 3, 4)]) as client:
+        await cluster.wait_for_destinations(client, {"n1.test", "n4.test", "n3.test"})
+
+
 async def test_avoid_unready_or_failed_leader_until_it_recovers():
     cluster, hosts = MockCluster(), {"n1.test", "n2.test", "n3.test"}
     async with cluster.create_client(hosts) as client:

@@ -4,7 +4,7 @@ import { Endpoint, normalizeUrl } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { getStoredName } from "./protocol.js";
 import { isRetryable } from "./retry.js";
-import type { Transport } from "./transport.js";
+import type { HttpRequest, Transport } from "./transport.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** Applies after a refusal, as by a server without routes or for a token without the operation `routes`. */
@@ -24,6 +24,23 @@ interface RouteMap {
   nodes: NodeDescription[];
   /** The node ID for each group. */
   leaders: number[];
+}
+
+/** The answer to a poll that names the client's map. */
+interface RouteChanges {
+  changed_nodes: NodeDescription[];
+  /** Each is a group and its leader's node ID. */
+  changed_leaders: [number, number][];
+}
+
+function applyChanges(base: RouteMap, changes: RouteChanges): RouteMap {
+  const nodes = new Map([...base.nodes, ...changes.changed_nodes].map((node) => [node.id, node]));
+  const leaders = new Map(changes.changed_leaders);
+  return {
+    ...base,
+    nodes: [...nodes.values()],
+    leaders: base.leaders.map((leader, group) => leaders.get(group) ?? leader),
+  };
 }
 
 /** The caller keeps this object, so that the name is hashed once. */
@@ -101,13 +118,18 @@ export class RouteTable {
   }
 
   async #fetchRouteMap(endpoint: Endpoint, token: string | undefined): Promise<RouteMap> {
-    const entityTag = this.#routeMap?.entityTag;
-    const headers: Record<string, string> = entityTag ? { "If-None-Match": entityTag } : {};
-    const request = { method: "GET", path: "/v1/routes", headers };
+    // A concurrent poll can replace the map before the changes to this one arrive.
+    const base = this.#routeMap;
+    const request: HttpRequest = { method: "GET", path: "/v1/routes" };
+    if (base?.entityTag) {
+      request.headers = { "If-None-Match": base.entityTag };
+      request.query = { since: base.entityTag };
+    }
     const attempt = this.transport.startAttempt(0, 0);
     try {
       const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
-      const content = JSON.parse(await attempt.readText(response));
+      const body = JSON.parse(await attempt.readText(response));
+      const content = base && body.changed_leaders ? applyChanges(base.content, body) : body;
       this.#routeMap = { content, entityTag: response.headers.get("ETag") };
     } catch (error) {
       if (!(error instanceof ResponseError && error.status === 304 && this.#routeMap)) throw error;

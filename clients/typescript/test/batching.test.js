@@ -169,9 +169,36 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     const { producers } = await createProducers("promise", 20, options);
     await waitUntil("the routes are polled three times", async () => {
       await appendToAll(producers, "a");
-      return urls.filter((url) => url === `${BALANCER_URL}/v1/routes`).length >= 3;
+      return urls.filter((url) => url.startsWith(`${BALANCER_URL}/v1/routes`)).length >= 3;
     });
     assert.deepEqual(new Set(urls.map((url) => new URL(url).origin)), new Set([BALANCER_URL]));
+  });
+
+  await context.test("applies the changes of the route map", async () => {
+    const whole = await (await fetch(`${endpoints[0]}/v1/routes`)).json();
+    const [first, second] = whole.nodes;
+    const leaders = whole.leaders.map(() => first.id);
+    const changes = {
+      changed_nodes: [second],
+      changed_leaders: leaders.map((_, group) => [group, second.id]),
+    };
+    const routeKeys = [];
+    const answerPolls = async (url, request) => {
+      const { pathname, searchParams } = new URL(url);
+      if (pathname !== "/v1/routes") {
+        routeKeys.push(searchParams.get("route"));
+        return fetch(url.replace(BALANCER_URL, endpoints[0]), request);
+      }
+      return searchParams.has("since")
+        ? Response.json(changes, { headers: { ETag: '"2"' } })
+        : Response.json({ ...whole, nodes: [first], leaders }, { headers: { ETag: '"1"' } });
+    };
+    const options = { endpoints: [BALANCER_URL], fetch: answerPolls };
+    const { producers } = await createProducers("changes", 20, options);
+    await waitUntil("appends go to the new leader", async () => {
+      await appendToAll(producers, "a");
+      return routeKeys.includes(second.route);
+    });
   });
 
   await context.test("sends no append to an allowed node that is unreachable", async () => {

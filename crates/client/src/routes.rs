@@ -1,12 +1,13 @@
 //! Chooses the endpoint of each attempt, from the configured endpoints and the cluster's route map.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use http::{Method, Uri};
 use parking_lot::{Mutex, RwLock};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use tailwater_types::{PartitionDelimiter, Partitioning, StreamName};
 use tokio::time::{Instant, timeout};
@@ -48,7 +49,26 @@ struct RouteMap {
     entity_tag: Option<String>,
 }
 
+/// The answer to a poll that names the client's map.
+#[derive(Deserialize)]
+struct RouteChanges {
+    changed_nodes: Vec<RouteNode>,
+    /// Each is a group and its leader's node ID.
+    changed_leaders: Vec<(usize, u32)>,
+}
+
 impl RouteMap {
+    /// Returns the nodes and leaders after `changes`, unless they name an unknown group.
+    fn apply_changes(&self, changes: RouteChanges) -> Option<Self> {
+        let mut leaders = self.leaders.clone();
+        for (group, leader) in changes.changed_leaders {
+            *leaders.get_mut(group)? = leader;
+        }
+        let nodes = self.nodes.iter().cloned().chain(changes.changed_nodes).map(|node| (node.id, node));
+        let nodes = BTreeMap::from_iter(nodes).into_values().collect();
+        Some(Self { nodes, leaders, partition_delimiter: self.partition_delimiter, ..Self::default() })
+    }
+
     fn get_partitioning(&self) -> Partitioning {
         Partitioning { group_count: self.leaders.len() as u32, delimiter: self.partition_delimiter }
     }
@@ -178,17 +198,31 @@ impl ClientState {
     async fn poll_routes(self: Arc<Self>) -> Option<()> {
         let (mut request, endpoint) =
             (Request::new(Method::GET, "/v1/routes"), self.routes.choose_default_endpoint());
-        if let Some(entity_tag) = &self.routes.map.read().entity_tag {
+        let base_tag = self.routes.map.read().entity_tag.clone();
+        if let Some(entity_tag) = &base_tag {
+            request.target += &format!("?since={}", utf8_percent_encode(entity_tag, NON_ALPHANUMERIC));
             request.set_header("if-none-match", entity_tag).ok()?;
         }
         let _failover = endpoint.watch_failover(&self);
         let response = self.send_alone(&endpoint, self.build_http_request(&endpoint, &request).ok()?).await;
-        self.apply_route_map(response.ok()?).ok()
+        self.apply_route_map(response.ok()?, base_tag).ok()
     }
 
-    fn apply_route_map(&self, response: Response) -> Result<(), ClientError> {
+    /// `base_tag` names the map that the request has asked to update.
+    fn apply_route_map(&self, response: Response, base_tag: Option<String>) -> Result<(), ClientError> {
         let entity_tag = response.get_header("etag").map(str::to_owned);
-        let mut map = RouteMap { entity_tag, ..response.require_success()?.parse_json()? };
+        let response = response.require_success()?;
+        let map = if let Ok(changes) = response.parse_json::<RouteChanges>() {
+            let base = self.routes.map.read();
+            // A concurrent poll may have replaced the map.
+            let Some(map) = base.apply_changes(changes).filter(|_| base.entity_tag == base_tag) else {
+                return Ok(());
+            };
+            map
+        } else {
+            response.parse_json()?
+        };
+        let mut map = RouteMap { entity_tag, ..map };
         let has_ready_node = map.nodes.iter().any(|node| node.is_ready);
         let mut unready_endpoints = Vec::new();
         for node in &map.nodes {
@@ -243,7 +277,7 @@ impl Client {
     ) -> Result<StreamName, ClientError> {
         if self.0.routes.map.read().leaders.is_empty() {
             let response = self.send_request(&Request::new(Method::GET, "/v1/routes")).await?;
-            _ = self.0.apply_route_map(response);
+            _ = self.0.apply_route_map(response, None);
         }
         self.0.refresh_routes();
         let map = self.0.routes.map.read();
@@ -287,5 +321,30 @@ mod tests {
         for host in ["", "*", "*example", "a.*.example", "https://a.example", "a.example:4437"] {
             assert!(client.allow_host(host).is_err(), "{host}");
         }
+    }
+}
+
+#[cfg(test)]
+mod change_tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn replace_and_add_nodes_and_leaders() {
+        let build_node = |id: u32, is_ready: bool| json!({"id": id, "zone": "a", "ready": is_ready});
+        let base: RouteMap =
+            from_value(json!({"nodes": [build_node(1, true), build_node(3, true)], "leaders": [1, 3]}))
+                .unwrap();
+        let apply_changes = |group: usize| {
+            let nodes = [build_node(2, true), build_node(3, false)];
+            base.apply_changes(
+                from_value(json!({"changed_nodes": nodes, "changed_leaders": [[group, 2]]})).unwrap(),
+            )
+        };
+        let map = apply_changes(1).unwrap();
+        assert_eq!(map.leaders, [1, 2]);
+        assert!(map.nodes.iter().map(|node| (node.id, node.is_ready)).eq([(1, true), (2, true), (3, false)]));
+        assert!(apply_changes(2).is_none());
     }
 }

@@ -1,5 +1,6 @@
 //! The route map, and the node that serves a stream best.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -22,9 +23,13 @@ pub fn format_route_key(node: NodeId) -> String {
     format!("n{node}")
 }
 
+/// A client whose map is older gets the whole new one. All workers share the maps, of about 120 KB with 1,000 nodes.
+const MAX_RECENT_MAP_COUNT: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Hints {
-    route_map: Arc<RouteMap>,
+    /// The latest one is last.
+    recent_maps: Rc<VecDeque<Arc<RouteMap>>>,
     /// The ready nodes, and this one.
     nodes: FxHashMap<NodeId, Rc<RouteHint>>,
 }
@@ -38,13 +43,18 @@ impl RouterHandle {
                 .map(|(&node, route)| {
                     (node, Rc::new(RouteHint { url: route.url.to_string(), key: format_route_key(node) }))
                 });
-            router.hints = Hints { nodes: nodes.collect(), route_map };
+            router.hints.nodes = nodes.collect();
+            let recent_maps = Rc::make_mut(&mut router.hints.recent_maps);
+            if recent_maps.len() == MAX_RECENT_MAP_COUNT {
+                recent_maps.pop_front();
+            }
+            recent_maps.push_back(route_map);
         });
     }
 
-    /// Returns the route map.
-    pub fn get_route_map(&self) -> Arc<RouteMap> {
-        self.inspect_router(|router| router.hints.route_map.clone())
+    /// Returns the last route maps in the order of their arrival. There are none before the node has joined a cluster.
+    pub fn get_recent_route_maps(&self) -> Rc<VecDeque<Arc<RouteMap>>> {
+        self.inspect_router(|router| router.hints.recent_maps.clone())
     }
 
     /// Returns the group of `name`, once the node has joined a cluster.

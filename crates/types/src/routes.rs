@@ -7,7 +7,7 @@ use bytestring::ByteString;
 use crate::NodeId;
 
 /// One node, as clients see it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct NodeRoute {
     /// The node's `http.advertise`.
     pub url: ByteString,
@@ -18,7 +18,7 @@ pub struct NodeRoute {
 }
 
 /// Only a hint: any node answers for any stream.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct RouteMap {
     /// The nodes whose URL is known.
     pub nodes: BTreeMap<NodeId, NodeRoute>,

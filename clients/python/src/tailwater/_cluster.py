@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from typing import Any
+from urllib.parse import quote
 
 from ._errors import ResponseError, TailwaterError, read_response_error
 from ._protocol import InvalidResponseError, add_segment_count
@@ -47,7 +48,7 @@ class Cluster:
         self.is_closed = False
         self._is_refreshing = False
         self._next_routes_time = 0.0
-        self._routes_headers: dict[str, str] = {}
+        self._routes_entity_tag: str | None = None
 
     @asynccontextmanager
     async def open_response(
@@ -136,16 +137,17 @@ class Cluster:
     async def _fetch_routes(self, url: str, token: str | None) -> None:
         if time.monotonic() < self._next_routes_time:
             return
-        request = Request("GET", "/v1/routes", self._routes_headers)
+        request = Request("GET", "/v1/routes", {})
+        if entity_tag := self._routes_entity_tag:
+            request = Request("GET", f"/v1/routes?since={quote(entity_tag)}", {"if-none-match": entity_tag})
         try:
             async with self.open_response(Route(url), token, request) as response:
                 self.routes.update_leaders(json.loads(await response.read_body()))
-                entity_tag = response.headers.get("etag")
-                self._routes_headers = {"if-none-match": entity_tag} if entity_tag else {}
+                self._routes_entity_tag = response.headers.get("etag")
         except Exception as error:
             if is_retryable(error) or (isinstance(error, ResponseError) and error.status == 304):
                 return
             logger.debug("the route map is unavailable: %r", error)
             self.routes.clear_leaders()
-            self._routes_headers = {}
+            self._routes_entity_tag = None
             self._next_routes_time = time.monotonic() + UNAVAILABLE_ROUTES_INTERVAL_SECONDS

@@ -58,6 +58,14 @@ def normalize_url(url: str) -> str:
     return str(httpx.URL(url)).rstrip("/")
 
 
+def apply_route_changes(route_map: Any, changes: Any) -> Any:
+    nodes = {node["id"]: node for node in route_map["nodes"] + changes["changed_nodes"]}
+    leaders = list(route_map["leaders"])
+    for group, node_id in changes["changed_leaders"]:
+        leaders[group] = node_id
+    return {**route_map, "nodes": list(nodes.values()), "leaders": leaders}
+
+
 class RouteTable:
     """The endpoints of a client, their health, and the leaders of the groups."""
 
@@ -70,6 +78,7 @@ class RouteTable:
         self._is_endpoint_allowed = is_endpoint_allowed or (lambda _: False)
         self._current_url = random.choice(self.urls)
         self._unready_urls: set[str] = set()
+        self._route_map: Any = None
         self._leaders = [Leader()]
         self._partition_delimiter: str | None = None
 
@@ -91,7 +100,10 @@ class RouteTable:
         return leader.indirect_route
 
     def update_leaders(self, route_map: Any) -> None:
-        """Applies the body of `GET /v1/routes`."""
+        """Applies the body of `GET /v1/routes`: a whole map, or the changes to the previous one."""
+        if "changed_leaders" in route_map:
+            route_map = apply_route_changes(self._route_map, route_map)
+        self._route_map = route_map
         leaders: dict[int, Leader] = {}
         self._unready_urls = set()
         for node in route_map["nodes"]:

@@ -51,6 +51,40 @@ fn name_the_leader_in_map_and_hints_and_follow_a_failover() {
 }
 
 #[test]
+fn send_changes_that_turn_an_earlier_map_into_the_current_one() {
+    let mut cluster = start_cluster(ClusterOptions::default());
+    let url = format!("{}/v1/routes", cluster.get_node_url(0));
+    let poll_routes = |query: &str| {
+        let response = send_once("GET", &format!("{url}{query}"), &[], &[]);
+        let version = response.get_header("etag").unwrap().replace('"', "");
+        (version, serde_json::from_str::<Value>(&response.get_text()).unwrap())
+    };
+    wait_until("all nodes are in the map", || fetch_routes(&cluster, 0)["nodes"][2]["ready"] == true);
+    let (mut version, mut map) = poll_routes("");
+    cluster.kill_node(2);
+    let mut has_received_changes = false;
+    wait_until("the changes have led to a map without the node", || {
+        let body;
+        (version, body) = poll_routes(&format!("?since={version}"));
+        if let Some(leaders) = body["changed_leaders"].as_array() {
+            has_received_changes = true;
+            leaders
+                .iter()
+                .for_each(|pair| map["leaders"][pair[0].as_u64().unwrap() as usize] = pair[1].clone());
+            for node in body["changed_nodes"].as_array().unwrap() {
+                let mut nodes = map["nodes"].as_array_mut().unwrap().iter_mut();
+                *nodes.find(|known| known["id"] == node["id"]).unwrap() = node.clone();
+            }
+        } else {
+            map = body;
+        }
+        let (latest_version, latest_map) = poll_routes("");
+        assert!(latest_version != version || latest_map == map);
+        has_received_changes && map["nodes"][2]["ready"] == false
+    });
+}
+
+#[test]
 fn fail_readiness_and_end_tails_while_cut_off() {
     let cluster = start_cluster(ClusterOptions::default().with_setting("http.sse_rotation_interval", "0s"));
     let url = format!("{}?offset=now&live=sse", RecordedStream::create(&cluster, 0, "chat").get_url(0));

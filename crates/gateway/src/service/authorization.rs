@@ -33,7 +33,7 @@ pub(super) fn authorize_route(
             authorize_stream_request(&grant, request, partitioning)?;
             Ok(grant.authorize_routes().is_ok())
         }
-        Route::Routes(_) => grant.authorize_routes().map(|()| true),
+        Route::Routes(..) => grant.authorize_routes().map(|()| true),
         Route::Batch(batch_grant) => {
             *batch_grant = Some(grant);
             Ok(false)

@@ -12,7 +12,7 @@ use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
 use super::authorization::{authorize_batch, authorize_route, is_public_route};
 use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
-use super::routes::ROUTES_PATH;
+use super::routes::{ROUTES_PATH, parse_base_version};
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
 use super::token_queue::Verification;
@@ -77,7 +77,8 @@ pub(super) enum Route {
     /// The grant authorizes each item. It is `None` until the route is authorized.
     Batch(Option<Rc<Grant>>),
     MultiTail(MultiTailQuery),
-    Routes(ConditionalHeaders),
+    /// With the version of the client's map.
+    Routes(ConditionalHeaders, Option<u64>),
     Admin(Box<AdminRequest>),
 }
 
@@ -97,7 +98,7 @@ impl ParsedRequest {
                 body_bytes,
             ),
             Ok(Route::Batch(_) | Route::Admin(_)) => {}
-            Ok(Route::MultiTail(_) | Route::Routes(_)) | Err(_) => {
+            Ok(Route::MultiTail(_) | Route::Routes(..)) | Err(_) => {
                 sampler.record_request(None, self.subject_id, body_bytes)
             }
         }
@@ -109,7 +110,7 @@ impl ParsedRequest {
             Route::Stream(request) => request.get_body_limit(),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
             Route::MultiTail(_) => Some(MAX_MULTI_TAIL_BODY_BYTES),
-            Route::Routes(_) => None,
+            Route::Routes(..) => None,
             // A request without a token must hold no upload memory.
             Route::Admin(request) => (!is_health_path(&request.path)).then_some(MAX_ADMIN_BODY_BYTES),
         }
@@ -320,8 +321,8 @@ impl RequestDispatcher {
                 .await
             }
             Route::MultiTail(query) => self.open_multi_tail(&query, &body, deadline, client),
-            Route::Routes(conditions) => {
-                self.service.route_map_cache.build_response(&self.service.router, &conditions)
+            Route::Routes(conditions, base_version) => {
+                self.service.route_map_cache.build_response(&self.service.router, &conditions, base_version)
             }
             Route::Admin(request) => Box::pin(self.execute_admin_request(request, body)).await,
         }
@@ -421,7 +422,7 @@ fn parse_route<'a>(
             return MultiTailQuery::parse(query).map(Route::MultiTail);
         }
         if matches!(method, "GET" | "HEAD") && path.trim_end_matches('/') == ROUTES_PATH {
-            return Ok(Route::Routes(head.headers.conditions));
+            return Ok(Route::Routes(head.headers.conditions, parse_base_version(query)?));
         }
         if let Some(request) = ExtendedRequest::parse(method, path, query, &head.headers) {
             return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));
