@@ -107,3 +107,29 @@ the run showed at most 0.25 cores on any server; during the run one lost up to 0
 
 An earlier run of 30 minutes, on 24 machines and before [the new shedding](overload.md), collapsed to 26,000 appends/s after a
 network interruption and stayed there. This one returned to its usual latency after every episode.
+
+## One connection for both directions
+
+With a connection for each direction, a third of the peer segments were bare TCP acknowledgements.
+
+| Design | Why not |
+|---|---|
+| Send on any connection that the peer has opened | The old machine of a moved node also connects with that ID, and would get the new one's messages. Only connecting to the address shows who has it |
+| The lower ID connects, and the other waits or is refused | A firewall that blocks new connections in one direction would cut both |
+| **Both connect as before. The lower ID names its connection in an ack, and the other moves there** (`4605f17c`) | Chosen. The move takes one round trip and loses nothing. Until then, and between nodes that differ in `peer.share_connections`, nothing changes |
+
+Alternating release builds, three runs of 8 s without compression, in the setup of [peer compression](peer-compression.md#choice). Segments are those of all peer
+sockets, from `ss -ti`. Noise changed the batch sizes between runs, so the ratio to the writes is the figure that repeats.
+
+| Load | Segments for each append, before | After | For each write, before | After | Sockets |
+|---|---|---|---|---|---|
+| 3 nodes, 2,000/s | 4.75, 1.83, 4.98 | 3.07, 4.43, 3.50 | 1.42-1.49 | 1.26-1.28 | 12, then 6 |
+| 9 nodes, 18,000/s | 4.62, 1.47, 4.93 | 2.96, 4.26, 3.61 | 1.39-1.48 | 1.25-1.27 | 116-120, then 58 |
+| 3 nodes, 30,000/s, unrouted | 0.18, 0.07, 0.19 | 0.11, 0.14, 0.13 | 1.40-1.50 | 1.08-1.10 | 12, then 6 |
+
+That is 12-15% fewer segments on lightly loaded links, and a quarter fewer on busy ones. CPU time and latency did not differ beyond the noise. The guess that
+no bare acknowledgement would remain was wrong. The likely cause is that Linux acknowledges every second segment at once, and a link often has two writes before its answer.
+The cost is that a failure now loses the messages of both directions. Both ends already got a link reset for either.
+
+Next things to try: one write in each cycle, which should remove most of the remaining acknowledgements; and reading without the lock that a writing worker holds, if
+profiles of nodes with many workers show it.
