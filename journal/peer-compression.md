@@ -31,7 +31,77 @@ With the [write delay](write-delay.md), writes are larger and the cost is lower.
 | 400,000 appends/s for 140 s with a kill, `19a923d`, on the same machines | None | | 13.9 | 43.8; 38 in the median second |
 | | Level -1 | | 15.4 | 62.5; 55 in the median second |
 
-## Decision
+## Decision in release 0.2
 
 `peer.compression` uses level -1 and is off by default, so the default misses the goal of 500 B. It is for clusters that pay for
 traffic between zones. Not tried: compressing a batch once for both followers, and a thread of its own.
+
+## Release 0.3: on between zones, with templates
+
+The decision above weighed only latency. At $0.02 a GB, the 860 B of a routed append cost $17,800 a month at the peak, and everything
+else $11,000. The goal became 300 B with default settings. The text alone needs 95-105 B for each of two copies, which leaves 45 B for each copy's
+120 B of metadata and its acknowledgement.
+
+### Options
+
+One link's writes were recorded under chat traffic and compressed offline. The figures are bytes for each entry, so an append costs twice as much.
+
+| Encoding, zstd level and window | 3 nodes, 23 entries in a write | 9 nodes, 0.7 entries in a write | Memory of both ends |
+|---|---|---|---|
+| None | 450 | 459 | |
+| Level 1, 64 KiB | 200 | 207 | 0.6 MB |
+| Level 1, 256 KiB | 172 | 200 | 1.2 MB |
+| Level 1, 1 MiB | 150 | 195 | 2.9 MB |
+| Level 3, 128 KiB | 175 | 188 | 1.1 MB |
+| Handles for names and producer IDs; level 1, 64 KiB | 155 | 204 | 0.6 MB and the table |
+| **Differences from the stream's previous entry; level 1, 64-256 KiB** | **125-131** | **165-170** | 0.6-1.2 MB and the table |
+| The same with level 3, 128 KiB | 119 | 156 | 1.1 MB and the table, and a quarter more CPU time |
+| Only the text | 99-104 | 124-127 | |
+
+A streaming compressor does not make handles pointless. It finds a name only if the window spans all active streams of the link, and that
+distance grows with the load. The expectation that handles would be enough was wrong too: a dozen numbers change in each entry, and zstd pays about 3 B
+for each constant piece between two of them. Level -1 has no entropy coding, and gave 237 B where level 1 gave 190 B.
+
+### Choice
+
+`bf340b83` adds the crate `compression`. A template is the previous record of a stream or group without its data, and learns which
+of its varints change. The receiver knows no message format, any split into records is lossless, and a CRC32C of the original bytes covers templates and zstd together. A
+link gets a compressor only above 8 KiB/s, and a large one only if it carries entries.
+
+Release builds of `21e59960` and of a later commit alternated three times on 32 cores of AMD EPYC, with one core for each node and runs of 8 s. The five clusters
+ran at once on one disk, and the host withheld up to a fifth of the CPU time, so **bytes repeat, CPU time roughly, and latency does not**. The middle column has
+[one connection for both directions](peer-connections.md#one-connection-for-both-directions), like the last.
+
+| Load | `21e59960`: B, µs | `peer.compression=false` | Default |
+|---|---|---|---|
+| 3 nodes, 2,000/s | 989-1,009; 478-539 | 1,011-1,027; 492-515 | 332-358; 566-626 |
+| 9 nodes, 18,000/s | 863-903; 197-292 | 885-903; 240-282 | 324-341; 280-339 |
+| 3 nodes, 60,000/s | 846-860; 39, 45, 82 | 854-859; 37-41 | 667-685; 44-46, with pauses |
+| 3 nodes, 30,000/s, unrouted | 1,368-1,370; 67-82 | 1,360-1,377; 67-70 | 578-731; 79-85, with pauses |
+| 3 nodes, saturated | 836-859; 33, 40, 102 | 843-848; 28, 40, 41 | 721-822; 39, 42, 46, with pauses |
+
+Without pauses, three nodes need 245-260 B from 25,000 to 60,000 appends/s, and 480 B unrouted, in development builds on another machine. Replaying a link in a
+release build takes 1.8 µs to compress an entry and 0.55 µs to decompress it, of which templates are about 0.5 µs. A write of one entry costs about 10 µs, which is why
+light loads pay a fifth more CPU time. **So the goal is met with large batches and spare CPU time, and missed otherwise.**
+
+### The pause
+
+Compression must not lower the saturated rate, so a saturated worker stops it.
+
+| Signal | Result |
+|---|---|
+| The size of a write, or the time between writes | Reasoned from counters: they differ only twofold between a busy and an overloaded node |
+| Cycles that leave work undone for 30 ms | Never true: the gateway limits its own share of a cycle |
+| Busy for 92% of 200 ms, then a pause of 500 ms (`78dd1601`, the table above) | It alternates near capacity. At 60,000/s the p99 was 228-255 ms, against 29-44 ms in the quiet runs without compression |
+| 95% of 20 ms, then 30 ms | The burst after a slow sync triggers it: 379 B instead of 257 B at half of capacity |
+| **92% of 1 s, until 70%** | Kept. |
+
+Updating a template in place, with its bytes inline, gained nothing in the replay (1.82 against 1.78 µs) and was dropped.
+
+### Next things to try
+
+- The pause makes an overload cost three times the bytes. Compressing only every second link, or dropping zstd and keeping templates, would be a step between.
+- Compress a batch once for both followers. Encoding is three quarters of the cost, but the two links would need equal histories.
+- For writes of one entry, zstd rebuilds or omits its Huffman table, and headers add 12 B. A static table for each connection would save about 25 B of 165 B, and CPU time.
+- Chunks are not compressed, so neither are appends above 32 KiB, large Raft batches and snapshots.
+- A client that names new streams so that its own zone leads them avoids the producers' 355 B, which now exceed the nodes' own traffic.
