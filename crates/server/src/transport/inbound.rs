@@ -131,7 +131,8 @@ impl Readers {
                 self.pairs.update_pair(key, |pair| pair.opened = Some(connection.clone()));
             }
         }
-        let mut reader = Reader { readers: &self, key, connection, dispatcher, acks, backlog: None };
+        let mut reader =
+            Reader { readers: &self, key, connection, dispatcher, acks, backlog: None, is_incoming: false };
         let result = reader.read_frames().await;
         reader.finish_connection(result);
     }
@@ -145,6 +146,8 @@ struct Reader<'a> {
     dispatcher: MessageDispatcher,
     acks: AckSchedule,
     backlog: Option<Backlog>,
+    /// Whether [`Self::check_incoming`] has passed.
+    is_incoming: bool,
 }
 
 impl Reader<'_> {
@@ -166,6 +169,7 @@ impl Reader<'_> {
             while let Some(payload) = frames.take_frame()? {
                 let Some((&SIGNAL_TAG, signal)) = payload.split_first() else {
                     has_messages = true;
+                    self.check_incoming()?;
                     self.dispatch_messages(&payload, frames.has_partial_bulk_frame())?;
                     continue;
                 };
@@ -180,6 +184,16 @@ impl Reader<'_> {
                 self.send_ack()?;
             }
         }
+    }
+
+    /// Fails if the peer has moved to this connection, although the end of its previous one has not arrived.
+    fn check_incoming(&mut self) -> io::Result<()> {
+        let is_own = |connection: &Arc<Connection>| Arc::ptr_eq(connection, &self.connection);
+        self.is_incoming = self.is_incoming
+            || self.readers.pairs.update_pair(self.key, |pair| pair.incoming.as_ref().is_some_and(is_own));
+        self.is_incoming
+            .then_some(())
+            .ok_or_else(|| io::Error::other("the peer's previous connection has failed"))
     }
 
     fn dispatch_messages(&mut self, mut input: &[u8], has_partial_bulk_frame: bool) -> io::Result<()> {

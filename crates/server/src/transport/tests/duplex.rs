@@ -136,3 +136,25 @@ async fn send_nothing_to_another_process_with_the_same_node_id() {
     };
     LocalSet::new().run_until(test).await;
 }
+
+/// The peer can take a failure of its previous connection for the close that it expects. Then messages are missing.
+#[tokio::test]
+async fn refuse_messages_on_own_connection_before_the_end_of_the_previous_one() {
+    let test = async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut sender, mailboxes) = create_sender(CLUSTER, &listener.local_addr().unwrap().to_string());
+        sender.send(RECEIVER, build_message(0));
+        sender.flush();
+        let mut stream =
+            PeerSecurity::default().accept_stream(listener.accept().await.unwrap().0).await.unwrap();
+        handshake::read_handshake::<handshake::Hello>(&mut stream, 1000).await.unwrap();
+        handshake::write_handshake(&mut stream, &handshake::HelloResponse::Ok(Bytes::new())).await.unwrap();
+        stream.read_u8().await.unwrap();
+        let mut frames = frame::FrameWriter::default();
+        frames.push_value(&build_message(1));
+        frames.finish_frame();
+        stream.write_all(frames.get_unsent_bytes()).await.unwrap();
+        assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [None]);
+    };
+    LocalSet::new().run_until(test).await;
+}
