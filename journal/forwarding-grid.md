@@ -28,6 +28,11 @@ them. Relays keep each hop alive, and this layer handles only failed forwarders.
 |---|---|---|---|---|
 | 96, with the grid forced on | Not run | 19 / 24 | Not run | 10.8 |
 | 192 | 190 / 191 | 27 / 27 | 9.0 | 10.5 |
+| 1,000 | 663 / 999 | 62 / 62 | 9.3 | 11.9 |
+
+The figures from before are those of [the cells](cells.md#up-to-1000-nodes-in-the-simulator). The run with 1,000 nodes had a warm-up of 10 s, phases of 1 s and no routed phase, because the whole scenario
+needs more than 12 GB. The simulator counts peers, and has neither compression nor shared connections. A peer is one socket if the workers share connections, as they do by default in such a cluster.
+The scenario `forwarding` passed seeds 0 to 999, before the last change to the order of a pair's forwarders.
 
 96 processes on 28 cores, 30,000 unrouted appends/s, release builds, three alternating runs of 10 s. The machine was overloaded, and its host withheld a fifth of the CPU time in the first run.
 

@@ -94,7 +94,7 @@ Compression must not lower the saturated rate, so a saturated worker stops it.
 | Cycles that leave work undone for 30 ms | Never true: the gateway limits its own share of a cycle |
 | Busy for 92% of 200 ms, then a pause of 500 ms (`78dd1601`, the table above) | It alternates near capacity. At 60,000/s the p99 was 228-255 ms, against 29-44 ms in the quiet runs without compression |
 | 95% of 20 ms, then 30 ms | The burst after a slow sync triggers it: 379 B instead of 257 B at half of capacity |
-| **92% of 1 s, until 70%** | Kept. |
+| **92% of 1 s, until 70%** | Kept. Near capacity (45,000/s in development builds on a busy machine), alternating with `78dd1601`: 552, 284 and 253 B at a p99 of 109, 28 and 30 ms, against 455, 605 and 329 B at 1,343, 108 and 31 ms. Not yet run in release builds |
 
 Updating a template in place, with its bytes inline, gained nothing in the replay (1.82 against 1.78 µs) and was dropped.
 
