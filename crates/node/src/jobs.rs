@@ -10,7 +10,7 @@ use tailwater_replication::{
 };
 use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredQuery, StoredRead};
-use tailwater_tiering::{StoredReadError, StoredReader};
+use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader};
 use tailwater_types::{Answer, Bytes, GroupId, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -83,6 +83,7 @@ impl JobResult {
 
 /// Starts the jobs that the shard has queued. A closed channel means that the node is stopping.
 pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, context: &mut ShardContext) {
+    let (mut immediate_reader, mut pages) = (ImmediateReader::new(&shared.tiering), Vec::new());
     for job in context.shard.take_jobs() {
         match job {
             Job::LoadRows(mut loads) => {
@@ -91,9 +92,10 @@ pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
                 }
                 start_row_loads(node, shared, worker, loads);
             }
-            Job::ReadStored { group, read, ticket } => {
-                drop(shared.read_jobs.send(ReadJob::Read(group, read, ticket)))
-            }
+            Job::ReadStored { group, read, ticket } => match immediate_reader.try_read_page(group, &read) {
+                Some(page) => pages.push((ticket, page)),
+                None => drop(shared.read_jobs.send(ReadJob::Read(group, read, ticket))),
+            },
             Job::FindReceipt { group, query, ticket } => {
                 drop(shared.read_jobs.send(ReadJob::FindReceipt(group, query, ticket)));
             }
@@ -128,6 +130,7 @@ pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
             }
         }
     }
+    pages.into_iter().for_each(|(ticket, page)| context.shard.complete_stored_read(ticket, Ok(page)));
 }
 
 fn start_row_loads(node: &LocalNode, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {

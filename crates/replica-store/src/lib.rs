@@ -23,6 +23,7 @@ mod layout;
 mod load;
 mod maintenance;
 mod missing_objects;
+mod non_blocking;
 mod pending_reads;
 mod recovery;
 mod snapshot;

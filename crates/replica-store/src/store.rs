@@ -11,6 +11,7 @@ use crate::confirmation::Confirmations;
 use crate::hot_files::HotFiles;
 use crate::layout::{GroupRecord, KeyspaceId, build_replicated_key};
 use crate::maintenance::MaintenanceSchedule;
+use crate::non_blocking::NonBlockingRows;
 use crate::recovery::recover_writer;
 use crate::staging::AbandonedKeyspaces;
 use crate::writer::{FilePin, Writer};
@@ -129,6 +130,25 @@ impl ReplicaStore {
     pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
         self.maintenance_schedule.lock().is_due(wall_time, &self.confirmations)
             || !self.abandoned_keyspaces.lock().is_empty()
+    }
+
+    /// Calls `read` with a view that fails with [`std::io::ErrorKind::WouldBlock`] instead of waiting for the disk, or of
+    /// exceeding `budget_bytes`. Subtracts the work from that, in bytes that take as long to decompress.
+    ///
+    /// `read` must not keep a clone of the view, or call this store.
+    pub fn read_without_blocking<T>(
+        &self,
+        group: GroupId,
+        budget_bytes: &mut usize,
+        read: impl FnOnce(GroupView) -> T,
+    ) -> T {
+        // Without the lock, the view could become the state's last reference, whose drop unlinks files.
+        let state = self.committed.read();
+        let rows = Arc::new(NonBlockingRows::new(state.rows.clone(), *budget_bytes));
+        let result =
+            read(GroupView::new(group, &state, self.hot_files.clone()).with_non_blocking_rows(rows.clone()));
+        *budget_bytes = rows.get_remaining_bytes();
+        result
     }
 
     /// Returns the checkpointed value of each row in `loads`.

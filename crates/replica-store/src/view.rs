@@ -18,6 +18,7 @@ use crate::layout::{
     FragmentRecord, GroupRecord, KEYSPACE_PREFIX_BYTES, KeyspaceId, MachineRecord, build_group_key,
     build_replicated_key, decode_raft_state, get_fragment_range,
 };
+use crate::non_blocking::NonBlockingRows;
 use crate::store::{CommittedState, get_replicated_row};
 use crate::transaction::visit_rows_until;
 use crate::writer::FilePin;
@@ -46,6 +47,8 @@ pub struct GroupView {
     pub(crate) group: GroupId,
     record: Option<Arc<GroupRecord>>,
     pub(crate) rows: Arc<dyn RowSnapshot>,
+    /// The same as `rows`, if the view must not block.
+    non_blocking_rows: Option<Arc<NonBlockingRows>>,
     _file_pins: Arc<[FilePin]>,
     pub(crate) hot_files: Arc<HotFiles>,
 }
@@ -56,9 +59,14 @@ impl GroupView {
             group,
             record: state.get_group(group).cloned(),
             rows: state.rows.clone(),
+            non_blocking_rows: None,
             _file_pins: state.file_pins.clone(),
             hot_files,
         }
+    }
+
+    pub(crate) fn with_non_blocking_rows(self, rows: Arc<NonBlockingRows>) -> Self {
+        Self { rows: rows.clone(), non_blocking_rows: Some(rows), ..self }
     }
 
     /// Returns the header, or `None` if the state machine is empty or removed.
@@ -137,6 +145,9 @@ impl GroupView {
         let footer = Footer::decode_authenticated(&suffix, identity, fragment.summary.checksum).ok()?;
         let span =
             footer.find_blocks(stream_id, range.clone()).filter(|span| span.byte_range.end <= byte_count)?;
+        if let Some(rows) = &self.non_blocking_rows {
+            rows.charge_lookup(span.decoded_byte_count)?;
+        }
         let blocks = match span.byte_range.start.checked_sub(suffix_start) {
             Some(start) => Cow::Borrowed(get_slice(&suffix, &(start..span.byte_range.end - suffix_start))),
             None => Cow::Owned(read_bytes(&span.byte_range)?),
@@ -232,6 +243,9 @@ impl GroupView {
         segment_id: SegmentId,
         fragment: &FragmentRecord,
     ) -> Result<(Footer, Vec<u8>), StoreError> {
+        if self.non_blocking_rows.is_some() {
+            return Err(StoreError::Io(io::ErrorKind::WouldBlock.into()));
+        }
         let machine = self.get_machine().expect("a fragment belongs to a state machine");
         let data = self.hot_files.read_fragment(machine.keyspace, segment_id, fragment)?;
         Ok((Footer::decode_expected(&data, SegmentIdentity::for_fragment(self.group, segment_id))?, data))
@@ -283,7 +297,14 @@ mod tests {
     fn report_unfinished_read_of_rows() {
         let hot_files = Arc::new(HotFiles::new(Arc::new(MemoryDisk::new())));
         let rows = Arc::new(CheckedRows(hot_files.clone()));
-        let view = GroupView { group: GroupId(0), record: None, rows, _file_pins: Arc::new([]), hot_files };
+        let view = GroupView {
+            group: GroupId(0),
+            record: None,
+            rows,
+            non_blocking_rows: None,
+            _file_pins: Arc::new([]),
+            hot_files,
+        };
         view.visit_fragments_until(KeyspaceId::default(), SegmentId(0), |_| Ok(false)).unwrap();
     }
 }

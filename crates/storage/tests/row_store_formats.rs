@@ -40,6 +40,7 @@ fn compare_stores(store: &LsmRowStore, model: &MemoryRowStore) {
         assert_eq!(actual.get(&start).unwrap(), expected_value, "key {start:?}");
         let [rows, expected_rows] = [&actual, &expected].map(|rows| rows.scan(&start..&end, limit).unwrap());
         assert!(rows == expected_rows, "range {start:?}..{end:?}");
+        assert!(actual.try_scan(&start..&end, limit).is_none_or(|cached_rows| cached_rows == rows));
     }
     let [rows, expected_rows] =
         [actual, expected].map(|rows| rows.scan(b""..&[0xff; 20], usize::MAX).unwrap());
@@ -73,6 +74,7 @@ fn open_no_file_in_nonblocking_lookup() {
     let store = LsmRowStore::open(directory.path(), LsmConfig::default()).unwrap();
     store.commit(vec![("key".into(), Some("value".into()))]).unwrap();
     assert_eq!(store.snapshot().try_get(b"key"), None);
+    assert_eq!(store.snapshot().try_scan(b"a"..b"z", 1), None);
     assert_eq!(store.snapshot().get(b"key").unwrap(), Some("value".into()));
     assert_eq!(store.snapshot().try_get(b"absent key"), Some(None), "the filter is cached");
 }

@@ -83,6 +83,12 @@ impl RowSnapshot for Rows {
             .then(|| self.values.get(key).cloned())
     }
 
+    /// Misses for about a quarter of the ranges, for the same reason.
+    fn try_scan(&self, range: Range<&[u8]>, limit: usize) -> Option<Vec<(Bytes, Bytes)>> {
+        let is_cached = !xxh3_64_with_seed(range.start, self.byte_count as u64).is_multiple_of(4);
+        self.scan(range, limit).ok().filter(|_| is_cached)
+    }
+
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         if range.is_empty() {
             return Ok(Vec::new());

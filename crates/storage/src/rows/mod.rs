@@ -74,6 +74,11 @@ pub trait RowSnapshot: Send + Sync {
 
     /// Returns the first `limit` rows of `range` in ascending key order.
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>>;
+
+    /// Like [`Self::scan`], but returns `None` instead of waiting for I/O, reading many blocks or reporting an error.
+    fn try_scan(&self, _range: Range<&[u8]>, _limit: usize) -> Option<Vec<(Bytes, Bytes)>> {
+        None
+    }
 }
 
 fn assert_valid_keys(changes: &[RowChange]) {

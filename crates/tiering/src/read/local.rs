@@ -5,7 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
 use tailwater_streams::archive::{ArchiveLookup, ArchivedStream};
-use tailwater_streams::{ReceiptQuery, RowSource, find_object, has_stream, locate_range, locate_receipt};
+use tailwater_streams::{
+    ReceiptQuery, RowSource, StoredRead, find_object, has_stream, locate_range, locate_receipt,
+};
 use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
 use crate::{StoredReadError, TieringContext};
@@ -41,6 +43,13 @@ pub(super) enum ReceiptSource {
     Cold(ObjectDescriptor),
 }
 
+/// Where the bytes of a segment are read from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tier {
+    Hot,
+    Cold,
+}
+
 /// One consistent view of a group's last checkpoint.
 pub(super) struct LocalReader<'a> {
     context: &'a TieringContext,
@@ -48,6 +57,8 @@ pub(super) struct LocalReader<'a> {
     view: GroupView,
     /// The record of the stream that is read, if the checkpoint has no local row for it.
     archived: Option<ArchivedStream>,
+    /// If set, the view does not block, and a read fails at its first error or at a segment of another tier.
+    non_blocking_tier: Option<Tier>,
 }
 
 /// Logs, counts and classifies a storage error.
@@ -63,7 +74,28 @@ pub(super) fn classify_storage_error(
 
 impl<'a> LocalReader<'a> {
     pub fn open(context: &'a TieringContext, group: GroupId) -> Self {
-        Self { context, group, view: context.replicas.open_view(group), archived: None }
+        Self {
+            context,
+            group,
+            view: context.replicas.open_view(group),
+            archived: None,
+            non_blocking_tier: None,
+        }
+    }
+
+    /// Like [`Self::read_range`], if all of `read` is in `tier`, and that needs no I/O and at most `budget_bytes`.
+    /// See [`tailwater_replica_store::ReplicaStore::read_without_blocking`].
+    pub fn try_read_range(
+        context: &'a TieringContext,
+        group: GroupId,
+        read: &StoredRead,
+        tier: Tier,
+        budget_bytes: &mut usize,
+    ) -> Option<Vec<RangePart>> {
+        context.replicas.read_without_blocking(group, budget_bytes, |view| {
+            let reader = Self { context, group, view, archived: None, non_blocking_tier: Some(tier) };
+            reader.read_range(&read.name, read.info.stream_id, read.range.clone()).ok()
+        })
     }
 
     /// Takes the rows of `name` from the record of `lookup`, if the name resolves to that in this checkpoint.
@@ -166,12 +198,19 @@ impl<'a> LocalReader<'a> {
         stream_id: StreamId,
         range: Range<StreamOffset>,
     ) -> Result<RangePart, StoredReadError> {
+        if self
+            .non_blocking_tier
+            .is_some_and(|tier| (tier == Tier::Hot) != self.view.is_segment_local(segment))
+        {
+            return Err(StoredReadError::Unavailable);
+        }
         let hot_error = match self.check_result(self.view.read_hot_range(segment, stream_id, range.clone())) {
             Ok(Some(data)) => {
                 assert_eq!(data.len() as u64, range.end - range.start, "hot read of range {range:?}");
                 return Ok(RangePart::Hot(data));
             }
             Ok(None) => StoredReadError::Replan,
+            Err(error) if self.non_blocking_tier.is_some() => return Err(error),
             Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
             Err(error) => error,
         };
@@ -179,6 +218,10 @@ impl<'a> LocalReader<'a> {
     }
 
     fn check_result<T>(&self, result: Result<T, impl Into<StoreError>>) -> Result<T, StoredReadError> {
-        result.map_err(|error| classify_storage_error(self.context, self.group, error.into()))
+        result.map_err(|error| match self.non_blocking_tier {
+            // The blocking read that follows reports a real error.
+            Some(_) => StoredReadError::Unavailable,
+            None => classify_storage_error(self.context, self.group, error.into()),
+        })
     }
 }

@@ -4,6 +4,7 @@ mod archive;
 mod cache;
 mod cold;
 mod fetch;
+mod immediate;
 mod local;
 mod outage;
 mod queue;
@@ -22,7 +23,8 @@ use tailwater_types::{GroupId, Outcome, Priority, ReadPage, RequestContext};
 use tokio::time::{Instant, timeout_at};
 
 use self::cold::ColdReader;
-use self::local::{LocalReader, RangePart};
+pub use self::immediate::ImmediateReader;
+use self::local::{LocalReader, RangePart, Tier};
 use self::queue::{MAX_WAITER_COUNT, ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
 use crate::budget::RateLimit;
@@ -30,6 +32,9 @@ use crate::{Counter, TieringContext};
 
 /// A page with at least this many cold bytes is taken for part of a scan, and is paced.
 const MIN_PACED_BYTES: u64 = 256 << 10;
+
+/// The most work of a read outside the thread pool, in bytes that take as long to decompress.
+const MAX_IMMEDIATE_COST_BYTES: usize = 256 << 10;
 
 /// Receipt searches in local segments at a time. They share at least four threads with local reads.
 const MAX_LOCAL_SEARCH_COUNT: usize = 3;
@@ -70,7 +75,7 @@ pub struct StoredReader {
     cold: Arc<ColdReader>,
     receipts: Arc<Mutex<ReceiptCache>>,
     local_receipt_searches: Arc<tokio::sync::Semaphore>,
-    /// Every read passes this queue. It holds no read that waits for the object store.
+    /// Every read that needs the local disk passes this queue. It holds no read that waits for the object store.
     local_reads: Arc<ReadQueue>,
     small_cold_reads: Arc<ReadQueue>,
     scans: Arc<ReadQueue>,
@@ -151,14 +156,24 @@ impl StoredReader {
     ) -> Result<Bytes, StoredReadError> {
         let deadline = Instant::now() + request.get_remaining_time();
         let memory_bytes = (read.range.end - read.range.start) as usize + STORED_READ_OVERHEAD_BYTES;
-        let waiter = self.local_reads.add_waiter(request, memory_bytes).ok_or(StoredReadError::Overloaded)?;
-        let local_permit = waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)?;
-        let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
-        let parts = self
-            .read_stream_rows(group, &read.name, read.lookup.as_deref(), move |local| {
-                local.read_range(&name, stream_id, range.clone())
-            })
-            .await?;
+        let cold_parts = LocalReader::try_read_range(&self.context, group, read, Tier::Cold, &mut {
+            MAX_IMMEDIATE_COST_BYTES
+        });
+        let (parts, local_permit) = match cold_parts {
+            Some(parts) => (parts, None),
+            None => {
+                let waiter =
+                    self.local_reads.add_waiter(request, memory_bytes).ok_or(StoredReadError::Overloaded)?;
+                let local_permit = waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)?;
+                let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
+                let parts = self
+                    .read_stream_rows(group, &read.name, read.lookup.as_deref(), move |local| {
+                        local.read_range(&name, stream_id, range.clone())
+                    })
+                    .await?;
+                (parts, Some(local_permit))
+            }
+        };
         let (parts, plan_memory) = self.limit_plan_memory(parts);
         let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
         if cold_byte_count == 0 {
@@ -222,12 +237,7 @@ impl StoredReader {
                 }
             }
         });
-        let mut chunks: Vec<Bytes> = fetches.collect::<FuturesOrdered<_>>().try_collect().await?;
-        let byte_count: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-        if read.range.start + byte_count == read.range.end && !read.suffix.is_empty() {
-            chunks.push(read.suffix.clone());
-        }
-        Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
+        Ok(join_chunks(read, fetches.collect::<FuturesOrdered<_>>().try_collect().await?))
     }
 
     /// Runs `task` off the worker, on one view of the group's last checkpoint.
@@ -255,4 +265,13 @@ impl StoredReader {
             _ => metrics.read_failures.add(1),
         }
     }
+}
+
+/// Concatenates the `chunks` of a prefix of `read.range`, and `read.suffix` if they are all of it.
+fn join_chunks(read: &StoredRead, mut chunks: Vec<Bytes>) -> Bytes {
+    let byte_count: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+    if read.range.start + byte_count == read.range.end && !read.suffix.is_empty() {
+        chunks.push(read.suffix.clone());
+    }
+    if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() }
 }

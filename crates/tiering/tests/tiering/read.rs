@@ -8,7 +8,7 @@ use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tailwater_streams::WriteResult;
-use tailwater_tiering::{StoredReadError, StoredReader, TieringConfig};
+use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader, TieringConfig};
 use tailwater_types::{
     Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, StreamError,
     StreamOffset,
@@ -280,6 +280,33 @@ async fn run_large_receipt_searches_one_after_another() {
             "{result:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_small_cached_hot_pages_immediately_and_within_budget() {
+    const PAGE_BYTES: usize = 16 << 10;
+    let mut node = start_with_objects(1, 100).await;
+    let context = node.create_context_with_executor(build_config(), Arc::new(QueueingExecutor::default()));
+    let mut served_counts = Vec::new();
+    // The memory disk and rows miss for some offsets and commits.
+    for index in 0..20 {
+        node.append_bytes(PAGE_BYTES);
+        node.shard.write_checkpoint();
+        node.append_bytes(10);
+        let offset = 100 + index * (PAGE_BYTES + 10);
+        let expected_bytes = node.verify_page(GROUP, offset, 1 << 20).await.unwrap();
+        let plan_read = |offset: usize| node.plan_stored_read(GROUP, StreamOffset(offset as u64), 1 << 20);
+        let (read, mut reader) = (plan_read(offset), ImmediateReader::new(&context));
+        assert!(reader.try_read_page(GROUP, &plan_read(0)).is_none(), "the page is cold");
+        assert!(index < 4 || reader.try_read_page(GROUP, &plan_read(100)).is_none(), "the page is large");
+        let pages: Vec<_> = (0..1000).filter_map(|_| reader.try_read_page(GROUP, &read)).collect();
+        assert_eq!(expected_bytes, PAGE_BYTES + 10);
+        assert!(pages.iter().all(|page| page.data == node.contents[0][offset..]), "offset {offset}");
+        served_counts.push(pages.len());
+    }
+    assert!((10..64).contains(served_counts.iter().max().unwrap()), "{served_counts:?}");
+    assert!(served_counts.contains(&0), "{served_counts:?}");
+    assert_eq!(context.get_metrics().local_read_failures.get_value(), 0);
 }
 
 /// Holds each task until the test runs it.

@@ -58,6 +58,26 @@ fn find_value(manifest: &Manifest, key: &[u8], mode: ReadMode) -> io::Result<Opt
     Ok(None)
 }
 
+fn scan_rows(
+    manifest: &Manifest,
+    range: Range<&[u8]>,
+    limit: usize,
+    mode: ReadMode,
+) -> io::Result<Vec<(Bytes, Bytes)>> {
+    let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
+    let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
+    let cursors = (sources.filter(|(_, start_key)| *start_key < range.end && limit > 0))
+        .map(|(tables, start_key)| Cursor::new(tables, start_key, Some(range.end)).with_mode(mode));
+    let mut rows = Vec::new();
+    merge_rows(cursors, |key, value| {
+        if let Some(value) = value.filter(|_| !manifest.dropped_ranges.contains_key(key)) {
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        }
+        Ok(if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+    })?;
+    Ok(rows)
+}
+
 impl RowSnapshot for LsmSnapshot {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         let manifest = self.manifest.read().clone();
@@ -71,19 +91,10 @@ impl RowSnapshot for LsmSnapshot {
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         let manifest = self.manifest.read().clone();
-        self.run_read(|| {
-            let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
-            let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
-            let cursors = (sources.filter(|(_, start_key)| *start_key < range.end && limit > 0))
-                .map(|(tables, start_key)| Cursor::new(tables, start_key, Some(range.end)));
-            let mut rows = Vec::new();
-            merge_rows(cursors, |key, value| {
-                if let Some(value) = value.filter(|_| !manifest.dropped_ranges.contains_key(key)) {
-                    rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-                }
-                Ok(if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-            })?;
-            Ok(rows)
-        })
+        self.run_read(|| scan_rows(&manifest, range.clone(), limit, ReadMode::Blocking))
+    }
+
+    fn try_scan(&self, range: Range<&[u8]>, limit: usize) -> Option<Vec<(Bytes, Bytes)>> {
+        scan_rows(&self.manifest.read(), range, limit, ReadMode::NonBlocking).ok()
     }
 }

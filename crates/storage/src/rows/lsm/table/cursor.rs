@@ -17,6 +17,7 @@ pub struct Cursor<'a> {
     tables: &'a [Arc<TableFile>],
     start_key: &'a [u8],
     end_key: Option<&'a [u8]>,
+    mode: ReadMode,
     /// The current partition's index and content. Absent before the first block of a table.
     partition: Option<(usize, Page)>,
     block_index: usize,
@@ -38,6 +39,7 @@ impl<'a> Cursor<'a> {
             tables: skip_tables_before(tables, start_key),
             start_key,
             end_key,
+            mode: ReadMode::Blocking,
             partition: None,
             block_index: 0,
             buffer: Vec::new(),
@@ -48,6 +50,11 @@ impl<'a> Cursor<'a> {
             key: Vec::new(),
             value: None,
         }
+    }
+
+    /// A [`ReadMode::NonBlocking`] cursor also fails once its reads have reached their largest size.
+    pub fn with_mode(self, mode: ReadMode) -> Self {
+        Self { mode, ..self }
     }
 
     #[inline]
@@ -99,10 +106,10 @@ impl<'a> Cursor<'a> {
             if partition_index < table.get_top_index().get_entry_count() {
                 // A long scan, such as a merge, must not evict the partitions of lookups.
                 let page = match self.read_ahead_bytes {
-                    MAX_READ_AHEAD_BYTES => table
-                        .read_block(table.get_top_index().get_handle(partition_index), ReadMode::Blocking)?
-                        .into(),
-                    _ => table.read_partition(partition_index, ReadMode::Blocking, Page::clone)?,
+                    MAX_READ_AHEAD_BYTES => {
+                        table.read_block(table.get_top_index().get_handle(partition_index), self.mode)?.into()
+                    }
+                    _ => table.read_partition(partition_index, self.mode, Page::clone)?,
                 };
                 Index(&page).prefetch_entries();
                 self.block_index = Index(&page).find_entry(self.start_key);
@@ -127,10 +134,13 @@ impl<'a> Cursor<'a> {
         let handle = index.get_handle(self.block_index);
         let end_offset = handle.offset + u64::from(handle.byte_count);
         if self.buffer.is_empty() || end_offset > self.buffer_offset + self.buffer.len() as u64 {
+            if self.mode == ReadMode::NonBlocking && self.read_ahead_bytes == MAX_READ_AHEAD_BYTES {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
             let byte_count = self.read_ahead_bytes.min(table.get_byte_count() - handle.offset);
             let byte_count = byte_count.max(handle.byte_count.into());
             self.buffer.resize(byte_count as usize, 0);
-            table.read_bytes(&mut self.buffer, handle.offset, ReadMode::Blocking)?;
+            table.read_bytes(&mut self.buffer, handle.offset, self.mode)?;
             (self.buffer_offset, self.read_ahead_bytes) =
                 (handle.offset, MAX_READ_AHEAD_BYTES.min(2 * byte_count));
         }
