@@ -157,6 +157,11 @@ impl Service {
         matches!(self.task, Task::Tiering)
     }
 
+    /// Returns whether the service should drive its own sockets and timers, because a client waits for each of its requests.
+    pub fn needs_own_runtime(&self) -> bool {
+        matches!(self.task, Task::StoredReads(_))
+    }
+
     /// Runs until an error that must stop the node. Dropping the future cancels all its work.
     pub async fn run(self) -> Result<(), NodeError> {
         let Self { joined, running, task } = self;

@@ -1,6 +1,7 @@
 //! The life of a node process: start, serve, and stop on a signal or a fatal error.
 
 use std::io::IsTerminal;
+use std::mem::ManuallyDrop;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -257,11 +258,18 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let mut threads = vec![start_thread("wal", move || run_wal_committer(parts.wal_committer))?];
     for service in parts.services {
         let runtime = server.service_runtime.clone();
+        let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+        // Dropping a runtime could wait for a hung disk.
+        let own_runtime =
+            service.needs_own_runtime().then(create_runtime).transpose()?.map(ManuallyDrop::new);
         threads.push(start_thread(service.get_name(), move || {
             if service.is_background() {
                 lower_thread_priority(BACKGROUND_NICENESS);
             }
-            runtime.block_on(service.run())
+            match own_runtime {
+                Some(runtime) => runtime.block_on(service.run()),
+                None => runtime.block_on(service.run()),
+            }
         })?);
     }
     let workers = start_worker_threads(&server, parts.workers)?;
