@@ -171,7 +171,12 @@ impl Service {
             }
             Task::StoredReads(jobs) => {
                 let reader = StoredReader::new(running.shared.tiering.clone());
-                run_jobs(jobs, |job| job.run(&running.node.workers, &running.disk_monitor, &reader)).await
+                tokio::select! {
+                    biased;
+                    // Pages wait for the prefetches, so further jobs must not use up the task's turn before them.
+                    () = reader.run_prefetches() => Ok(()),
+                    result = run_jobs(jobs, |job| job.run(&running.node.workers, &running.disk_monitor, &reader)) => result,
+                }
             }
             Task::Cluster(inbox) => run_cluster_service(&running, inbox).await,
             Task::Tiering => {

@@ -54,6 +54,7 @@ define_metrics! {
     hedged_gets: "GET requests that repeated a slow one.",
     shared_fetches: "Fetches that joined a running GET.",
     block_cache_hits: "Object ranges served from cached blocks.",
+    prefetched_bytes: "Compressed bytes that were fetched ahead of a scan.",
     get_failures: "GET and HEAD requests that failed or timed out.",
     corrupt_responses: "GET responses that failed verification.",
     local_read_failures: "Failed reads of local rows or segments.",

@@ -16,9 +16,11 @@ use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, ReceiptRun
 use tokio::time::{sleep, timeout};
 
 use super::cache::Cache;
+use super::concatenate_chunks;
 use super::fetch::{FetchError, Fetcher, ObjectRange};
 use super::local::LocalReader;
 use super::outage::OutageDetector;
+use super::prefetch::{FetchedBatch, FetchedRange, join_ranges};
 use crate::archive::Chunk;
 use crate::backoff::Backoff;
 use crate::transfer::decode_footer;
@@ -47,7 +49,7 @@ struct OpenObject {
     descriptor: ObjectDescriptor,
     footer: Arc<Footer>,
     /// The whole object, unverified, if it was fetched with the footer.
-    prefetched: Option<Bytes>,
+    whole_object: Option<FetchedRange>,
 }
 
 /// Holds the limits and the cache that all cold reads of a node share.
@@ -84,6 +86,7 @@ impl ColdReader {
         descriptor: ObjectDescriptor,
         stream_id: StreamId,
         range: Range<StreamOffset>,
+        batches: &[Arc<FetchedBatch>],
     ) -> Result<Bytes, StoredReadError> {
         let object = self.open_object(group, descriptor).await?;
         self.run_lookup(group, descriptor, async {
@@ -93,9 +96,21 @@ impl ColdReader {
                 let end_offset = footer.copy_range(span, span_bytes, stream_id, range.clone(), &mut data)?;
                 Ok((end_offset == range.end).then(|| data.into()))
             };
-            self.read_blocks(&object, span, decode).await
+            self.read_blocks(&object, span, batches, decode).await
         })
         .await
+    }
+
+    /// Returns the blocks of `range`, unless the footer is unavailable.
+    pub async fn locate_blocks(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> Option<ObjectRange> {
+        let span = self.open_object(group, descriptor).await.ok()?.footer.find_blocks(stream_id, range)?;
+        Some(ObjectRange { group, key: descriptor.key, byte_range: span.byte_range })
     }
 
     /// Returns the run with a receipt, which the index places in this object.
@@ -115,7 +130,7 @@ impl ColdReader {
                 let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
                     footer.find_receipt(span, span_bytes, stream_id, &producer)
                 };
-                lookups.push(self.read_blocks(&object, span, decode));
+                lookups.push(self.read_blocks(&object, span, &[], decode));
             }
             while let Some(end_offset) = lookups.try_next().await? {
                 if end_offset.is_some() {
@@ -158,7 +173,7 @@ impl ColdReader {
     ) -> Result<OpenObject, StoredReadError> {
         let cached_footer = self.footers.lock().get((group, descriptor.key));
         if let Some(footer) = cached_footer {
-            return Ok(OpenObject { group, descriptor, footer, prefetched: None });
+            return Ok(OpenObject { group, descriptor, footer, whole_object: None });
         }
         let ObjectDescriptor { byte_count, footer_byte_count, .. } = descriptor;
         let is_small = byte_count <= WHOLE_OBJECT_BYTES;
@@ -171,8 +186,9 @@ impl ColdReader {
         let (footer, suffix) = self.run_lookup(group, descriptor, fetch).await?;
         let footer = Arc::new(footer);
         self.footers.lock().insert((group, descriptor.key), footer.clone(), footer.get_memory_bytes());
-        let prefetched = (suffix.len() as u64 == byte_count).then_some(suffix);
-        Ok(OpenObject { group, descriptor, footer, prefetched })
+        let whole_object =
+            is_small.then_some(FetchedRange { key: descriptor.key, start_offset: 0, bytes: suffix });
+        Ok(OpenObject { group, descriptor, footer, whole_object })
     }
 
     /// Decodes `span` from memory if possible, and otherwise fetches and caches it.
@@ -180,6 +196,7 @@ impl ColdReader {
         &self,
         object: &OpenObject,
         span: BlockSpan,
+        batches: &[Arc<FetchedBatch>],
         decode: impl Fn(&Footer, &BlockSpan, &[u8]) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
         let (footer, decoded_span) = (object.footer.clone(), span.clone());
@@ -192,14 +209,16 @@ impl ColdReader {
             return Ok(value);
         }
         let byte_range = span.byte_range.clone();
-        if let Some(bytes) = object.prefetched.as_ref().filter(|bytes| byte_range.end <= bytes.len() as u64) {
-            let span_bytes = bytes.slice(byte_range.start as usize..byte_range.end as usize);
-            if let Ok((value, bytes)) =
-                self.decode_response(span_bytes, span.decoded_byte_count, decode.clone()).await
-            {
+        let fetched_ranges = batches.iter().flat_map(|batch| &batch.ranges).chain(&object.whole_object);
+        if let Some(bytes) = join_ranges(fetched_ranges, object.descriptor.key, &byte_range)
+            && let Ok((value, bytes)) =
+                self.decode_response(bytes, span.decoded_byte_count, decode.clone()).await
+        {
+            // A scan would evict the blocks of all other streams.
+            if batches.is_empty() {
                 self.cache_span(object, &span, &bytes);
-                return Ok(value);
             }
+            return Ok(value);
         }
         let (value, bytes) = self
             .fetch_verified(object.group, object.descriptor, byte_range, span.decoded_byte_count, decode)
@@ -212,10 +231,9 @@ impl ColdReader {
     fn find_cached_span(&self, object: &OpenObject, span: &BlockSpan) -> Option<Bytes> {
         let mut cache = self.blocks.lock();
         let find_block = |range: Range<u64>| cache.get((object.group, object.descriptor.key, range.start));
-        let mut blocks: Vec<_> =
-            object.footer.iter_block_ranges(span).map(find_block).collect::<Option<_>>()?;
+        let blocks: Vec<_> = object.footer.iter_block_ranges(span).map(find_block).collect::<Option<_>>()?;
         drop(cache);
-        if blocks.len() == 1 { blocks.pop() } else { Some(blocks.concat().into()) }
+        Some(concatenate_chunks(blocks))
     }
 
     /// Copies each block, so that an entry does not keep the whole response allocated.
@@ -285,10 +303,7 @@ impl ColdReader {
             if attempt > 1 {
                 sleep(self.backoff.draw_delay(attempt - 1)).await;
             }
-            let _probe = self.outage.admit_get()?;
-            let result = self.fetcher.fetch_range(range, GET_TIMEOUT * attempt).await;
-            self.outage.record_get(!matches!(result, Err(FetchError::Failed)));
-            match result {
+            match self.fetch_once(range, attempt).await? {
                 Ok(bytes) => match self.decode_response(bytes, decoded_byte_count, decode.clone()).await {
                     Ok(value) => return Ok(Some(value)),
                     Err(error) => segment_errors.push(error),
@@ -302,6 +317,18 @@ impl ColdReader {
         }
         tracing::error!(?range, error = %segment_errors[0], "object is corrupt");
         Err(StoredReadError::Corrupt)
+    }
+
+    /// Returns unverified bytes. `attempt` counts from one, and the outer error is the refusal during an outage.
+    pub async fn fetch_once(
+        &self,
+        range: &ObjectRange,
+        attempt: u32,
+    ) -> Result<Result<Bytes, FetchError>, StoredReadError> {
+        let _probe = self.outage.admit_get()?;
+        let result = self.fetcher.fetch_range(range, GET_TIMEOUT * attempt).await;
+        self.outage.record_get(!matches!(result, Err(FetchError::Failed)));
+        Ok(result)
     }
 
     async fn decode_response<T: Send + 'static, E: Send + 'static>(

@@ -57,8 +57,8 @@ pub(super) struct LocalReader<'a> {
     view: GroupView,
     /// The record of the stream that is read, if the checkpoint has no local row for it.
     archived: Option<ArchivedStream>,
-    /// If set, the view does not block, and a read fails at its first error or at a segment of another tier.
-    non_blocking_tier: Option<Tier>,
+    /// If set, the read is optional: it fails silently, at its first error or at a segment of another tier.
+    required_tier: Option<Tier>,
 }
 
 /// Logs, counts and classifies a storage error.
@@ -74,13 +74,7 @@ pub(super) fn classify_storage_error(
 
 impl<'a> LocalReader<'a> {
     pub fn open(context: &'a TieringContext, group: GroupId) -> Self {
-        Self {
-            context,
-            group,
-            view: context.replicas.open_view(group),
-            archived: None,
-            non_blocking_tier: None,
-        }
+        Self { context, group, view: context.replicas.open_view(group), archived: None, required_tier: None }
     }
 
     /// Like [`Self::read_range`], if all of `read` is in `tier`, and that needs no I/O and at most `budget_bytes`.
@@ -93,9 +87,13 @@ impl<'a> LocalReader<'a> {
         budget_bytes: &mut usize,
     ) -> Option<Vec<RangePart>> {
         context.replicas.read_without_blocking(group, budget_bytes, |view| {
-            let reader = Self { context, group, view, archived: None, non_blocking_tier: Some(tier) };
+            let reader = Self { context, group, view, archived: None, required_tier: Some(tier) };
             reader.read_range(&read.name, read.info.stream_id, read.range.clone()).ok()
         })
+    }
+
+    pub fn with_cold_tier(self) -> Self {
+        Self { required_tier: Some(Tier::Cold), ..self }
     }
 
     /// Takes the rows of `name` from the record of `lookup`, if the name resolves to that in this checkpoint.
@@ -198,10 +196,7 @@ impl<'a> LocalReader<'a> {
         stream_id: StreamId,
         range: Range<StreamOffset>,
     ) -> Result<RangePart, StoredReadError> {
-        if self
-            .non_blocking_tier
-            .is_some_and(|tier| (tier == Tier::Hot) != self.view.is_segment_local(segment))
-        {
+        if self.required_tier.is_some_and(|tier| (tier == Tier::Hot) != self.view.is_segment_local(segment)) {
             return Err(StoredReadError::Unavailable);
         }
         let hot_error = match self.check_result(self.view.read_hot_range(segment, stream_id, range.clone())) {
@@ -210,7 +205,7 @@ impl<'a> LocalReader<'a> {
                 return Ok(RangePart::Hot(data));
             }
             Ok(None) => StoredReadError::Replan,
-            Err(error) if self.non_blocking_tier.is_some() => return Err(error),
+            Err(error) if self.required_tier.is_some() => return Err(error),
             Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
             Err(error) => error,
         };
@@ -218,8 +213,8 @@ impl<'a> LocalReader<'a> {
     }
 
     fn check_result<T>(&self, result: Result<T, impl Into<StoreError>>) -> Result<T, StoredReadError> {
-        result.map_err(|error| match self.non_blocking_tier {
-            // The blocking read that follows reports a real error.
+        result.map_err(|error| match self.required_tier {
+            // The read that follows reports a real error.
             Some(_) => StoredReadError::Unavailable,
             None => classify_storage_error(self.context, self.group, error.into()),
         })

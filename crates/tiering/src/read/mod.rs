@@ -7,6 +7,7 @@ mod fetch;
 mod immediate;
 mod local;
 mod outage;
+mod prefetch;
 mod queue;
 mod receipts;
 
@@ -25,6 +26,7 @@ use tokio::time::{Instant, timeout_at};
 use self::cold::ColdReader;
 pub use self::immediate::ImmediateReader;
 use self::local::{LocalReader, RangePart, Tier};
+use self::prefetch::{FetchedBatch, Prefetcher};
 use self::queue::{MAX_WAITER_COUNT, ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
 use crate::budget::RateLimit;
@@ -82,6 +84,7 @@ pub struct StoredReader {
     /// The local bytes of the pages that wait in those two queues.
     plan_memory: Budget,
     scan_rate: Arc<RateLimit>,
+    prefetcher: Arc<Prefetcher>,
 }
 
 impl StoredReader {
@@ -91,6 +94,7 @@ impl StoredReader {
         // More running reads than GET slots would form a second queue at those.
         let create_cold_queue =
             || ReadQueue::new(config.cold_read_bytes * config.worker_count / 2, config.max_concurrent_gets);
+        let scans = create_cold_queue();
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
             receipts: Arc::new(Mutex::new(ReceiptCache::new(context.config.get_receipt_cache_bytes()))),
@@ -100,7 +104,8 @@ impl StoredReader {
                 MAX_LOCAL_READS_PER_WORKER * config.worker_count,
             ),
             small_cold_reads: create_cold_queue(),
-            scans: create_cold_queue(),
+            prefetcher: Arc::new(Prefetcher::new(scans.get_budget())),
+            scans,
             plan_memory: Budget::new(config.local_read_bytes * config.worker_count / 2),
             scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
             context,
@@ -178,7 +183,7 @@ impl StoredReader {
         let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
         if cold_byte_count == 0 {
             self.context.metrics.hot_reads.add(1);
-            return self.join_parts(group, read, parts).await;
+            return self.join_parts(group, read, parts, &[]).await;
         }
         drop(local_permit);
         let read_cold_page = async {
@@ -186,7 +191,9 @@ impl StoredReader {
                 (self.admit_cold_read(request, memory_bytes, cold_byte_count, report_cold_page).await)
                     .ok_or(StoredReadError::ColdReadsOverloaded)?;
             drop(plan_memory);
-            self.join_parts(group, read, parts).await
+            let is_scan = cold_byte_count >= MIN_PACED_BYTES;
+            let batches = self.prefetcher.take_batches(group, read, request.client_id, is_scan).await;
+            self.join_parts(group, read, parts, &batches).await
         };
         let result = timeout_at(deadline, read_cold_page).await.unwrap_or(Err(StoredReadError::Unavailable));
         result.inspect(|_| self.context.metrics.cold_reads.add(1))
@@ -227,13 +234,14 @@ impl StoredReader {
         group: GroupId,
         read: &StoredRead,
         parts: Vec<RangePart>,
+        batches: &[Arc<FetchedBatch>],
     ) -> Result<Bytes, StoredReadError> {
         let stream_id = read.info.stream_id;
         let fetches = parts.into_iter().map(|part| async move {
             match part {
                 RangePart::Hot(data) => Ok(data),
                 RangePart::Cold { object, range } => {
-                    self.cold.read_range(group, object, stream_id, range).await
+                    self.cold.read_range(group, object, stream_id, range, batches).await
                 }
             }
         });
@@ -273,5 +281,10 @@ fn join_chunks(read: &StoredRead, mut chunks: Vec<Bytes>) -> Bytes {
     if read.range.start + byte_count == read.range.end && !read.suffix.is_empty() {
         chunks.push(read.suffix.clone());
     }
+    concatenate_chunks(chunks)
+}
+
+/// Does not copy a single chunk.
+fn concatenate_chunks(mut chunks: Vec<Bytes>) -> Bytes {
     if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() }
 }

@@ -63,6 +63,10 @@ impl ReadQueue {
         })
     }
 
+    pub fn get_budget(&self) -> &Budget {
+        &self.budget
+    }
+
     /// Adds a read of `byte_count` bytes. Returns `None` if it would probably wait longer than `context` allows.
     pub fn add_waiter(self: &Arc<Self>, context: RequestContext, byte_count: usize) -> Option<Waiter> {
         let byte_count = byte_count.clamp(self.min_charged_bytes, self.capacity_bytes);

@@ -13,7 +13,7 @@ use tailwater_types::{
     Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, StreamError,
     StreamOffset,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::{GROUP, TestNode, build_append, build_config};
 
@@ -307,6 +307,42 @@ async fn read_only_small_cached_hot_pages_immediately_and_within_budget() {
     assert!((10..64).contains(served_counts.iter().max().unwrap()), "{served_counts:?}");
     assert!(served_counts.contains(&0), "{served_counts:?}");
     assert_eq!(context.get_metrics().local_read_failures.get_value(), 0);
+}
+
+/// Reads the pages from `offset` to `end_offset` one at a time. Returns the simulated time in units of 100 ms.
+async fn scan_range(node: &TestNode, mut offset: usize, end_offset: usize) -> u64 {
+    let start_time = Instant::now();
+    while offset < end_offset {
+        offset += node.verify_page(GROUP, offset, 1_000_000).await.unwrap();
+    }
+    start_time.elapsed().as_millis() as u64 / 100
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetch_ahead_of_a_scan_and_release_an_abandoned_one() {
+    const OBJECT_BYTES: usize = 3_000_000;
+    let node = start_with_objects(20, OBJECT_BYTES).await;
+    node.store.state.lock().latency = Duration::from_millis(100);
+    let get_prefetched_bytes = || node.get_metrics().prefetched_bytes.get_value() as usize;
+    let run_scans = async {
+        scan_range(&node, 0, 2_000_000).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(get_prefetched_bytes(), 0, "a short read is no scan");
+
+        scan_range(&node, 0, 10_000_000).await;
+        sleep(Duration::from_secs(3)).await;
+        let abandoned_bytes = get_prefetched_bytes();
+        assert!((10_000_000..22_000_000).contains(&abandoned_bytes), "{abandoned_bytes} exceed the budget");
+
+        // Without prefetching, 60 pages take at least as many round trips.
+        let round_trip_count = scan_range(&node, 0, 20 * OBJECT_BYTES).await;
+        assert!(round_trip_count < 25, "{round_trip_count} round trips");
+
+        node.store.state.lock().corrupt_probability = 0.1;
+        scan_range(&node, 0, 20 * OBJECT_BYTES).await;
+        assert!(node.get_metrics().corrupt_responses.get_value() > 0);
+    };
+    tokio::select! { () = run_scans => {} () = node.reader.run_prefetches() => {} }
 }
 
 /// Holds each task until the test runs it.
