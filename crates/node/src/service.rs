@@ -19,9 +19,6 @@ use crate::tiering_host::WorkerTieringHost;
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode};
 
-/// History scans at this rate use about a quarter of a worker's core.
-const SCAN_BYTES_PER_WORKER_SECOND: u64 = 64 << 20;
-
 /// The storage of a running node, and the queues and flags between its workers and services.
 pub(crate) struct Shared {
     pub store: Arc<ReplicaStore>,
@@ -118,7 +115,6 @@ fn create_tiering_context(
         local_read_bytes: budgets.stored_read_bytes / 4,
         cold_read_bytes: budgets.stored_read_bytes / 4 * 3,
         worker_count: node.config.worker_count,
-        scan_bytes_per_second: SCAN_BYTES_PER_WORKER_SECOND * node.config.worker_count as u64,
         restore_source: descriptor.restore_source,
         seed: node.generate_random_number(),
         ..node.config.tuning.tiering.clone()

@@ -66,8 +66,6 @@ pub struct TieringConfig {
     pub local_read_bytes: usize,
     /// Memory for the pages that are being fetched from the object store, of which scans get half.
     pub cold_read_bytes: usize,
-    /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
-    pub scan_bytes_per_second: u64,
     /// Whether a slow GET is sent again. See journal/cold-reads.md for the gain and the cost.
     pub hedges_gets: bool,
     /// Most GET requests in flight.
@@ -108,7 +106,6 @@ impl Default for TieringConfig {
             worker_count: 1,
             local_read_bytes: 16 << 20,
             cold_read_bytes: 64 << 20,
-            scan_bytes_per_second: 128 << 20,
             hedges_gets: true,
             max_concurrent_gets: 128,
             cold_read_timeout: Duration::from_secs(8),

@@ -1,4 +1,4 @@
-//! Applies the rates that the node's pacer allows to late uploads and to merges. See `journal/background-pacing.md`.
+//! Applies the rates that the node's pacer allows to late uploads, merges and scans. See `journal/background-pacing.md`.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub struct TieringPacing {
     pub backlog_uploads: AdjustableRate,
     /// Limits merges. Erasure is counted here, but does not wait, because it has a deadline.
     pub rewrites: AdjustableRate,
+    /// Limits large cold pages, and so the CPU time that history scans take from requests.
+    pub scans: AdjustableRate,
     /// The bytes that the led groups have added to their segments, before compression.
     pub ingested_bytes: Counter,
 }

@@ -29,6 +29,8 @@ use crate::service::Shared;
 use crate::worker_request::WorkerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// History scans at this rate use about a quarter of a worker's core.
+const MIN_SCAN_BYTES_PER_WORKER_SECOND: u64 = 64 << 20;
 
 struct Health {
     assessor: Assessor,
@@ -172,11 +174,13 @@ impl HealthMonitor {
                 replica_copies: entry_bytes + shared.snapshots.get_stats().page_bytes,
                 backlog_uploads: pacing.backlog_uploads.get_passed_bytes(),
                 rewrites: pacing.rewrites.get_passed_bytes(),
+                scans: pacing.scans.get_passed_bytes(),
             },
             ingested_bytes: pacing.ingested_bytes.get_value(),
             // A full disk refuses appends like a full hot budget, and uploads free it too.
             hot_budget_ratio: if disk_space.is_full() { 1.0 } else { hot_budget_ratio },
             replica_bytes: untiered_bytes + disk_space.rows.live_bytes,
+            min_scan_rate: MIN_SCAN_BYTES_PER_WORKER_SECOND * self.node.config.worker_count as u64,
         }
     }
 
@@ -185,6 +189,7 @@ impl HealthMonitor {
         self.shared.snapshots.set_spare_rate(rates.replica_copies);
         self.shared.tiering.pacing.backlog_uploads.set_bytes_per_second(rates.backlog_uploads);
         self.shared.tiering.pacing.rewrites.set_bytes_per_second(rates.rewrites);
+        self.shared.tiering.pacing.scans.set_bytes_per_second(rates.scans);
     }
 
     pub(crate) async fn monitor_health(&self) {

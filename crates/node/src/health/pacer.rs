@@ -1,4 +1,4 @@
-//! Sets the rates of a node's background traffic: replica copies, the uploads of a backlog, merges and erasure.
+//! Sets the rates of a node's background traffic: replica copies, the uploads of a backlog, merges, erasure and scans.
 //!
 //! They share the *spare rate*, which yields to the node's commit delay. Each also has a minimum rate that follows from
 //! its deadline. See `journal/background-pacing.md` and `journal/catch-up-pacing.md`.
@@ -37,6 +37,8 @@ pub(super) struct TrafficClasses {
     pub backlog_uploads: u64,
     /// Merges and erasure.
     pub rewrites: u64,
+    /// Large cold reads.
+    pub scans: u64,
 }
 
 /// What the pacer knows of the node besides its shards.
@@ -50,6 +52,8 @@ pub(super) struct BackgroundLoad {
     pub hot_budget_ratio: f64,
     /// The size of the snapshots of all local replicas.
     pub replica_bytes: u64,
+    /// Scans always get this rate. Only what they use beyond it is spare.
+    pub min_scan_rate: u64,
 }
 
 #[derive(Debug)]
@@ -68,7 +72,8 @@ pub(super) struct BackgroundPacer {
 impl Default for BackgroundPacer {
     fn default() -> Self {
         let rate = RATE_RANGE.1 as u64;
-        let rates = TrafficClasses { replica_copies: rate, backlog_uploads: rate, rewrites: rate };
+        let rates =
+            TrafficClasses { replica_copies: rate, backlog_uploads: rate, rewrites: rate, scans: rate };
         let (baseline, ingest_rate, pending_copy_bytes, previous_load) = Default::default();
         Self { spare_rate: RATE_RANGE.1, rates, baseline, ingest_rate, pending_copy_bytes, previous_load }
     }
@@ -85,10 +90,11 @@ impl BackgroundPacer {
         let compute_rate = |get_bytes: fn(&BackgroundLoad) -> u64| {
             get_bytes(&load).saturating_sub(get_bytes(&previous)) as f64 / window.duration.as_secs_f64()
         };
-        let used_rates @ [copy_rate, upload_rate, rewrite_rate] = [
+        let used_rates @ [copy_rate, upload_rate, rewrite_rate, spare_scan_rate] = [
             compute_rate(|load| load.sent_bytes.replica_copies),
             compute_rate(|load| load.sent_bytes.backlog_uploads),
             compute_rate(|load| load.sent_bytes.rewrites),
+            (compute_rate(|load| load.sent_bytes.scans) - load.min_scan_rate as f64).max(0.0),
         ];
         self.update_spare_rate(window, shards, used_rates.iter().sum());
         self.ingest_rate =
@@ -110,6 +116,7 @@ impl BackgroundPacer {
             replica_copies: compute_limit(copy_rate, min_copy_rate),
             backlog_uploads: compute_limit(upload_rate, min_upload_rate),
             rewrites: compute_limit(rewrite_rate, min_rewrite_rate),
+            scans: load.min_scan_rate + compute_limit(spare_scan_rate, 0.0),
         };
     }
 
@@ -223,6 +230,18 @@ mod tests {
                 CommitWindow::create(8.0, 2)
             });
             assert_eq!(rates[299], [expected_rate, 0]);
+        }
+    }
+
+    #[test]
+    fn scan_above_the_minimum_rate_only_while_that_delays_no_commit() {
+        for (delaying_rate, expected_rates) in [(0, 65..=65), (100, 80..=102), (1000, 164..=164)] {
+            let shard = if delaying_rate == 0 { build_congested_shard() } else { ShardHealth::default() };
+            let load = BackgroundLoad { min_scan_rate: 64 << 20, ..Default::default() };
+            let rates = list_class_rates(shard, load, 0, &[|classes| &mut classes.scans], |rate| {
+                CommitWindow::create(if rate >= delaying_rate { 15.0 } else { 8.0 }, 2)
+            });
+            assert!(rates[150..].iter().flatten().all(|rate| expected_rates.contains(rate)), "{rates:?}");
         }
     }
 

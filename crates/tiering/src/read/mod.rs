@@ -29,7 +29,6 @@ use self::local::{LocalReader, RangePart, Tier};
 use self::prefetch::{FetchedBatch, Prefetcher};
 use self::queue::{MAX_WAITER_COUNT, ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
-use crate::budget::RateLimit;
 use crate::{Counter, TieringContext};
 
 /// A page with at least this many cold bytes is taken for part of a scan, and is paced.
@@ -83,7 +82,6 @@ pub struct StoredReader {
     scans: Arc<ReadQueue>,
     /// The local bytes of the pages that wait in those two queues.
     plan_memory: Budget,
-    scan_rate: Arc<RateLimit>,
     prefetcher: Arc<Prefetcher>,
 }
 
@@ -107,7 +105,6 @@ impl StoredReader {
             prefetcher: Arc::new(Prefetcher::new(scans.get_budget())),
             scans,
             plan_memory: Budget::new(config.local_read_bytes * config.worker_count / 2),
-            scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
             context,
         }
     }
@@ -223,7 +220,7 @@ impl StoredReader {
         report_cold_page();
         let permit = waiter.wait_for_permit().await?;
         if is_scan {
-            self.scan_rate.wait_for_bytes(cold_byte_count).await;
+            self.context.pacing.scans.wait_for_turn(cold_byte_count).await;
         }
         Some(permit)
     }
