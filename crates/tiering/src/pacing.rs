@@ -8,6 +8,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Counter;
 
+/// A timer fires up to this late, which must not lower the rate. So a transfer may start this early.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
+
 /// What tiering and the node's pacer tell each other.
 #[derive(Default)]
 pub struct TieringPacing {
@@ -31,7 +34,7 @@ pub struct AdjustableRate {
 
 struct RateState {
     bytes_per_second: u64,
-    /// Invariant: at least `passed_bytes`. The next transfer starts when they are equal.
+    /// Invariant: at least `passed_bytes`. The next transfer starts when they are about equal.
     charged_bytes: f64,
     passed_bytes: f64,
     update_time: Instant,
@@ -84,8 +87,8 @@ impl AdjustableRate {
                     (state.charged_bytes - state.passed_bytes) / state.bytes_per_second as f64,
                 )
             };
-            // Timers have a resolution of 1 ms.
-            if delay.as_millis() == 0 || timeout_at(Instant::now() + delay, rate_change).await.is_err() {
+            let delay = delay.saturating_sub(TIMER_TOLERANCE);
+            if delay.is_zero() || timeout_at(Instant::now() + delay, rate_change).await.is_err() {
                 break;
             }
         }
