@@ -22,6 +22,7 @@ readonly default_scenarios=(
 readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
+  read-cost-hot-8000 read-cost-cold-2500
   spread-20000
 )
 readonly overload_scenarios=(
@@ -169,6 +170,8 @@ run_scenario() {
     viral*) start_cluster "$viral_node_cpu_count" ;;
     tls) start_secure_cluster ;;
     spread) start_cluster 1 --set node.memory_budget=1GiB ;;
+    read-cost-hot) start_cluster 1 ;;
+    read-cost-cold) start_cluster 1 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *-cold) start_cluster 2 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *) start_cluster 2 ;;
   esac
@@ -192,6 +195,7 @@ run_scenario() {
     tls) scheme=https measure_load "$number" ;;
     operations) measure_operations "$number" ;;
     history-hot | history-cold) measure_history "${kind#*-}" "$number" ;;
+    read-cost-hot | read-cost-cold) measure_read_cost "${kind##*-}" "$number" ;;
     large-hot | large-cold) measure_large_stream "${kind#*-}" "$number" ;;
     spread) measure_spread "$number" ;;
     lines) measure_lines "$number" ;;

@@ -51,6 +51,19 @@ measure_history() {
   print_report main '"\(.history_complete | format_latency), \(format_outcome)"'
 }
 
+# measure_read_cost hot|cold RATE
+measure_read_cost() {
+  local population=(--routing leader --rate 0 --streams 20000) start_ticks
+  run_client bench "${population[@]}" --initial-bytes 16KiB --concurrency 32 --warmup 0s --duration 0s \
+    --save-record "$directory/record" >/dev/null
+  if [[ $1 == cold ]]; then make_streams_cold; else sleep 4; fi
+  start_ticks=$(get_cpu_ticks)
+  warmup=0 generate_load main 5s "${population[@]}" --from-record "$directory/record" --history-rate "$2" || exit_code=1
+  local cpu_microseconds=$((($(get_cpu_ticks) - start_ticks) * 1000000 / $(getconf CLK_TCK)))
+  print_report main "$cpu_microseconds"' / .history_complete.count | round | "\(.) µs of CPU for each read"'
+  print_report main '"  \(.history_complete | format_latency), \(format_outcome)"'
+}
+
 # time_transfer LABEL AMOUNT UNIT COMMAND...
 # Prints AMOUNT for each second of COMMAND to standard error, because COMMAND may use standard output.
 time_transfer() {
