@@ -36,7 +36,7 @@ The threshold does not take tails away. A subject that came first keeps its seve
 
 ## Measurements
 
-`scripts/benchmark/mass_resume.sh` runs three nodes with one core each, TLS and tokens, and 30,000 chat appends/s. The readers
+`scripts/mass-resume.sh` runs three nodes with one core each, TLS and tokens, and 30,000 chat appends/s. The readers
 resume at one node. These are three alternating runs of release builds on an otherwise idle AMD EPYC virtual machine, with three measured
 seconds each. fe32525d had 1,500 readers instead of 4,000 in the two TLS rows, and it ignores `Accept-Encoding`.
 

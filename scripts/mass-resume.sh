@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures chat's latency on three one-core nodes with TLS and tokens, while many readers resume at one of them.
 #
-# Usage: mass_resume.sh SERVER_PROGRAM BENCH_PROGRAM [SCENARIO]...
+# Usage: mass-resume.sh SERVER_PROGRAM BENCH_PROGRAM [SCENARIO]...
 set -euo pipefail
 server=$1 bench=$2
 shift 2
