@@ -3,7 +3,7 @@
 ## Problem
 
 A node forwarded a plain client's request straight to the leader. With 1,000 nodes, each had [about 1,900 peer sockets](cells.md#up-to-1000-nodes-in-the-simulator), the
-coordinator had as many even when idle, and nearly every forwarded message was a packet. The goal is 100 sockets.
+coordinator had as many even when idle, and nearly every forwarded message was a packet. The goal is 100 sockets. `aed03a08` meets it.
 
 ## Options
 
@@ -32,7 +32,8 @@ them. Relays keep each hop alive, and this layer handles only failed forwarders.
 
 The figures from before are those of [the cells](cells.md#up-to-1000-nodes-in-the-simulator). The run with 1,000 nodes had a warm-up of 10 s, phases of 1 s and no routed phase, because the whole scenario
 needs more than 12 GB. The simulator counts peers, and has neither compression nor shared connections. A peer is one socket if the workers share connections, as they do by default in such a cluster.
-The scenario `forwarding` passed seeds 0 to 999, before the last change to the order of a pair's forwarders.
+The scenario `forwarding` passed seeds 0 to 999 during development, and 1,000 to 1,199 at `7192a574`. There the harness also passed two minutes of network
+faults, kills and pauses on nine nodes with `peer.max_mesh_nodes=0`.
 
 96 processes on 28 cores, 30,000 unrouted appends/s, release builds, three alternating runs of 10 s. The machine was overloaded, and its host withheld a fifth of the CPU time in the first run.
 
@@ -43,7 +44,8 @@ The scenario `forwarding` passed seeds 0 to 999, before the last change to the o
 
 **The expectation of fewer packets was wrong at this load.** A node with 310 appends/s delays no write, so two hops on a fifth of the links are as many packets as one hop, and the latency doubles.
 The grid therefore begins above 100 nodes, and not above 64 as planned. In the first run it collapsed and the generator failed. The doubled sockets show that routes were changing, and each change is a link reset. A route that has
-become direct now stays so for 10 s. That came after these runs, and has not been measured in an overload.
+become direct now stays so for 10 s. With that, `7192a574` ran 27 processes on four cores, overloaded by 9,000 unrouted appends/s, in development builds and three
+alternating runs. The grid kept its 10 sockets for each node against 26, and no run failed. It had 5.4-5.5 segments for each append against 5.1-5.5, and a p99 of 4.1-5.2 s against 2.4-2.8 s.
 
 ## Costs
 
