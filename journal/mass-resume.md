@@ -55,3 +55,24 @@ The changes were measured only together, apart from what the rows separate. Two 
 - A resumed handshake is no faster than a full one with P-256. The gain over fe32525d comes from the curve and the larger share. Tickets help where
   the certificate is RSA or P-384, and they save the client its verification of the chain.
 - Saturating downloads raise chat's p99 far more without gzip, on fe32525d, than with it now. They still raise it from 8 ms to 21-44 ms.
+
+The resumed handshakes missed 1,500/s in one run, so the weight of handshakes went from 2 to 3. A second series on c576b3aa, which has other
+changes too, added reads without gzip as a control:
+
+| Readers | Chat p99, ms | Resumes/s |
+|---|---|---|
+| None | 7, 6, 7 | |
+| 8,000 ES256 tokens | 10, 11, 10 | 4,539, 3,205, 4,345 |
+| Resumed handshakes | 13, 12, 15 | 2,115, 2,386, 2,198 |
+| 1,000 reads/s of 48 KiB, plain (fe32525d: 13, 8, 9) | 10, 6, 6 | 1,000 |
+| The same with gzip, of which a third are compressed | 13, 11, 10 | 1,000 |
+| 400 connections, 48 KiB, plain | 369, 182, 549 | 4,841, 5,051, 5,932 |
+| The same with gzip | 24, 17, 25 | 3,444, 4,265, 3,817 |
+| 200 connections, 1 MiB, plain | 160, 28, 31 | 193, 208, 193 |
+| The same with gzip | 50, 41, 39 | 162, 161, 143 |
+
+Below saturation, gzip adds 3-5 ms to chat's p99, and raises the readers' own p99 from 8-13 ms to 100-440 ms.
+
+The control shows a problem that remains: plain reads of under 64 KiB that saturate a node raise chat's p99 to half a second. The probable cause, read
+in the code and not measured, is that such a body needs no bulk turn and that each of these connections is too slow to be scheduled. Compressed
+bodies always wait for a turn, which holds those readers back.
