@@ -87,5 +87,5 @@ pub use trust_disk::TrustDiskError;
 pub use versions::{
     Finalization, RELEASE, UngatedPeerError, UpgradeError, VersionError, VersionGate, VersionProbe,
 };
-pub use wal::WalCommitter;
+pub use wal::{WalCommitter, WalProgress};
 pub use worker::{PeerSender, RelayedOrder, Worker, WorkerParts};

@@ -24,6 +24,8 @@ pub(crate) struct SharedWal {
     pub synced_sequence: AtomicU64,
     pub sync_count: AtomicU64,
     pub sync_durations: LatencyHistogram,
+    /// The log entries that have arrived from leaders.
+    pub received_entry_count: AtomicU64,
     /// For each worker, whether it may have an unsynced batch. A sync wakes only those workers.
     waiting_workers: Vec<AtomicBool>,
     final_write: Mutex<Option<FinalWrite>>,
@@ -38,6 +40,7 @@ impl SharedWal {
             recovered_run_id,
             synced_sequence: AtomicU64::new(recovered_sequence),
             sync_count: AtomicU64::new(0),
+            received_entry_count: AtomicU64::new(0),
             sync_durations: LatencyHistogram::default(),
             waiting_workers: (0..worker_count).map(|_| AtomicBool::new(false)).collect(),
             final_write: Mutex::new(None),
@@ -59,6 +62,24 @@ impl SharedWal {
     }
 }
 
+/// Lets a worker's thread see, between two turns, the load on the WAL and whether the worker waits for it.
+pub struct WalProgress {
+    shared: Arc<SharedWal>,
+    worker: usize,
+}
+
+impl WalProgress {
+    /// Returns how many log entries all workers have received from leaders.
+    pub fn get_received_entry_count(&self) -> u64 {
+        self.shared.received_entry_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the worker has submitted a batch and has not yet handled its sync, which will wake it.
+    pub fn has_unsynced_batch(&self) -> bool {
+        self.shared.waiting_workers[self.worker].load(Ordering::Relaxed)
+    }
+}
+
 /// One worker's access to the WAL.
 pub(crate) struct WorkerWal {
     shared: Arc<SharedWal>,
@@ -69,6 +90,10 @@ pub(crate) struct WorkerWal {
 impl WorkerWal {
     pub fn new(shared: Arc<SharedWal>, worker: usize) -> Self {
         Self { shared, worker, last_sequence: 0 }
+    }
+
+    pub fn get_progress(&self) -> WalProgress {
+        WalProgress { shared: self.shared.clone(), worker: self.worker }
     }
 
     pub fn handle_synced(&self, sequence: u64) {

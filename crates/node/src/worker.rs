@@ -17,7 +17,9 @@ use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, T
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox, WorkerIndex};
+use tailwater_types::{
+    BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox, RaftBody, RaftMessage, WorkerIndex,
+};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
@@ -29,7 +31,7 @@ use crate::local_node::LocalNode;
 use crate::relay::RelayingSender;
 use crate::service::Shared;
 use crate::tiering_host::Proposals;
-use crate::wal::WorkerWal;
+use crate::wal::{WalProgress, WorkerWal};
 use crate::{Event, JoinedNode, MessageDispatcher, RunningNode};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
@@ -148,6 +150,16 @@ impl<S: PeerSender> Outbox for WorkerOutbox<S> {
     }
 }
 
+fn count_entries(event: &Event) -> u64 {
+    match event {
+        Event::Message(
+            _,
+            Message::Raft { message: RaftMessage { body: RaftBody::Append { entries, .. }, .. }, .. },
+        ) => entries.len() as u64,
+        _ => 0,
+    }
+}
+
 /// One shard and one router, bound to the thread that created them.
 pub struct Worker {
     node: Arc<LocalNode>,
@@ -235,6 +247,11 @@ impl Worker {
         self.context.router.clone()
     }
 
+    /// Returns a view of the worker's WAL batches, for the thread that runs it.
+    pub fn get_wal_progress(&self) -> WalProgress {
+        self.wal.get_progress()
+    }
+
     /// Runs one turn in each poll, and never completes. Other tasks of the thread run between turns.
     pub async fn run(mut self, sender: impl PeerSender) {
         let local = MessageDispatcher::new(self.node.workers.mailboxes.clone(), self.index);
@@ -261,6 +278,9 @@ impl Worker {
             // No request may be refused once a claim of the bucket has succeeded.
             if self.is_superseded {
                 self.update_condition();
+            }
+            if let entry_count @ 1.. = events.iter().map(count_entries).sum() {
+                self.shared.wal.received_entry_count.fetch_add(entry_count, Ordering::Relaxed);
             }
             self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {

@@ -3,12 +3,17 @@
 //! A wake-up, a packet and a WAL sync cost about the same for one message as for a hundred. All workers therefore
 //! begin their cycles at the same moments, and sockets follow a [`WriteDelay`]. Both grow with the node's rate of
 //! requests, which batching does not change, and are zero under light load. See `journal/write-delay.md`.
+//!
+//! A small machine runs out of CPU time at a rate that is light for a large one. Under [`CpuPressure`], the workers
+//! therefore run *long cycles*, each of which writes a socket at most once. See `journal/small-machines.md`.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tailwater_gateway::WriteDelay;
+
+use crate::cpu_pressure::{CpuPressure, PressureSample, RunQueueMeter};
 
 /// The rate is measured, and the load level falls by at most one, once in this time.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,6 +34,10 @@ const MANY_PEERS_WRITE_DELAY: (u32, u32) = (8, 5);
 /// Cycles in one such unit, for workers that sleep and for those that poll.
 const SLEEPING_CYCLE_COUNT: u32 = 2;
 const POLLING_CYCLE_COUNT: u32 = 10;
+/// A long cycle lasts this many units at full pressure. There are none below one unit.
+const LONG_CYCLE_UNIT_COUNT: f64 = 20.0;
+/// A worker must still tick.
+const MAX_LONG_CYCLE: Duration = Duration::from_millis(20);
 
 /// How a worker spends the rest of a cycle.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,14 +61,73 @@ pub(crate) struct BatchClock {
     level: AtomicU32,
     /// The time and the operation count of the last measurement.
     measurement: Mutex<(Instant, u64)>,
+    pressure: Mutex<(CpuPressure, RunQueueMeter)>,
+    /// The length of a long cycle in microseconds, or zero.
+    long_cycle_microseconds: AtomicU32,
+    long_cycle_end: Mutex<Instant>,
 }
 
 impl BatchClock {
     pub fn new(config: BatchConfig, now: Instant) -> Self {
-        Self { config, origin: now, level: AtomicU32::new(0), measurement: Mutex::new((now, 0)) }
+        Self {
+            config,
+            origin: now,
+            level: AtomicU32::new(0),
+            measurement: Mutex::new((now, 0)),
+            pressure: Mutex::new((CpuPressure::new(now), RunQueueMeter::default())),
+            long_cycle_microseconds: AtomicU32::new(0),
+            long_cycle_end: Mutex::new(now),
+        }
+    }
+
+    /// Makes the calling thread's run-queue delay count as pressure.
+    pub fn register_worker_thread(&self) {
+        self.pressure.lock().1.add_current_thread();
+    }
+
+    /// Returns the length of the cycle, if CPU pressure decides it.
+    pub fn get_long_cycle(&self) -> Option<Duration> {
+        let microseconds = self.long_cycle_microseconds.load(Ordering::Relaxed);
+        (microseconds > 0).then(|| Duration::from_micros(microseconds.into()))
+    }
+
+    /// Returns the length and the end of the long cycle that contains `now`, which is the same for all workers.
+    pub fn join_long_cycle(&self, now: Instant) -> Option<(Duration, Instant)> {
+        let length = self.get_long_cycle()?;
+        let mut end = self.long_cycle_end.lock();
+        if *end <= now {
+            *end = now + length;
+        }
+        Some((length, *end))
+    }
+
+    /// `count_operations` returns the node's requests, appends, events and received entries since its start. Unlike its
+    /// messages, they include no heartbeats.
+    pub fn update_pressure(&self, now: Instant, count_operations: impl FnOnce() -> u64) {
+        if let Some((pressure, meter)) = self.pressure.try_lock().as_deref_mut()
+            && pressure.is_sample_due(now)
+        {
+            let (wait_time, operation_count) = (meter.read_wait_time(), count_operations());
+            self.set_pressure(pressure.add_sample(now, PressureSample { wait_time, operation_count }));
+        }
+    }
+
+    pub fn set_pressure(&self, pressure: f64) {
+        let unit_count = Some(pressure * LONG_CYCLE_UNIT_COUNT).filter(|&count| count >= 1.0).unwrap_or(0.0);
+        let length = self.config.max_batch_delay.mul_f64(unit_count).min(MAX_LONG_CYCLE);
+        self.long_cycle_microseconds.store(length.as_micros() as u32, Ordering::Relaxed);
     }
 
     pub fn get_write_delay(&self) -> WriteDelay {
+        // Half of a long cycle separates a second write in one cycle from the first one in the next.
+        let (delay, interval) = (self.get_level_write_delay(), self.get_long_cycle().unwrap_or_default() / 2);
+        WriteDelay {
+            packet_cost: delay.packet_cost.max(interval),
+            max_interval: delay.max_interval.max(interval),
+        }
+    }
+
+    fn get_level_write_delay(&self) -> WriteDelay {
         let (level, unit) = (self.level.load(Ordering::Relaxed), self.config.max_batch_delay);
         if level < MIN_WRITE_DELAY_LEVEL {
             return WriteDelay::default();
@@ -72,7 +140,7 @@ impl BatchClock {
         }
     }
 
-    /// Returns the end of the cycle that began at `start`.
+    /// Returns the end of the short cycle that began at `start`.
     pub fn get_cycle_end(&self, start: Instant) -> CycleEnd {
         let align_end = |length: Duration| {
             let phase = ((start - self.origin).as_nanos() as u64).checked_rem(length.as_nanos() as u64)?;
@@ -131,6 +199,23 @@ mod tests {
             assert_eq!(clock.get_write_delay(), WriteDelay::default());
         }
         assert_eq!(create_clock(true, &[9_000]).get_write_delay(), WriteDelay::default());
+    }
+
+    #[test]
+    fn share_long_cycles_under_pressure_at_any_level() {
+        let clock = create_clock(true, &[3_000]);
+        let (start, length) = (clock.origin, Duration::from_millis(10));
+        clock.set_pressure(0.04);
+        assert_eq!((clock.join_long_cycle(start), clock.get_write_delay()), (None, WriteDelay::default()));
+        clock.set_pressure(0.25);
+        assert_eq!(clock.get_write_delay().max_interval, length / 2);
+        for (now, end) in [
+            (start, start + length),
+            (start + length / 3, start + length),
+            (start + length * 7, start + length * 8),
+        ] {
+            assert_eq!(clock.join_long_cycle(now), Some((length, end)));
+        }
     }
 
     #[test]

@@ -95,6 +95,13 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
         [(tailwater_node::RELEASE, versions.newest)],
     );
     add_transport_metrics(&mut output, &server.transport_metrics);
+    let cycle = server.get_workers().first().and_then(|worker| worker.clock.get_long_cycle());
+    output.add_header(
+        "cycle_seconds",
+        "The workers' cycle under CPU pressure, or 0 without pressure.",
+        "gauge",
+    );
+    output.add_sample("cycle_seconds", cycle.unwrap_or_default().as_secs_f64());
     let ownership = server.node.get_bucket_ownership();
     let has_conflict = matches!(ownership, Some(Ownership::Contested | Ownership::Superseded));
     output.add_metric(

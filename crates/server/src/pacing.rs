@@ -2,6 +2,9 @@
 //!
 //! A cycle reads from peers and clients, runs the worker, and writes to the sockets that are due. The
 //! [`BatchClock`] decides when the next one begins. Under light load nothing waits.
+//!
+//! A long cycle does all that its input causes on this node, including the WAL sync, before it writes each socket
+//! once. One packet then carries a peer's appends and responses, or a client's acknowledgements and deliveries.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -11,9 +14,11 @@ use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
 use tailwater_gateway::{Gateway, WriteDelay};
+use tailwater_node::WalProgress;
 use tokio::task::LocalSet;
 
 use crate::batch_clock::{BatchClock, CycleEnd};
+use crate::cycle_barrier::CycleBarrier;
 use crate::transport::{LinkTable, SaturationMeter};
 
 /// The worker gets its turn after this long, even if connection tasks have more work.
@@ -23,6 +28,8 @@ const MAX_TASK_TIME: Duration = Duration::from_millis(2);
 struct WakeRecorder {
     is_woken: AtomicBool,
     runtime_waker: Waker,
+    /// Is parked while it waits for a WAL sync.
+    thread: std::thread::Thread,
 }
 
 impl Wake for WakeRecorder {
@@ -33,6 +40,7 @@ impl Wake for WakeRecorder {
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_woken.swap(true, Ordering::AcqRel) {
             self.runtime_waker.wake_by_ref();
+            self.thread.unpark();
         }
     }
 }
@@ -46,7 +54,11 @@ struct Phase<F> {
 
 impl<F: Future + Unpin> Phase<F> {
     fn new(future: F, runtime_waker: Waker) -> Self {
-        let recorder = Arc::new(WakeRecorder { is_woken: AtomicBool::new(true), runtime_waker });
+        let recorder = Arc::new(WakeRecorder {
+            is_woken: AtomicBool::new(true),
+            runtime_waker,
+            thread: std::thread::current(),
+        });
         Self { future, waker: Waker::from(recorder.clone()), recorder }
     }
 
@@ -82,43 +94,128 @@ pub(crate) struct TaskSets {
     pub clients: LocalSet,
 }
 
-/// What paces one thread.
-pub(crate) struct Pacing<F> {
-    pub clock: Arc<BatchClock>,
+/// A node's work since its start.
+pub(crate) struct OperationCounts {
     /// See [`BatchClock::update_level`].
-    pub count_operations: F,
+    pub node_count: u64,
+    /// Requests, appends and events.
+    pub client_count: u64,
+}
+
+/// What paces one thread.
+pub(crate) struct Pacing {
+    pub clock: Arc<BatchClock>,
+    pub barrier: Arc<CycleBarrier>,
+    pub worker_index: usize,
+    pub wal: WalProgress,
     pub gateway: Gateway,
     pub links: Arc<LinkTable>,
 }
 
-/// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
-/// all that the thread runs, because it sleeps between cycles.
-pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pacing<impl Fn() -> u64>) {
-    let Pacing { clock, count_operations, gateway, links } = pacing;
-    let _spawn_guard = tasks.peers.enter();
-    let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let mut peers = Phase::new(tasks.peers, runtime_waker.clone());
-    let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
-    let mut saturation = SaturationMeter::new(Instant::now());
-    let worker = pin!(worker);
-    let mut worker = Phase::new(worker, runtime_waker);
-    poll_fn(|context| {
-        let start = Instant::now();
-        clock.update_level(start, &count_operations);
-        let mut has_more_work = peers.poll_until_idle();
+struct Phases<W> {
+    peers: Phase<LocalSet>,
+    clients: Phase<LocalSet>,
+    worker: Phase<W>,
+    pacing: Pacing,
+    /// The time of the current cycle that has passed in waits for other workers and for the WAL.
+    wait_time: Duration,
+}
+
+fn measure_time<T>(function: impl FnOnce() -> T) -> Duration {
+    let start_time = Instant::now();
+    function();
+    start_time.elapsed()
+}
+
+impl<W: Future + Unpin> Phases<W> {
+    /// Returns whether work remains.
+    fn run_short_cycle(&mut self, write_delay: WriteDelay) -> bool {
+        let mut has_more_work = self.peers.poll_until_idle();
         // Results that have just arrived leave in this cycle.
+        self.worker.poll_if_woken();
+        self.pacing.gateway.begin_cycle(write_delay);
+        has_more_work |= self.clients.poll_until_idle();
+        self.worker.poll_if_woken();
+        has_more_work
+    }
+
+    /// Returns whether work remains. The waits for other workers and for the WAL end after half of `length`.
+    fn run_long_cycle(&mut self, write_delay: WriteDelay, length: Duration, end: Instant) -> bool {
+        let Self {
+            peers,
+            clients,
+            worker,
+            pacing: Pacing { barrier, worker_index, wal, gateway, .. },
+            wait_time,
+        } = self;
+        gateway.hold_writes();
+        let mut has_more_work = peers.poll_until_idle() | clients.poll_until_idle();
+        let deadline = Instant::now() + if has_more_work { Duration::ZERO } else { length / 2 };
+        // Requests and peers' messages pass to the other workers in the first turn, and replies in the second.
+        for step_index in 0..2 {
+            worker.poll_if_woken();
+            *wait_time += measure_time(|| barrier.complete_step(*worker_index, (end, step_index), deadline));
+        }
         worker.poll_if_woken();
-        let write_delay = clock.get_write_delay();
+        has_more_work |= clients.poll_until_idle();
         gateway.begin_cycle(write_delay);
         has_more_work |= clients.poll_until_idle();
         worker.poll_if_woken();
-        if links.write_due_links() || write_delay != WriteDelay::default() {
+        while !has_more_work
+            && wal.has_unsynced_batch()
+            && let Some(timeout) = deadline.checked_duration_since(Instant::now())
+        {
+            if !worker.poll_if_woken() {
+                *wait_time += measure_time(|| std::thread::park_timeout(timeout));
+            }
+        }
+        *wait_time += measure_time(|| barrier.complete_step(*worker_index, (end, 2), deadline));
+        has_more_work
+    }
+}
+
+/// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
+/// all that the thread runs, because it sleeps between cycles.
+pub(crate) async fn run_cycles(
+    tasks: TaskSets,
+    worker: impl Future,
+    pacing: Pacing,
+    count_operations: impl Fn() -> OperationCounts,
+) {
+    let clock = pacing.clock.clone();
+    clock.register_worker_thread();
+    let _spawn_guard = tasks.peers.enter();
+    let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let mut saturation = SaturationMeter::new(Instant::now());
+    let worker = pin!(worker);
+    let mut phases = Phases {
+        peers: Phase::new(tasks.peers, runtime_waker.clone()),
+        clients: Phase::new(tasks.clients, runtime_waker.clone()),
+        worker: Phase::new(worker, runtime_waker),
+        pacing,
+        wait_time: Duration::ZERO,
+    };
+    poll_fn(|context| {
+        let start = Instant::now();
+        clock.update_level(start, || count_operations().node_count);
+        clock.update_pressure(start, || {
+            count_operations().client_count + phases.pacing.wal.get_received_entry_count()
+        });
+        let write_delay = clock.get_write_delay();
+        let (has_more_work, cycle_end) = match clock.join_long_cycle(start) {
+            Some((length, end)) => {
+                (phases.run_long_cycle(write_delay, length, end), CycleEnd::SleepUntil(end))
+            }
+            None => (phases.run_short_cycle(write_delay), clock.get_cycle_end(start)),
+        };
+        if phases.pacing.links.write_due_links() || write_delay != WriteDelay::default() {
             context.waker().wake_by_ref();
         }
-        if let Some(end_time) = saturation.record_work(start, Instant::now()) {
-            links.pause_compression(end_time);
+        let work_start = start + std::mem::take(&mut phases.wait_time);
+        if let Some(end_time) = saturation.record_work(work_start, Instant::now()) {
+            phases.pacing.links.pause_compression(end_time);
         }
-        match clock.get_cycle_end(start) {
+        match cycle_end {
             _ if has_more_work => {}
             CycleEnd::AwaitEvent => {}
             CycleEnd::SleepUntil(end) => std::thread::sleep(end.saturating_duration_since(Instant::now())),

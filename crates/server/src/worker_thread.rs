@@ -19,7 +19,8 @@ use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::batch_clock::{BatchClock, BatchConfig};
 use crate::client_tls::accept_tls_client;
-use crate::pacing::{Pacing, TaskSets, run_cycles};
+use crate::cycle_barrier::CycleBarrier;
+use crate::pacing::{OperationCounts, Pacing, TaskSets, run_cycles};
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
 use crate::transport::{LinkTable, NewConnection, OutboundConfig, Readers, TcpPeerSender};
@@ -52,6 +53,7 @@ struct WorkerCounters {
 /// Other threads' access to a worker thread.
 pub(crate) struct WorkerHandle {
     client_connections: mpsc::Sender<std::net::TcpStream>,
+    pub clock: Arc<BatchClock>,
     counters: Arc<WorkerCounters>,
     runtime: tokio::runtime::Handle,
 }
@@ -98,13 +100,21 @@ pub(crate) fn start_worker_threads(
     let (readers, peer_receivers) =
         Readers::new(server.settings.node_id, server.node.get_mailboxes().clone());
     server.peer_readers.get_or_init(|| readers);
+    let barrier = Arc::new(CycleBarrier::new(workers.len()));
     let shared_links =
         shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex, &clock));
     workers
         .into_iter()
         .zip(peer_receivers)
         .map(|(parts, receiver)| {
-            start_worker_thread(server.clone(), parts, receiver, shared_links.clone(), clock.clone())
+            start_worker_thread(
+                server.clone(),
+                parts,
+                receiver,
+                shared_links.clone(),
+                clock.clone(),
+                barrier.clone(),
+            )
         })
         .collect()
 }
@@ -131,14 +141,17 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<Ba
 }
 
 /// A node without clients, such as an ejected one, is still loaded by its replicas.
-fn count_operations(server: &Server) -> u64 {
+fn count_operations(server: &Server) -> OperationCounts {
     let gateways = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
     let client_count: u64 = gateways
         .flat_map(|metrics| [&metrics.requests, &metrics.appends, &metrics.sse_events])
         .map(|metric| metric.get_value())
         .sum();
     let message_count = server.transport_metrics.sent_message_count.load(Ordering::Relaxed);
-    client_count.midpoint(message_count / MESSAGES_PER_OPERATION)
+    OperationCounts {
+        node_count: client_count.midpoint(message_count / MESSAGES_PER_OPERATION),
+        client_count,
+    }
 }
 
 fn start_worker_thread(
@@ -147,12 +160,17 @@ fn start_worker_thread(
     peer_receiver: mpsc::Receiver<NewConnection>,
     shared_links: Option<Arc<LinkTable>>,
     clock: Arc<BatchClock>,
+    barrier: Arc<CycleBarrier>,
 ) -> io::Result<WorkerHandle> {
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let counters = Arc::<WorkerCounters>::default();
-    let handle =
-        WorkerHandle { client_connections, counters: counters.clone(), runtime: runtime.handle().clone() };
+    let handle = WorkerHandle {
+        client_connections,
+        clock: clock.clone(),
+        counters: counters.clone(),
+        runtime: runtime.handle().clone(),
+    };
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
@@ -164,9 +182,10 @@ fn start_worker_thread(
                 start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
             tasks.peers.spawn_local(get_peer_readers(&server).receive_connections(peer_receiver, index));
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1, &clock));
+            let wal = worker.get_wal_progress();
             let worker = worker.run(TcpPeerSender::new(links.clone()));
-            let count_operations = || count_operations(&server);
-            run_cycles(tasks, worker, Pacing { clock, count_operations, gateway, links }).await;
+            let pacing = Pacing { clock, barrier, worker_index: index.into(), wal, gateway, links };
+            run_cycles(tasks, worker, pacing, || count_operations(&server)).await;
         });
     })?;
     Ok(handle)

@@ -80,6 +80,11 @@ impl Gateway {
         self.0.buffers.borrow_mut().deferred_writes.begin_cycle(delay);
     }
 
+    /// Makes the connections that follow a [`WriteDelay`] keep small output until the next [`Self::begin_cycle`].
+    pub fn hold_writes(&self) {
+        self.0.buffers.borrow_mut().deferred_writes.hold_writes();
+    }
+
     /// Ends tails cleanly, and closes each connection after its current requests.
     pub fn begin_drain(&self) {
         self.0.is_draining.set(true);

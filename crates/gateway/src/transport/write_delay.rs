@@ -25,6 +25,9 @@ pub struct WriteDelay {
 }
 
 impl WriteDelay {
+    /// No time makes a write to a peer due.
+    pub const UNLIMITED: Self = Self { packet_cost: Duration::MAX, max_interval: Duration::MAX };
+
     /// Returns the time from a socket's last write until `message_count` messages are due.
     pub fn compute_interval(self, message_count: u32) -> Duration {
         self.max_interval.min(self.packet_cost / message_count.max(1))
@@ -36,12 +39,19 @@ impl WriteDelay {
 pub struct DeferredWrites {
     /// The rule and the start of the worker's cycle, unless nothing may wait.
     cycle: Option<(WriteDelay, Instant)>,
+    /// Whether even output that is due waits for the next [`Self::begin_cycle`].
+    is_holding: bool,
     deadlines: Vec<(Instant, Waker)>,
 }
 
 impl DeferredWrites {
+    pub fn hold_writes(&mut self) {
+        self.is_holding = true;
+    }
+
     /// Wakes the connections whose output is due under `delay`.
     pub fn begin_cycle(&mut self, delay: WriteDelay) {
+        self.is_holding = false;
         self.cycle = (delay != WriteDelay::default()).then(|| (delay, Instant::now()));
         let is_due = |(deadline, _): &mut (Instant, _)| self.cycle.is_none_or(|(_, now)| *deadline <= now);
         self.deadlines.extract_if(.., is_due).for_each(|(_, task)| task.wake());
@@ -66,11 +76,12 @@ impl WriteSchedule {
         let previous_deadline = self.deadline.take();
         let Some((delay, now)) = writes.cycle.filter(|_| byte_count > 0) else { return false };
         let interval = delay.compute_interval((byte_count / BYTES_PER_MESSAGE) as u32);
-        let deadline = self.write_time.map(|time| time + interval);
-        self.deadline = deadline.filter(|&deadline| now < deadline && byte_count < MAX_DEFERRED_BYTES);
+        let deadline = self.write_time.map_or(now, |time| now.max(time + interval));
+        let must_wait = (writes.is_holding || now < deadline) && byte_count < MAX_DEFERRED_BYTES;
+        self.deadline = must_wait.then_some(deadline);
         match self.deadline {
             None => self.write_time = Some(now),
-            Some(_) if self.deadline == previous_deadline => {}
+            Some(deadline) if now < deadline && self.deadline == previous_deadline => {}
             Some(deadline) => writes.deadlines.push((deadline, task.clone())),
         }
         self.is_deferring()

@@ -40,3 +40,26 @@ fn hold_small_http2_output_until_it_is_due_and_keep_its_order() {
         }
     });
 }
+
+#[test]
+fn hold_due_output_until_next_cycle() {
+    run_test(async |server| {
+        let (writer, reader) = (server.create_http1_client(), server.create_http2_client().await);
+        writer.create_stream("s", &[TEXT], "a").await;
+        let mut tail = reader.send_get("s?offset=0&live=sse").await;
+        assert_eq!(tail.read_frame().await.0, "a");
+
+        let short_delay = WriteDelay { max_interval: Duration::from_nanos(1), ..LONG_DELAY };
+        server.gateway.begin_cycle(short_delay);
+        for text in ["b", "c"] {
+            let metrics = server.gateway.get_metrics();
+            let event_count = metrics.sse_events.get_value();
+            server.gateway.hold_writes();
+            writer.append_bytes("s", &[TEXT], text).await;
+            wait_until(|| metrics.sse_events.get_value() > event_count).await;
+            assert!(timeout(Duration::from_millis(20), tail.read_frame()).await.is_err());
+            server.gateway.begin_cycle(short_delay);
+            assert_eq!(tail.read_frame().await.0, text);
+        }
+    });
+}

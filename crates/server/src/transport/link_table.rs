@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tailwater_gateway::WriteDelay;
 use tailwater_node::{AddressBook, Mailboxes, VersionGate};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex};
 
@@ -76,13 +77,25 @@ impl LinkTable {
         self.pending_queues.lock().push(queue);
     }
 
+    /// Writes during a worker's turn. In a long cycle, all but full batches wait for [`Self::write_due_links`].
+    pub(super) fn write_early_links(&self) {
+        let clock = &self.config.clock;
+        self.write_links(
+            clock.get_long_cycle().map_or_else(|| clock.get_write_delay(), |_| WriteDelay::UNLIMITED),
+        );
+    }
+
     /// Returns whether messages remain that are not due, for which the caller must call again.
     pub fn write_due_links(&self) -> bool {
+        self.write_links(self.config.clock.get_write_delay())
+    }
+
+    fn write_links(&self, delay: WriteDelay) -> bool {
         let mut pending_queues = self.pending_queues.lock();
         if pending_queues.is_empty() {
             return false;
         }
-        let (delay, now) = (self.config.clock.get_write_delay(), Instant::now());
+        let now = Instant::now();
         let due_queues: Vec<_> = pending_queues.extract_if(.., |queue| queue.is_due(delay, now)).collect();
         let has_pending_queues = !pending_queues.is_empty();
         drop(pending_queues);

@@ -115,13 +115,13 @@ impl TcpPeerSender {
         });
         if let Some((key, frames)) = bulk_message {
             destination.hand_over_bulk_message(key, frames, &self.table);
-            self.table.write_due_links();
+            self.table.write_early_links();
             return;
         }
         destination.message_count += 1;
         if !destination.frames.get_unsent_bytes().is_empty() {
             destination.hand_over_frames(&self.table);
-            self.table.write_due_links();
+            self.table.write_early_links();
         } else if destination.message_count == 1 {
             self.pending_nodes.push(node);
         }
@@ -172,6 +172,6 @@ impl PeerSender for TcpPeerSender {
                 .expect("destinations are never removed")
                 .hand_over_frames(&self.table);
         }
-        self.table.write_due_links();
+        self.table.write_early_links();
     }
 }

@@ -318,6 +318,14 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
             wait_for_events(&mailboxes, 0, 3).await,
             [2, 4, 6].map(|group| Some(build_message(group)))
         );
+
+        clock.update_level(now + Duration::from_secs(3000), || 12_000_000);
+        clock.set_pressure(1.0);
+        tokio::time::sleep(clock.get_write_delay().max_interval).await;
+        send_message(0, 8);
+        send_message(1, 10);
+        assert_eq!(get_write_count(), 2, "a turn of a long cycle has written a small batch");
+        assert!(!table.write_due_links() && get_write_count() == 3);
     };
     LocalSet::new().run_until(test).await;
 }
