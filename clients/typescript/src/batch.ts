@@ -10,6 +10,8 @@ import type { HttpRequest } from "./transport.js";
 const MAX_ITEM_COUNT = 1000;
 /** A node delays a larger batch as bulk work, so that a backlog would never end. */
 const MAX_BATCH_BYTES = 512 * 1024;
+/** From this size, a batch is worth a packet of its own. */
+const EFFICIENT_BATCH_BYTES = 8 * 1024;
 /** An upper bound of an item's line without its `linePrefix`. */
 const MAX_LINE_SUFFIX_BYTES = 144;
 /** V8 maps new pages for each string above 128 KiB, and unmaps them afterwards. */
@@ -47,6 +49,10 @@ export class Batch {
       this.#contents.push(content);
     }
     return true;
+  }
+
+  isSmall(): boolean {
+    return this.#maxByteCount < EFFICIENT_BATCH_BYTES;
   }
 
   buildRequest(): HttpRequest {

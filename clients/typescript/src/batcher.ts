@@ -18,6 +18,8 @@ const WORKER_APPEND_COUNT = 256;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
 const DELAYED_BATCH_INTERVAL_MS = 20;
+/** A small batch waits up to this long for the queue's unfinished ones, so that a slow node gets fewer packets. */
+const MAX_SMALL_BATCH_DELAY_MS = 20;
 /** Time for which appends are sent singly after a refusal of `/v1/batch`, for example by a proxy. */
 const BATCH_SUSPENSION_MS = 60_000;
 
@@ -141,7 +143,16 @@ export class Batcher {
     queue.isDraining = true;
     while (queue.batches.length > 0) {
       const isBatchFull = await new Promise<boolean>((onStart) => this.#sendQueuedAppends(queue, onStart));
-      if (!isBatchFull) await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
+      if (isBatchFull) continue;
+      const deadline = performance.now() + MAX_SMALL_BATCH_DELAY_MS;
+      await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
+      while (
+        queue.requestCount > 0 &&
+        (queue.batches[0]?.isSmall() ?? true) &&
+        performance.now() < deadline
+      ) {
+        await sleep(BATCH_INTERVAL_MS, undefined);
+      }
     }
     queue.isDraining = false;
     removeIdleQueue(queue);

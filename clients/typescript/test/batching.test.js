@@ -71,6 +71,34 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     await expectTexts(streams, values.join(""));
   });
 
+  await context.test("delays a small batch while the previous one is unfinished", async () => {
+    const [gate, firstSend, sendTimes] = [createGate(), createGate(), []];
+    let isGated = false;
+    const delayBatch = async (url, request) => {
+      if (isGated && isBatch(url)) {
+        if (sendTimes.push(performance.now()) === 1) firstSend.resolve();
+        await gate;
+      }
+      return fetch(url, request);
+    };
+    // No route map is available, so that all appends share one queue.
+    const fetchUnrouted = (url, request) =>
+      new URL(url).pathname === "/v1/routes" ? new Response("", { status: 404 }) : delayBatch(url, request);
+    const options = { endpoints: [endpoints[0]], fetch: fetchUnrouted };
+    const { streams, producers } = await createProducers("small", 8, options);
+    await appendToAll(producers, "a");
+    isGated = true;
+    const startTime = performance.now();
+    const firstAppends = appendToAll(producers.slice(0, 4), "b");
+    await firstSend;
+    const laterAppends = appendToAll(producers.slice(4), "b");
+    await waitUntil("the second batch has left", () => sendTimes.length === 2);
+    gate.resolve();
+    await Promise.all([firstAppends, laterAppends]);
+    assert.ok(sendTimes[1] - startTime >= 20, `the second batch left after ${sendTimes[1] - startTime} ms`);
+    await expectTexts(streams, "ab");
+  });
+
   await context.test("gives each item its own result", async () => {
     const { client, streams, producers } = await createProducers("results", 4);
     const jsonStream = client.getStream("results/json");

@@ -2,7 +2,7 @@
 //!
 //! A batch is one attempt of each of its appends, so they are retried separately. An append on an idle
 //! client is sent at once and alone. Later ones are collected until the previous request has its first
-//! result, or for [`MAX_BATCH_DELAY`].
+//! result, for at most [`MAX_BATCH_DELAY`], or [`BATCH_INTERVAL`] once they are worth a packet of their own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,7 +29,12 @@ const MAX_ITEM_BYTES: usize = 64 << 10;
 /// A batch ends with the item that reaches this size. A node delays a batch above 512 KiB as bulk work.
 const TARGET_BATCH_BYTES: usize = (512 << 10) - MAX_ITEM_BYTES;
 const MAX_RESULT_BYTES: usize = MAX_BATCH_ITEM_COUNT * 4096;
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(2);
+/// Exceeds the commit time of a node under pressure, so that the slower it is, the fewer packets it gets. See
+/// `journal/small-machines.md`.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A batch of this size waits no longer than [`BATCH_INTERVAL`].
+const EFFICIENT_BATCH_BYTES: usize = 8 << 10;
 
 /// The outcome of [`ClientState::send_in_batch`].
 #[derive(Debug)]
@@ -58,6 +63,21 @@ pub(crate) struct BatchQueue {
 impl BatchQueue {
     fn lock_items(&self) -> MutexGuard<'_, Option<VecDeque<Item>>> {
         self.items.lock().expect("no holder of the lock panics")
+    }
+
+    /// Returns when the next batch is due, which `response` to the previous request can bring forward.
+    async fn wait_until_due(&self, mut response: oneshot::Receiver<()>) {
+        let has_efficient_batch = || {
+            let mut byte_count = 0;
+            self.lock_items().iter().flatten().any(|item| {
+                byte_count += item.line.len() + item.data.len();
+                byte_count >= EFFICIENT_BATCH_BYTES
+            })
+        };
+        let wait_for_response = async {
+            while timeout(BATCH_INTERVAL, &mut response).await.is_err() && !has_efficient_batch() {}
+        };
+        _ = timeout(MAX_BATCH_DELAY, wait_for_response).await;
     }
 
     /// Removes the items of the next batch. Returning `None` ends the sending task.
@@ -155,7 +175,7 @@ impl ClientState {
                     _ = tokio::spawn(self.clone().send_batch(endpoint.clone(), items, response_sender))
                 }
             }
-            _ = timeout(MAX_BATCH_DELAY, response_receiver).await;
+            endpoint.batch_queue.wait_until_due(response_receiver).await;
         }
         guard.0 = None;
     }
@@ -223,6 +243,23 @@ impl ClientState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_for_previous_response_only_with_small_batch() {
+        for (byte_count, has_response, expected_delay) in [
+            (300, false, MAX_BATCH_DELAY),
+            (EFFICIENT_BATCH_BYTES, false, BATCH_INTERVAL),
+            (300, true, Duration::ZERO),
+        ] {
+            let item =
+                Item { line: Vec::new(), data: vec![0; byte_count].into(), result: oneshot::channel().0 };
+            let queue = BatchQueue { items: Mutex::new(Some([item].into())), ..BatchQueue::default() };
+            let ((sender, response), start_time) = (oneshot::channel(), tokio::time::Instant::now());
+            let _open_request = (!has_response).then_some(sender);
+            queue.wait_until_due(response).await;
+            assert_eq!(start_time.elapsed(), expected_delay);
+        }
+    }
 
     #[test]
     fn split_backlog_below_bulk_size() {
