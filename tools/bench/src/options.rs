@@ -155,12 +155,15 @@ pub struct WorkloadOptions {
     /// Separate words with underscores, for servers that drop leading spaces in SSE
     #[arg(long)]
     pub(crate) no_spaces: bool,
-    /// Unacknowledged appends per producer [default: 64 for zipf, otherwise 1]
+    /// Unacknowledged appends per producer [default: 64 for zipf, 4 with --batch-interval, otherwise 1]
     #[arg(long)]
     pub(crate) max_in_flight: Option<NonZeroU32>,
     /// Send each thread's appends of this interval as one POST /v1/batch; the wait counts as latency
     #[arg(long, value_parser = parse_duration)]
     pub(crate) batch_interval: Option<Duration>,
+    /// Longest time for which a batch below 8 KiB waits for the first result of the previous one to the same endpoint
+    #[arg(long, default_value = "20ms", value_parser = parse_duration)]
+    pub(crate) max_batch_delay: Duration,
     /// Fraction of chat responses whose reader disconnects once and resumes 0.1-1 s later
     #[arg(long, default_value_t = 0.1, value_parser = parse_ratio)]
     pub(crate) drop_ratio: f64,
@@ -347,7 +350,13 @@ impl WorkloadOptions {
     }
 
     pub(crate) fn get_max_in_flight(&self) -> u32 {
-        self.max_in_flight.map_or(if self.workload == Workload::Zipf { 64 } else { 1 }, NonZeroU32::get)
+        match self.max_in_flight {
+            Some(count) => count.get(),
+            None if self.workload == Workload::Zipf => 64,
+            // Batches stand for the client libraries, whose producers pipeline or merge their appends.
+            None if self.batch_interval.is_some() => 4,
+            None => 1,
+        }
     }
 }
 

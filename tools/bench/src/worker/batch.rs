@@ -8,11 +8,15 @@ use crate::http::{Event, HeaderValue, ReceiveMode, Request, ResponseHead, Transp
 
 /// A batch is sent before its interval ends if it reaches this size. Servers treat twice as much as bulk work.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
+/// A batch of this size does not wait for the previous one's result, as in the client libraries.
+const EFFICIENT_BATCH_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Default)]
 struct OpenBatch {
     body: Vec<u8>,
     writes: Vec<Attempt>,
+    /// The endpoint's previous batch while it has no response, and the time until which this one waits for that.
+    predecessor: Option<(Attempt, u64)>,
 }
 
 /// The batches that are being filled, one for each endpoint. One timer sends them all.
@@ -35,6 +39,7 @@ impl OpenBatches {
 }
 
 pub struct SentBatch {
+    endpoint_index: usize,
     writes: Vec<Attempt>,
     incomplete_line: Vec<u8>,
 }
@@ -70,11 +75,17 @@ impl Worker<'_> {
         batch.writes.push(write);
         if batch.writes.len() == MAX_BATCH_ITEM_COUNT || batch.body.len() >= TARGET_BATCH_BYTES {
             self.send_batch(endpoint_index.into());
-        } else if self.open_batches.first_endpoint.is_none() {
+        } else {
+            self.schedule_batches(endpoint_index);
+        }
+    }
+
+    fn schedule_batches(&mut self, endpoint_index: u16) {
+        if self.open_batches.first_endpoint.is_none() {
             self.open_batches.first_endpoint = Some(endpoint_index);
             let send_time = self.open_batches.next_send_time.max(self.get_tick_time());
             self.open_batches.next_send_time =
-                send_time + self.run.workload.batch_interval.map_or(0, to_micros);
+                send_time + self.run.workload.batch_interval.map_or(0, to_micros).max(1);
             self.set_timer(send_time, Timer::SendBatches);
         }
     }
@@ -82,17 +93,24 @@ impl Worker<'_> {
     pub(super) fn send_open_batches(&mut self) {
         self.open_batches.first_endpoint = None;
         for endpoint_index in 0..self.endpoints.len() {
-            if !self.open_batches.batches[endpoint_index].writes.is_empty() {
-                self.send_batch(endpoint_index);
+            let OpenBatch { body, writes, predecessor } = &self.open_batches.batches[endpoint_index];
+            match predecessor {
+                _ if writes.is_empty() => {}
+                Some((_, deadline)) if self.now < *deadline && body.len() < EFFICIENT_BATCH_BYTES => {
+                    self.schedule_batches(endpoint_index as u16)
+                }
+                _ => self.send_batch(endpoint_index),
             }
         }
     }
 
     fn send_batch(&mut self, endpoint_index: usize) {
-        let id = self.create_attempt(RequestKind::Batch, self.sent_batches.vacant_key()).encode();
-        let OpenBatch { body, writes } = &mut self.open_batches.batches[endpoint_index];
-        self.sent_batches.insert(SentBatch { writes: std::mem::take(writes), incomplete_line: Vec::new() });
-        let path = b"/v1/batch";
+        let attempt = self.create_attempt(RequestKind::Batch, self.sent_batches.vacant_key());
+        let OpenBatch { body, writes, predecessor } = &mut self.open_batches.batches[endpoint_index];
+        *predecessor = Some((attempt, self.now + to_micros(self.run.workload.max_batch_delay)));
+        let writes = std::mem::take(writes);
+        self.sent_batches.insert(SentBatch { endpoint_index, writes, incomplete_line: Vec::new() });
+        let (id, path) = (attempt.encode(), b"/v1/batch");
         let request =
             Request { id, method: "POST", path, headers: &[], body, receive_mode: ReceiveMode::Bulk };
         self.client.send_request(endpoint_index, &request);
@@ -103,6 +121,8 @@ impl Worker<'_> {
     /// finished or timed out are ignored by their attempt.
     pub(super) fn handle_batch_event(&mut self, batch: Attempt, event: Event, data: &[u8]) {
         let index = batch.index as usize;
+        let open_batch = &mut self.open_batches.batches[self.sent_batches[index].endpoint_index];
+        open_batch.predecessor.take_if(|(attempt, _)| *attempt == batch);
         match event {
             Event::Head(head) if head.status == 200 => {}
             Event::Head(ResponseHead { status, retry_after_ms, .. }) => {

@@ -10,9 +10,10 @@ use crate::stream_key::{StreamKey, StreamKind};
 const SUSPENDED_PROBE_INTERVAL: u64 = 200 * MILLISECOND;
 /// The interval and the timeout of a load balancer's health check.
 const READINESS_INTERVAL: u64 = SECOND;
-/// With `--routing leader`, an endpoint is probed after this time without input, and suspended after twice
-/// as much.
+/// With `--routing leader`, an endpoint is probed after this time without input, and suspended if it stays silent
+/// for the probe's timeout. Both values are those of the Rust client.
 const SILENCE_TIMEOUT: u64 = 50 * MILLISECOND;
+const PROBE_TIMEOUT: u64 = 150 * MILLISECOND;
 
 #[derive(Clone, Copy)]
 struct Probe {
@@ -129,7 +130,7 @@ impl Worker<'_> {
             match state.probe.map(|probe| self.now - probe.send_time) {
                 None if is_due || is_silent && !state.is_suspended => self.send_probe(index),
                 Some(age) if age >= self.get_request_timeout() => self.client.disconnect_endpoint(index),
-                Some(age) if age >= if is_silent { SILENCE_TIMEOUT } else { READINESS_INTERVAL } => {
+                Some(age) if age >= if is_silent { PROBE_TIMEOUT } else { READINESS_INTERVAL } => {
                     self.eject_endpoint(index as u16)
                 }
                 _ => {}
