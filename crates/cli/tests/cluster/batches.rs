@@ -93,3 +93,53 @@ fn append_and_tail_while_the_routed_leader_is_paused() {
         .block_on(async { tokio::time::timeout(Duration::from_secs(120), run_conversation).await })
         .unwrap();
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn store_appends_once_through_node_failure_in_long_cycles() {
+    if !std::path::Path::new("/proc/self/schedstat").exists() {
+        return eprintln!("skipped: the kernel has no scheduler statistics");
+    }
+    let mut cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    // Six workers on one core wait for each other.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let allowed_cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let core = allowed_cores.trim().rsplit([',', '-']).next().unwrap();
+    for index in 0..cluster.get_node_count() {
+        let pid = cluster.get_node_pid(index).as_raw_nonzero().to_string();
+        // It fails for a thread that has just ended, which does not matter.
+        Command::new("taskset").args(["--all-tasks", "--pid", "--cpu-list", core, &pid]).output().unwrap();
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let config = ClientConfig { uses_http2: true, ..ClientConfig::default() };
+    let client = Client::new(list_urls(&cluster), config).unwrap();
+    let get_stream = |index| client.get_stream(&StreamName::parse(&format!("cycle/{index}")).unwrap());
+    let mut producers = runtime.block_on(join_all((0..STREAM_COUNT).map(async |index| {
+        get_stream(index).create(&CreateOptions::default()).await.unwrap();
+        get_stream(index).open_producer().await.unwrap()
+    })));
+    let mut expected_text = String::new();
+    let mut submit_appends = || {
+        for _ in 0..APPEND_COUNT {
+            let line = format!("{}\n", expected_text.len());
+            let submissions = producers.iter_mut().map(|producer| producer.submit_bytes(line.clone()));
+            runtime.block_on(join_all(submissions)).into_iter().for_each(Result::unwrap);
+            expected_text += &line;
+        }
+    };
+    wait_until("a node runs long cycles", || {
+        submit_appends();
+        (0..cluster.get_node_count()).any(|index| cluster.get_metric(index, "tailwater_cycle_seconds") > 0.0)
+    });
+    cluster.kill_node(0);
+    submit_appends();
+
+    runtime.block_on(join_all(producers.iter_mut().enumerate().map(async |(index, producer)| {
+        producer.append_and_close("", CloseReason::Completed).await.unwrap();
+        let (mut reader, mut data) = (get_stream(index).open_reader(ReadStart::Beginning), Vec::new());
+        while let Some(page) = reader.read_page().await.unwrap() {
+            data.extend_from_slice(&page.data);
+        }
+        assert!(data == expected_text.as_bytes(), "stream {index} has other bytes than were appended");
+    })));
+}
