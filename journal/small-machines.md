@@ -2,7 +2,8 @@
 
 ## Problem
 
-With ordinary stream names, 96 machines of one core carried 98,000 of 400,000 appends/s.
+With ordinary stream names, 96 machines of one core carried 98,000 of 400,000 appends/s. Each pair of client thread and node has 174 appends/s,
+too few to fill a batch of 1 ms, and a node's 4,200 appends/s are a light load for the [write delay](write-delay.md), which follows the operation rate.
 
 ## Questions for several machines
 
@@ -12,3 +13,91 @@ Loopback cannot answer these, because there the sender pays for its own packets.
    machines with 24 generator threads and 37,500 appends/s has the same load for each node and socket as the 96, so it is enough.
 2. Do 96 such machines then carry 400,000 appends/s with ordinary names?
 3. On machines of two cores, do two workers gain as much? One cell of nine with 75,000 appends/s stands for 48 machines.
+
+All machines are virtual, on shared hosts, with user-space tunnels as their network. The load is routed chat on shared HTTP/2 connections, without TLS,
+idle tails or history reads. Packet counts are a node's own sockets' (`ss -ti`), without the tunnel's. Short runs last 10-12 s after a warm-up of 9 s.
+
+## Diagnosis
+
+`fe32525d` on one cell of one-core machines, single runs:
+
+| Appends/s | Idle | Stolen | The node's CPU | The worker waits for the CPU | Segments/s in and out | p50 / p99 (ms) |
+|---|---|---|---|---|---|---|
+| 9,000 | 8% | 24% | 20% | 52% | 8,800 | 22 / 467 |
+| 37,500 | 3% | 27% | 26% | 63% | 9,400 | 115 / 8,900 |
+
+**The machine is saturated at any load.** A node sends as many packets as the core can carry, at about 70 µs each, and the appends themselves need a fifth of it.
+Most of the stolen time is the packets' too: it fell to 1% when they did. The run-queue delay shows this clearly, and the operation rate does not.
+
+## The server: long cycles
+
+The share of the time in which the workers wait for a CPU sets the cycle's length, from 1 ms at 12% to 20 ms at 50%. The rule is proportional, so it cannot wind up, and
+a longer cycle lowers its own input. A cycle reads everything, runs the worker, syncs the WAL and then writes each socket once. A leader's appends and its responses as
+a follower share one packet, so a node sends one packet for each peer and cycle.
+
+These are single runs with fixed lengths, on one set of one-core machines at 37,500/s, all with the new generator unless stated. Counts are for each node and second.
+
+| Server | Idle | To clients | Their bare ACKs | To peers | WAL syncs | p50 / p99 (ms) |
+|---|---|---|---|---|---|---|
+| `fe32525d` | 4% | 3,450 | 1,580 | 1,560 | 434 | 38 / 89 |
+| 3 ms | 17% | 3,010 | 1,240 | 1,380 | 244 | 28 / 76 |
+| 6 ms | 25% | 2,590 | 1,000 | 920 | 155 | 32 / 69 |
+| 10 ms | 36% | 2,260 | 950 | 640 | 107 | 37 / 79 |
+| 15 ms, and clients wait up to 40 ms | 55% | 1,460 | 530 | 430 | 72 | 53 / 90 |
+| 6 ms, and a connection holds its output until the cycle's tasks have run | 33% | 1,840 | 460 | 930 | 157 | 27 / 64 |
+| The same without the wait for the WAL sync | 32% | 1,810 | 480 | 940 | 155 | 29 / 90 |
+| The same at 3 ms, where sparse sockets wait up to 2.5 cycles | 21% | 1,890 | 480 | 890 | 274 | 27 / 86 |
+| Held output, and the length follows the pressure, up to 10 ms | 24% | 1,840 | 410 | 1,210 | 203 | 25 / 64 |
+| The same at 75,000/s | 20% | 2,140 | 670 | 1,060 | 181 | 29 / 73 |
+
+Twice the load then costs hardly any more packets. The wait for the sync gains little here, where a sync takes less than the writes to clients. It is kept for slower disks,
+on which each response would otherwise miss its cycle.
+
+With two workers, a message between them waited for the next cycle. A barrier now keeps them in step. Three alternating runs on two-core machines at 75,000/s, with the new generator:
+
+| Server | Idle | To clients | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| `fe32525d` | 14-17% | 3,710-4,390 | 27.9, 30.2, 28.2 | 78, 105, 82 |
+| Long cycles | 47-51% | 3,190-3,610 | 24.3, 22.5, 25.2 | 62, 78, 121 |
+| With the barrier | 54-56% | 2,890-2,950 | 22.5, 23.6, 23.0 | 54, 105, 66 |
+| `node.threads=1`, without polling | 48-55% | 2,830-3,180 | 21.1, 19.3, 20.6 | 55, 106, 81 |
+
+The idle column is in percent of one of the two cores. The p99 follows the hosts: in both runs with 105 ms, the generator itself lagged by 20 ms.
+
+## The clients: wait for the previous response
+
+A batch below 8 KiB waits for the first result of the previous one to its node, for at most 20 ms. The interval then follows the node's latency, and requests and responses
+alternate, so each carries the other's TCP ACK. The Rust client waited 2 ms, the TypeScript client about 6-9 ms, and the Python client already 20 ms.
+
+| Single runs at 37,500/s | Requests/s to a node | Idle | p50 / p99 (ms) |
+|---|---|---|---|
+| Cycles of 6 ms; no wait | 3,890 | 11% | 32 / 87 |
+| Up to 20 ms | 1,240 | 25% | 32 / 69 |
+| The same with one append in flight for each producer | 1,160 | 25% | 37 / **4,800** |
+| With held output: up to 20 ms | 1,450 | 33% | 27 / 64 |
+| With held output: up to 10 ms | 2,130 | 25% | 25 / 65 |
+
+The cost: two producers that each await their appends to one distant node now take turns, for up to 20 ms instead of 2.
+
+**The generator changed too, and that is no gain of the server.** With `--batch-interval` it follows this rule, has four appends in flight for each producer, and gives a probe 150 ms, like the Rust
+client. Its fastest producers append every 25 ms, so with one in flight they fall behind for good once an acknowledgement takes longer. That also explains why an earlier attempt to lower the
+write delay's threshold took the p99 to seconds. The Rust and Python producers pipeline. The TypeScript producer merges its waiting values instead, which the generator does not imitate.
+
+RESULTS
+
+## Wrong guesses
+
+- A cycle was meant to write each client once, but wrote twice: a delivery woke the connection before the batch's task had produced the acknowledgement.
+- Ten milliseconds were enough for nine machines, but not for 96, whose hosts were busier. Those sat at the limit with 10% idle time.
+- The guard against slowing a sequential client first counted only the clients' operations. A slow node that had lost its leaderships then returned to short cycles, and saturated itself as a follower.
+
+## Not built
+
+| Lead | Why |
+|---|---|
+| Sending to the second follower less often | Every link already carries one packet in a cycle. With three zones, only a third of the links could be silent in both directions, which is about 6% of a node's packets, and a slow first follower would no longer be masked |
+| Commit notices on later messages | They already travel on the next append or heartbeat |
+| One long request for each node | A batch's head and its results already share packets, so it would save parsing and no packet |
+| Idle groups that send nothing | Under load, their heartbeats share the cycle's packets. An idle one of 36 nodes still sends about 450 segments/s |
+
+NEXT
