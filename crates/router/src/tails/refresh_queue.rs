@@ -105,6 +105,11 @@ impl RefreshQueue {
             streams
                 .extend(entries.drain(..delayed_count).map(|(stream_id, _)| StreamKey { group, stream_id }));
         }
+        self.ready_groups[Priority::Low as usize].retain(|group| {
+            let queue = self.groups.get_mut(group).expect("a ready group has a queue");
+            queue.is_ready[Priority::Low as usize] = !queue.stream_ids[Priority::Low as usize].is_empty();
+            queue.is_ready[Priority::Low as usize]
+        });
         streams.into_iter().for_each(|stream| self.push_refresh(stream, Priority::High, now));
     }
 
@@ -126,6 +131,25 @@ impl RefreshQueue {
             {
                 ready_groups.push_back(group);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_promoted_refresh_once() {
+        for is_finished_early in [false, true] {
+            let (mut queue, group) = (RefreshQueue::default(), GroupId(0));
+            queue.push_refresh(StreamKey { group, stream_id: StreamId(1) }, Priority::Low, 0);
+            queue.promote_delayed_refreshes(PROMOTION_DELAY);
+            assert!(queue.start_refresh(1).is_some());
+            if is_finished_early {
+                queue.finish_refresh(group);
+            }
+            assert!(queue.start_refresh(1).is_none());
         }
     }
 }
