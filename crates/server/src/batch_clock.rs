@@ -108,7 +108,11 @@ impl BatchClock {
             && pressure.is_sample_due(now)
         {
             let (wait_time, operation_count) = (meter.read_wait_time(), count_operations());
-            self.set_pressure(pressure.add_sample(now, PressureSample { wait_time, operation_count }));
+            self.set_pressure(pressure.add_sample(
+                now,
+                PressureSample { wait_time, operation_count },
+                meter.get_thread_count(),
+            ));
         }
     }
 

@@ -11,11 +11,14 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Exceeds the duration of a checkpoint, which is no reason to batch.
 const AVERAGE_TIME_CONSTANT: Duration = Duration::from_millis(500);
 /// The pressure rises from 0 to 1 between these shares of the time in which a worker waits for a CPU.
-const MIN_WAIT_RATIO: f64 = 0.1;
+const MIN_WAIT_RATIO: f64 = 0.15;
 const MAX_WAIT_RATIO: f64 = 0.5;
 /// The pressure is at most the operations per second divided by this. With few operations there is nothing to
 /// batch, and a longer cycle would only slow a sequential client.
 const FULL_PRESSURE_OPERATION_RATE: f64 = 8000.0;
+/// That limit returns to 0 between these rates of one worker. Its packets are then full anyway, and it mostly waits for
+/// the node's own threads.
+const AMORTIZING_OPERATION_RATES: (f64, f64) = (40_000.0, 60_000.0);
 
 /// The scheduler statistics of the worker threads.
 #[derive(Default)]
@@ -29,6 +32,10 @@ impl RunQueueMeter {
         self.files.extend(File::open("/proc/thread-self/schedstat"));
     }
 
+    pub fn get_thread_count(&self) -> usize {
+        self.files.len().max(1)
+    }
+
     /// Returns the mean time for which the threads have been runnable without a CPU.
     pub fn read_wait_time(&self) -> Duration {
         let read_nanoseconds = |file: &File| {
@@ -37,7 +44,7 @@ impl RunQueueMeter {
             str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
         };
         Duration::from_nanos(self.files.iter().filter_map(read_nanoseconds).sum())
-            / self.files.len().max(1) as u32
+            / self.get_thread_count() as u32
     }
 }
 
@@ -65,14 +72,17 @@ impl CpuPressure {
     }
 
     /// Returns the pressure, from 0 to 1.
-    pub fn add_sample(&mut self, now: Instant, sample: PressureSample) -> f64 {
+    pub fn add_sample(&mut self, now: Instant, sample: PressureSample, worker_count: usize) -> f64 {
         let elapsed = now - std::mem::replace(&mut self.sample_time, now);
         let previous = std::mem::replace(&mut self.sample, sample);
         let wait_ratio = sample.wait_time.saturating_sub(previous.wait_time).div_duration_f64(elapsed);
         let weight = elapsed.div_duration_f64(AVERAGE_TIME_CONSTANT).min(1.0);
         self.wait_ratio += (wait_ratio.min(1.0) - self.wait_ratio) * weight;
         let operation_count = sample.operation_count - previous.operation_count;
-        let max_pressure = operation_count as f64 / elapsed.as_secs_f64() / FULL_PRESSURE_OPERATION_RATE;
+        let (rate, (low_rate, high_rate)) =
+            (operation_count as f64 / elapsed.as_secs_f64(), AMORTIZING_OPERATION_RATES);
+        let max_pressure = (rate / FULL_PRESSURE_OPERATION_RATE)
+            .min((high_rate - rate / worker_count as f64) / (high_rate - low_rate));
         ((self.wait_ratio - MIN_WAIT_RATIO) / (MAX_WAIT_RATIO - MIN_WAIT_RATIO))
             .min(max_pressure)
             .clamp(0.0, 1.0)
@@ -92,7 +102,7 @@ mod tests {
                 now += SAMPLE_INTERVAL;
                 sample.wait_time += SAMPLE_INTERVAL.mul_f64(wait_ratio);
                 sample.operation_count += operation_rate / 20;
-                result = pressure.add_sample(now, sample);
+                result = pressure.add_sample(now, sample, 1);
             }
         }
         (100.0 * result).round()
@@ -100,7 +110,7 @@ mod tests {
 
     #[test]
     fn follow_lasting_run_queue_delay() {
-        for (wait_ratio, expected_percent) in [(0.05, 0.0), (0.3, 50.0), (0.9, 100.0)] {
+        for (wait_ratio, expected_percent) in [(0.05, 0.0), (0.325, 50.0), (0.9, 100.0)] {
             assert_eq!(measure_pressure(&[(100, wait_ratio, 10_000)]), expected_percent);
         }
         assert_eq!(measure_pressure(&[(100, 0.0, 10_000), (2, 0.5, 10_000)]), 0.0);
@@ -110,6 +120,7 @@ mod tests {
     #[test]
     fn limit_pressure_by_operation_rate() {
         assert_eq!(measure_pressure(&[(100, 0.9, 800)]), 10.0);
+        assert_eq!(measure_pressure(&[(100, 0.9, 55_000)]), 25.0);
         assert_eq!(measure_pressure(&[(100, 0.9, 10_000), (1, 0.9, 0)]), 0.0);
     }
 
