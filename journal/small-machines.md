@@ -31,7 +31,7 @@ Most of the stolen time is the packets' too: it fell to 1% when they did. The ru
 
 ## The server: long cycles
 
-The share of the time in which the workers wait for a CPU sets the cycle's length, from 1 ms at 12% to 20 ms at 50%. The rule is proportional, so it cannot wind up, and
+The share of the time in which the workers wait for a CPU sets the cycle's length, from 1 ms at 17% to 20 ms at 50%. The rule is proportional, so it cannot wind up, and
 a longer cycle lowers its own input. A cycle reads everything, runs the worker, syncs the WAL and then writes each socket once. A leader's appends and its responses as
 a follower share one packet, so a node sends one packet for each peer and cycle.
 
@@ -83,7 +83,65 @@ The cost: two producers that each await their appends to one distant node now ta
 client. Its fastest producers append every 25 ms, so with one in flight they fall behind for good once an acknowledgement takes longer. That also explains why an earlier attempt to lower the
 write delay's threshold took the p99 to seconds. The Rust and Python producers pipeline. The TypeScript producer merges its waiting values instead, which the generator does not imitate.
 
-RESULTS
+## 96 machines of one core
+
+400,000 appends/s from twelve generators of two threads, with `--routing leader --batch-interval 1ms --timer-resolution 1ms --share-connections --streams-per-connection 10000`.
+The runs alternated on one set of machines, and lasted 20 s after a warm-up of 10 s, with `--drain-timeout 3s`. The new server also has [compression](peer-compression.md), one
+[connection](peer-connections.md) for both directions and the new row tables, so this is not the gain of long cycles alone. Its pressure still began at a wait of 10% instead of 15%.
+
+| Server | Generator | Appends/s | p50 | p99 | TCP segments for each append, with the tunnel's |
+|---|---|---|---|---|---|
+| `fe32525d` | `fe32525d` | 127,000; 77,000; 116,000 | 10-12 s | 23 s | 16, 26, 18 |
+| `fe32525d` | New | 13,000, and six nodes [crashed](#a-crash) | 14 s | 23 s | |
+| `fe32525d` | New, 10 of the 12 generators | 332,000 of 333,000 | 0.6 s in one generator | 9 s in that one | 5.5 |
+| Cycles up to 10 ms | New | All | 67 ms | 3.2 s | 3.1 |
+| Up to 20 ms, by `node.max_batch_delay=2ms` | New | All | 63 ms | 1.9 s | |
+| The same, and clients wait up to 40 ms | New | All | 60 ms | 1.9 s | 2.8 |
+| Up to 20 ms | New | All; all | 57; 58 ms | 2.2; 2.3 s | 2.5 |
+| The same for five minutes | New | 399,700 | 56 ms | 2.1 s | 2.6 |
+
+**The throughput is reached, and the goal of a p99 of 150 ms is not.** The five minutes also failed: 37,757 of 124 million appends were unacknowledged 3 s after the end, three streams were not delivered by then, and one node crashed early.
+No run reported a wrong byte. Several further runs are missing because their generators finished the setup too late, among them the new server with the old generator, and plain clients.
+In the latter, seven of twelve generators offered 117,000/s, and got 77,000/s at a p50 of 8 s.
+
+From second 44 to 140, the p99 of most seconds was 0.12-0.4 s. It was seconds before that, and again in most of the second half. The causes are only partly known:
+
+- About seven machines lost 30-65% of their time to their hosts. Clients suspend a node that is silent for 200 ms, and send its appends to random nodes, which connect to further peers. That was 0.7% of all attempts.
+- [Leader weights](leader-weights.md) moved 25-55 leaderships a second, and appends around a move took over 230 ms. The weights compare commit delays, which now include each node's own cycle.
+- Ten seconds after the load began, nearly all nodes stalled at once. The first checkpoint is a guess.
+
+### A crash
+
+A node panicked with `a ready queue is not empty`. The promotion of a group's last waiting refresh left the group in the list of low priority. `fe32525d` has that defect too, and it needs a refresh that waits for a second.
+
+## Many nodes on one machine
+
+`scripts/benchmark/packets.py`, with 34,000 single appends/s and one in flight for each producer. These are three alternating runs of `8d494aa2` without and with long cycles.
+**The host took up to four cores in the first two pairs, and always more from the older build,** so only the third pair compares.
+
+| Nodes on six cores | Cycles | Appends/s | Segments for each append | Of these, peer messages and their ACKs | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|---|---|
+| 36 | Short | 8,000; 26,300; 34,000 | 11.1; 3.9; 3.7 | 4.7; 1.8; 1.1 | 27,000; 5,100; 64 | 38,500; 16,900; 2,470 |
+| 36 | Long | 25,600; 30,900; 33,400 | 3.0; 2.8; 3.7 | 1.0; 0.5; 0.9 | 3,700; 420; 26 | 13,900; 8,500; 1,950 |
+| 6 | Short | All | 1.7; 2.4; 3.0 | 0.2; 0.3; 0.4 | 27; 13; 6.0 | 391; 61; 15 |
+| 6 | Long | All | 1.9; 2.4; 3.0 | 0.1; 0.2; 0.3 | 22; 12; 6.3 | 152; 28; 12 |
+
+The goal for 36 nodes, 2.5 times the p99 of six, is missed: at 150-165 µs for each append, that machine's six cores are full. Three quarters of the segments are the clients', which send each append alone.
+On a faster but busy machine, and before links were compressed, one run of 5 s had a p99 of 25 ms with long cycles and 451 ms without.
+
+## Cost elsewhere
+
+Three nodes of two cores, on a machine with a load average of over 100, so these runs show only whether long cycles begin:
+
+| Load | Cycle | p50 / p99 of `fe32525d` (ms) | New |
+|---|---|---|---|
+| 2,000/s, two runs | None | 1.2-1.5 / 11-12 | 1.4-1.9 / 14-17 |
+| 100,000/s, unrouted | 1-4 ms | 8.8 / 25 | 22.5 / 59 |
+| 300,000/s offered, routed | 2-8 ms | 229,000/s stored | 203,000/s stored |
+
+Each hop of an unrouted append waits for a cycle, and at those rates the packets are full anyway. So long cycles now end between 40,000 and 60,000 operations a second for each worker, and begin at a wait of 15%.
+
+A history check of 150 s with four nodes on three cores, 4,000 operations/s and ten kinds of faults found no violation. The simulator does not run the server's cycles.
 
 ## Wrong guesses
 
@@ -100,4 +158,13 @@ RESULTS
 | One long request for each node | A batch's head and its results already share packets, so it would save parsing and no packet |
 | Idle groups that send nothing | Under load, their heartbeats share the cycle's packets. An idle one of 36 nodes still sends about 450 segments/s |
 
-NEXT
+## Next
+
+1. Repeat light load, 30,000/s over HTTP/1.1, 100,000/s, saturation and the failover pauses on a quiet machine. At 30,000/s, long cycles can still begin.
+2. The p99 on 96 machines. Subtract a node's own cycle from the commit delay that its weight follows. Find the 230 ms of a leadership move. Let a client send a silent node's appends to a replica of the same cell.
+3. Profile a one-core node during its first checkpoint and during uploads, and pace both by the same pressure.
+4. The worker's CPU time at 4,200 appends/s was 0.28 cores on the 96 machines, and 0.18 on nine without compression. Separate the hosts' share from the compression's.
+5. Run the whole peak on 48 machines of two cores, with TLS and tokens. One worker for each node had a median 2-4 ms lower than two.
+6. Plain clients, with `peer.max_mesh_nodes=0` and long cycles together. A forwarded append waits for a cycle at each hop, and its producer has one in flight.
+7. Count stolen time as pressure, and let the few idle groups of a node in a large cluster share its heartbeat's packet.
+8. Compare the TypeScript client's merging with pipelining at these latencies.
