@@ -21,7 +21,8 @@ These choices come from reading the library's source; the alternatives were not 
   tree if `current` is missing.
 - **Stall commits at 64 level-0 runs.** The manifest stores the run count in one byte.
 
-The first three still hold. Commit `8b46a47` has this design.
+The first two still hold. Commit `8b46a47` has this design. The library's table format, its block cache and the resident filters below
+were [replaced later](many-active-streams.md).
 
 ### Measurements
 
