@@ -34,9 +34,6 @@ const MAX_SMALL_SCAN_BYTES: u64 = 64 << 10;
 const SCAN_BUDGET_DIVISOR: usize = 8;
 /// They wait for the timeout of a lookup divided by this, so that one that starts also has time to finish.
 const SCAN_WAIT_DIVISOR: u32 = 4;
-/// A response is decoded on the reader's thread if it has at most this size, divided by the number of threads for
-/// decoding. That saves two context switches, and leaves a large node's single reader thread free for its GETs.
-const INLINE_DECODING_BYTES: usize = 160 << 10;
 const MAX_GET_ATTEMPTS: u32 = 6;
 /// The first attempt's timeout. Each later attempt has this much more.
 const GET_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -180,9 +177,7 @@ impl ColdReader {
         let start = if is_small { 0 } else { byte_count.saturating_sub(footer_byte_count.into()) };
         let decode = move |suffix: Bytes| Ok((decode_footer(group, &descriptor, &suffix)?, suffix));
         // This round trip has its own timeout, because a store that has answered it is not failing.
-        let fetch = self
-            .fetch_verified(group, descriptor, start..byte_count, footer_byte_count as usize, decode)
-            .map_ok(Some);
+        let fetch = self.fetch_verified(group, descriptor, start..byte_count, decode).map_ok(Some);
         let (footer, suffix) = self.run_lookup(group, descriptor, fetch).await?;
         let footer = Arc::new(footer);
         self.footers.lock().insert((group, descriptor.key), footer.clone(), footer.get_memory_bytes());
@@ -203,7 +198,7 @@ impl ColdReader {
         let decode =
             move |bytes: Bytes| Ok::<_, SegmentError>((decode(&footer, &decoded_span, &bytes)?, bytes));
         if let Some(bytes) = self.find_cached_span(object, &span)
-            && let Ok((value, _)) = self.decode_response(bytes, span.decoded_byte_count, decode.clone()).await
+            && let Ok((value, _)) = self.decode_response(bytes, decode.clone()).await
         {
             self.context.metrics.block_cache_hits.add(1);
             return Ok(value);
@@ -211,8 +206,7 @@ impl ColdReader {
         let byte_range = span.byte_range.clone();
         let fetched_ranges = batches.iter().flat_map(|batch| &batch.ranges).chain(&object.whole_object);
         if let Some(bytes) = join_ranges(fetched_ranges, object.descriptor.key, &byte_range)
-            && let Ok((value, bytes)) =
-                self.decode_response(bytes, span.decoded_byte_count, decode.clone()).await
+            && let Ok((value, bytes)) = self.decode_response(bytes, decode.clone()).await
         {
             // A scan would evict the blocks of all other streams.
             if batches.is_empty() {
@@ -220,9 +214,7 @@ impl ColdReader {
             }
             return Ok(value);
         }
-        let (value, bytes) = self
-            .fetch_verified(object.group, object.descriptor, byte_range, span.decoded_byte_count, decode)
-            .await?;
+        let (value, bytes) = self.fetch_verified(object.group, object.descriptor, byte_range, decode).await?;
         self.cache_span(object, &span, &bytes);
         Ok(value)
     }
@@ -256,11 +248,7 @@ impl ColdReader {
     pub async fn fetch_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Option<Bytes>, StoredReadError> {
         let (range, chunk) =
             (ObjectRange { group, key: chunk.table.key, byte_range: chunk.get_byte_range() }, chunk.clone());
-        let fetch = self.fetch_existing(
-            &range,
-            (range.byte_range.end - range.byte_range.start) as usize,
-            move |bytes| chunk.verify_bytes(bytes),
-        );
+        let fetch = self.fetch_existing(&range, move |bytes| chunk.verify_bytes(bytes));
         let bytes = timeout(self.context.config.cold_read_timeout, fetch)
             .await
             .unwrap_or(Err(StoredReadError::Unavailable))?;
@@ -274,17 +262,9 @@ impl ColdReader {
         group: GroupId,
         descriptor: ObjectDescriptor,
         byte_range: Range<u64>,
-        decoded_byte_count: usize,
         decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
-        match self
-            .fetch_existing(
-                &ObjectRange { group, key: descriptor.key, byte_range },
-                decoded_byte_count,
-                decode,
-            )
-            .await?
-        {
+        match self.fetch_existing(&ObjectRange { group, key: descriptor.key, byte_range }, decode).await? {
             Some(value) => Ok(value),
             None => Err(self.classify_missing_object(group, descriptor).await),
         }
@@ -295,7 +275,6 @@ impl ColdReader {
     async fn fetch_existing<T: Send + 'static, E: Display + Send + 'static>(
         &self,
         range: &ObjectRange,
-        decoded_byte_count: usize,
         decode: impl Fn(Bytes) -> Result<T, E> + Clone + Send + 'static,
     ) -> Result<Option<T>, StoredReadError> {
         let mut segment_errors = Vec::new();
@@ -304,7 +283,7 @@ impl ColdReader {
                 sleep(self.backoff.draw_delay(attempt - 1)).await;
             }
             match self.fetch_once(range, attempt).await? {
-                Ok(bytes) => match self.decode_response(bytes, decoded_byte_count, decode.clone()).await {
+                Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
                     Ok(value) => return Ok(Some(value)),
                     Err(error) => segment_errors.push(error),
                 },
@@ -334,15 +313,9 @@ impl ColdReader {
     async fn decode_response<T: Send + 'static, E: Send + 'static>(
         &self,
         bytes: Bytes,
-        decoded_byte_count: usize,
         decode: impl FnOnce(Bytes) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
-        let result =
-            if decoded_byte_count * self.context.config.worker_count.div_ceil(2) <= INLINE_DECODING_BYTES {
-                decode(bytes)
-            } else {
-                self.context.executor.run(Priority::ColdRead, move || decode(bytes)).await
-            };
+        let result = self.context.executor.run(Priority::ColdRead, move || decode(bytes)).await;
         result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
     }
 
