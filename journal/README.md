@@ -33,6 +33,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Write-ahead log](wal.md) | The cost of a group commit, and telling a torn write from damage |
 | [Checkpoints](checkpoints.md) | Moving all groups' bytes and rows out of memory and the WAL |
 | [Row store](row-store.md) | The embedded key-value store, its compaction and its erasure |
+| [Many active streams](many-active-streams.md) | The table format, loads on the worker, and the missed goal |
 | [Index layout](index-layout.md) | The rows of a stream, and the cost of applying an append |
 | [Client budgets and the scheduler](client-budgets.md) | Backpressure for heavy clients, and what it costs them |
 | [Memory budget](memory-budget.md) | Holding the resident size within `node.memory_budget` |
@@ -90,7 +91,14 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
 | [Pacing catch-up](catch-up-pacing.md) | A returning node that does not saturate its peers |
-| [Peer compression](peer-compression.md) | Why traffic between nodes is not compressed by default |
+| [Peer compression](peer-compression.md) | Compressing links between zones, and when it pauses |
+| [Small machines](small-machines.md) | Long cycles under CPU pressure, and the runs on 96 machines with ordinary names |
+| [Forwarding grid](forwarding-grid.md) | Bounding the peer sockets of large clusters |
+| [Route changes](route-changes.md) | Sending the route map as changes |
+| [Stored read cost](stored-read-cost.md) | The CPU time of hot and cold reads, and prefetching for cold scans |
+| [Mass resume](mass-resume.md) | The token queue, TLS tickets, and the shares of tails and gzip |
+| [Cluster settings](cluster-settings.md) | Why overrides live in the cluster map |
+| [Cluster top](cluster-top.md) | Finding the busiest streams by sampling on request |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
