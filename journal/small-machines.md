@@ -31,6 +31,7 @@ Most of the stolen time is the packets' too: it fell to 1% when they did. The ru
 
 ## The server: long cycles
 
+They are `e5a97bfc`, and the clients' and the generator's changes are `8675a686` and `44aad25d`.
 The share of the time in which the workers wait for a CPU sets the cycle's length, from 1 ms at 17% to 20 ms at 50%. The rule is proportional, so it cannot wind up, and
 a longer cycle lowers its own input. A cycle reads everything, runs the worker, syncs the WAL and then writes each socket once. A leader's appends and its responses as
 a follower share one packet, so a node sends one packet for each peer and cycle.
@@ -112,7 +113,7 @@ From second 44 to 140, the p99 of most seconds was 0.12-0.4 s. It was seconds be
 
 ### A crash
 
-A node panicked with `a ready queue is not empty`. The promotion of a group's last waiting refresh left the group in the list of low priority. `fe32525d` has that defect too, and it needs a refresh that waits for a second.
+A node panicked with `a ready queue is not empty`. The promotion of a group's last waiting refresh left the group in the list of low priority. `fe32525d` has that defect too, and it needs a refresh that waits for a second. `9c58f24e` fixes it.
 
 ## Many nodes on one machine
 
@@ -128,6 +129,7 @@ A node panicked with `a ready queue is not empty`. The promotion of a group's la
 
 The goal for 36 nodes, 2.5 times the p99 of six, is missed: at 150-165 µs for each append, that machine's six cores are full. Three quarters of the segments are the clients', which send each append alone.
 On a faster but busy machine, and before links were compressed, one run of 5 s had a p99 of 25 ms with long cycles and 451 ms without.
+There, `3ffcb39b` later had 922 and 24 ms, `fe32525d` 348 and 1,253 ms, and `fe32525d` with six nodes 6.2 ms. An append took 157-159 µs instead of 117-127, which leaves no slack.
 
 ## Cost elsewhere
 
@@ -139,7 +141,16 @@ Three nodes of two cores, on a machine with a load average of over 100, so these
 | 100,000/s, unrouted | 1-4 ms | 8.8 / 25 | 22.5 / 59 |
 | 300,000/s offered, routed | 2-8 ms | 229,000/s stored | 203,000/s stored |
 
-Each hop of an unrouted append waits for a cycle, and at those rates the packets are full anyway. So long cycles now end between 40,000 and 60,000 operations a second for each worker, and begin at a wait of 15%.
+Each hop of an unrouted append waits for a cycle, and at those rates the packets are full anyway. So long cycles now end between 40,000 and 60,000 operations a second for each worker, and begin at a wait of 15% (`e2361b3b`).
+These runs compare all of `3ffcb39b` with `fe32525d`, at a load average of 18-37. No node reported a long cycle in any of them.
+
+| Load | `fe32525d`: p50 / p99 (ms) | `3ffcb39b` |
+|---|---|---|
+| 2,000/s | 1.1 / 3.0 | 0.9 / 2.2 |
+| 30,000/s over HTTP/1.1, two runs | 4.2 / 8.8; 4.2 / 9.5 | 4.5 / 11.4; 4.0 / 7.8 |
+| 100,000/s | 5.7 / 11.3 | 5.9 / 12.2 |
+| 300,000/s offered, routed | 250,000/s stored | 222,000/s stored |
+| The write pause after a kill | 116 ms | 86 ms |
 
 A history check of 150 s with four nodes on three cores, 4,000 operations/s and ten kinds of faults found no violation. The simulator does not run the server's cycles.
 
@@ -160,7 +171,7 @@ A history check of 150 s with four nodes on three cores, 4,000 operations/s and 
 
 ## Next
 
-1. Repeat light load, 30,000/s over HTTP/1.1, 100,000/s, saturation and the failover pauses on a quiet machine. At 30,000/s, long cycles can still begin.
+1. Repeat the small cluster's runs three times on a quiet machine, and the pause after a `SIGSTOP`. The saturated rate was 11% lower in one pair, without long cycles.
 2. The p99 on 96 machines. Subtract a node's own cycle from the commit delay that its weight follows. Find the 230 ms of a leadership move. Let a client send a silent node's appends to a replica of the same cell.
 3. Profile a one-core node during its first checkpoint and during uploads, and pace both by the same pressure.
 4. The worker's CPU time at 4,200 appends/s was 0.28 cores on the 96 machines, and 0.18 on nine without compression. Separate the hosts' share from the compression's.
