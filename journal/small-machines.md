@@ -149,7 +149,7 @@ These runs compare all of `3ffcb39b` with `fe32525d`, at a load average of 18-37
 | 2,000/s | 1.1 / 3.0 | 0.9 / 2.2 |
 | 30,000/s over HTTP/1.1, two runs | 4.2 / 8.8; 4.2 / 9.5 | 4.5 / 11.4; 4.0 / 7.8 |
 | 100,000/s | 5.7 / 11.3 | 5.9 / 12.2 |
-| 300,000/s offered, routed | 250,000/s stored | 222,000/s stored |
+| 300,000/s offered, routed | 250,000/s stored | 222,000/s stored; all of it in a later run |
 | The write pause after a kill | 116 ms | 86 ms |
 
 A history check of 150 s with four nodes on three cores, 4,000 operations/s and ten kinds of faults found no violation. The simulator does not run the server's cycles.
