@@ -851,3 +851,16 @@ Each follows a change of behavior, or leaves a case untested.
 | Suites get timeouts, reserved cores and shared launchers (30c2686a, 29ccd681, 897bdc7f) | No check, seed or workload changed |
 | The producer suite's proxy forwards compressed reads unchanged (bc5c4422) | No check changed. b3a17b56 only adds a test |
 | Five rare paths are required of directed scenarios instead of the swarm (d1a4cc24) | All earlier seeds still run, and each path is still required |
+
+### Without an independent verdict
+
+| Change | Effect |
+|---|---|
+| CI does not run the scenario `archive-forks` (37e35c11) | About one seed in 200 fails its 30 s limit on a listing. The archive is switched off, and this must pass before it is switched on |
+| The archive's model has no rules of postponement (e7323fc1) | That mechanism was not built. The simulator's object checks also accept referenced tables (3f85c488) |
+| Above 100 simulated nodes, each node may have 2 √N + 19 peers (aed03a08) | Looser with routed clients (19 before), and stricter for the coordinator and unrouted clients. CI runs no such cluster |
+| A TypeScript test counts polls of the routes by their URL's prefix (f19eaed9) | They now have `?since=` |
+| The in-memory row store answers half of all loads at once (16cff2a3) | Every seed replays differently from before |
+| The tests of `resident_filter.rs` moved to the new table's filter and cache (68a9f15d) | That module is deleted |
+| `bench --batch-interval` keeps four appends in flight, and waits for the previous response (44aad25d) | Batched benchmarks offer another pattern of packets |
+| Four recovery tests were made stricter again by the tester who rated them (3c912858, 4530ec27) | Nobody else has read them |
