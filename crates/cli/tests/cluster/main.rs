@@ -13,6 +13,7 @@ mod descriptors;
 mod dev;
 mod disk_faults;
 mod elasticity;
+mod feeds;
 mod forced_recovery;
 mod forks;
 mod http2;

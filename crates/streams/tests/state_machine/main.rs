@@ -2,6 +2,7 @@
 
 mod archive;
 mod commands;
+mod feeds;
 mod forks;
 mod metadata;
 mod model;
