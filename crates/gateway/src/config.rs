@@ -15,8 +15,6 @@ pub struct GatewayConfig {
     pub access: AccessConfig,
     /// `streams.retention`, by which a change of a stream's expiry counts as earlier or later.
     pub retention: Duration,
-    /// The longest retention of a feed with which the names in its events are erased in time.
-    pub max_feed_retention: Duration,
     /// How long a long-poll waits for bytes before it is answered with 204.
     pub long_poll_timeout: Duration,
     /// Age at which an SSE response is ended so that the client reconnects. `None` never ends it.
@@ -60,7 +58,6 @@ impl Default for GatewayConfig {
             cluster_id: ClusterId::default(),
             access: AccessConfig::default(),
             retention: Duration::from_hours(90 * 24),
-            max_feed_retention: Duration::from_hours(42),
             long_poll_timeout: Duration::from_secs(20),
             sse_rotation_interval: Some(Duration::from_secs(60)),
             overrides: SettingOverrides::default(),

@@ -14,7 +14,7 @@ use futures::future::poll_fn;
 use tailwater_placement::GroupPlacement;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
-use tailwater_router::{FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle};
+use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
@@ -170,7 +170,6 @@ pub struct Worker {
     context: ShardContext,
     wal: WorkerWal,
     pending_tasks: PendingTaskRunner,
-    feed_tasks: FeedTaskRunner,
     start_time: Instant,
     /// Whether the shard's condition says that the cluster is superseded.
     is_superseded: bool,
@@ -236,7 +235,6 @@ impl Worker {
             context,
             wal,
             pending_tasks: PendingTaskRunner::default(),
-            feed_tasks: FeedTaskRunner::default(),
             start_time,
             is_superseded: false,
         };
@@ -294,7 +292,6 @@ impl Worker {
                 outbox.forwarding.handle_tick(now, self.node.addresses.get_topology(), &outbox.remote);
             }
             self.pending_tasks.poll_releases(task);
-            self.feed_tasks.poll_tasks(task);
             self.flush_output(now, &mut events, &mut outbox);
             let queue_delay = first_event_time.unwrap_or(turn_time).elapsed();
             self.context.shard.record_queue_delay(queue_delay);
@@ -312,7 +309,6 @@ impl Worker {
         let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         self.is_superseded = permit == ServingPermit::Denied;
-        self.context.router.set_cluster_version(self.node.versions.get_accepted_range().oldest);
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || disk_space.is_full(),
             is_disk_full: disk_space.is_full(),
@@ -336,8 +332,6 @@ impl Worker {
         self.context.router.handle_tick(now);
         self.pending_tasks
             .handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_pending_tasks());
-        let list_tasks = || self.context.shard.list_feed_tasks(self.node.get_wall_time());
-        self.feed_tasks.handle_tick(now, &self.context.router, list_tasks);
     }
 
     fn flush_output(

@@ -39,7 +39,6 @@ pub(crate) struct Router {
     pub tail_policy: TailPolicy,
     pub hints: Hints,
     pub saved_scans: SavedScans,
-    pub cluster_version: tailwater_types::ClusterVersion,
     pub node_waker: Option<Waker>,
     /// Whether `node_waker` has been woken since the last flush.
     pub is_flush_requested: bool,
@@ -56,7 +55,6 @@ impl Router {
             tail_policy: TailPolicy::Keep,
             hints: Hints::default(),
             saved_scans: SavedScans::default(),
-            cluster_version: Default::default(),
             node_waker: None,
             is_flush_requested: false,
             tick_wakers: Vec::new(),

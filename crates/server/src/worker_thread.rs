@@ -274,7 +274,6 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
         cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         access: server.build_access_config(),
         retention: server.settings.lifecycle.retention,
-        max_feed_retention: server.settings.lifecycle.erasure_deadline / 4,
         long_poll_timeout: server.settings.long_poll_timeout,
         sse_rotation_interval: Some(server.settings.sse_rotation_interval)
             .filter(|interval| !interval.is_zero()),

@@ -72,9 +72,6 @@ pub struct GroupHeader {
     /// The time of the last update of any stream. Encoded from [`ClusterVersion::FIRST_GATED`] on.
     #[serde(skip)]
     pub last_update_time: UpdateTime,
-    /// The feeds. Encoded from [`ClusterVersion::FEEDS`] on.
-    #[serde(skip)]
-    pub feeds: Option<Box<crate::FeedState>>,
     /// The row archive. Encoded from [`ClusterVersion::ROW_ARCHIVE`] on.
     #[serde(skip)]
     pub archive: Option<Box<crate::archive::ArchiveState>>,
@@ -92,11 +89,7 @@ impl Serialize for GroupHeader {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.is_active(ClusterVersion::FIRST_GATED) {
             true if self.is_active(ClusterVersion::ROW_ARCHIVE) => {
-                (BorrowedBaseFields(self), self.last_update_time, &self.feeds, &self.archive)
-                    .serialize(serializer)
-            }
-            true if self.is_active(ClusterVersion::FEEDS) => {
-                (BorrowedBaseFields(self), self.last_update_time, &self.feeds).serialize(serializer)
+                (BorrowedBaseFields(self), self.last_update_time, &self.archive).serialize(serializer)
             }
             true => (BorrowedBaseFields(self), self.last_update_time).serialize(serializer),
             false => BorrowedBaseFields(self).serialize(serializer),
@@ -124,9 +117,6 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         let BaseFields(mut header) = parts.next_element()?.ok_or_else(report_end)?;
         if header.is_active(ClusterVersion::FIRST_GATED) {
             header.last_update_time = parts.next_element()?.ok_or_else(report_end)?;
-        }
-        if header.is_active(ClusterVersion::FEEDS) {
-            header.feeds = parts.next_element()?.ok_or_else(report_end)?;
         }
         if header.is_active(ClusterVersion::ROW_ARCHIVE) {
             header.archive = parts.next_element()?.ok_or_else(report_end)?;

@@ -5,10 +5,8 @@ use std::collections::BTreeSet;
 
 use tailwater_types::{ClusterVersion, NodeId, VersionRange};
 
-/// Returns the newest version of the release after the one with `range`. The two differ only in their ranges.
-pub(crate) fn get_next_version(range: VersionRange) -> ClusterVersion {
-    ClusterVersion(range.newest.0 + 1)
-}
+/// The newest version of the next release, which differs from this one only in its range.
+pub(crate) const NEXT_VERSION: ClusterVersion = ClusterVersion(VersionRange::SUPPORTED.newest.0 + 1);
 
 #[derive(Clone, Default)]
 pub(crate) struct Releases {
@@ -31,7 +29,7 @@ impl Releases {
     /// `current_range` is that of this release.
     pub fn get_supported_versions(&self, node: NodeId, current_range: VersionRange) -> VersionRange {
         match self.is_upgraded(node) {
-            true => VersionRange { oldest: current_range.newest, newest: get_next_version(current_range) },
+            true => VersionRange { oldest: VersionRange::SUPPORTED.newest, newest: NEXT_VERSION },
             false => current_range,
         }
     }

@@ -299,27 +299,6 @@ fn update_and_list_metadata_under_faults() {
 }
 
 #[test]
-fn deliver_each_feed_event_once() {
-    let paths =
-        ["feed event: expiry", "feed event: writer timeout", "feed creation interrupted", "feed restored"];
-    assert_seeds_reach("feeds", 0..30, &paths);
-}
-
-#[test]
-fn report_feed_gaps_after_forced_recovery() {
-    assert_seeds_reach("feeds-recovery", 0..20, &["feed gap"]);
-}
-
-#[test]
-fn create_feed_only_after_finalized_upgrade() {
-    assert_seeds_reach(
-        "feeds-upgrade",
-        0..15,
-        &["feed refused before the finalization", "feed event: request"],
-    );
-}
-
-#[test]
 fn settle_forks_after_faults() {
     let coverage = assert_seeds_pass("forks", 0..100).coverage;
     for path in ["fork abandoned", "fork refused", "soft-deleted read", "closed by writer timeout"] {

@@ -3,7 +3,6 @@
 pub mod bench;
 pub mod cluster;
 pub mod dev;
-pub mod feed;
 pub mod keys;
 pub mod object_store;
 pub mod server;

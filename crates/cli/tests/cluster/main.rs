@@ -13,7 +13,6 @@ mod descriptors;
 mod dev;
 mod disk_faults;
 mod elasticity;
-mod feeds;
 mod forced_recovery;
 mod forks;
 mod http2;

@@ -10,7 +10,6 @@ use tailwater_types::{
     ProducerFence, ReadStart, StreamId, StreamName,
 };
 
-use super::feeds::FeedRequest;
 use super::patch::PatchHead;
 use super::problem::{ErrorCode, Problem};
 use super::request::{
@@ -57,7 +56,6 @@ pub enum ExtendedRequest {
     List(ListRequest),
     Patch(PatchHead),
     ReadMetadata(StreamName),
-    Feed(FeedRequest),
 }
 
 /// The parameters of a listing.
@@ -82,9 +80,6 @@ impl ExtendedRequest {
         query: &str,
         headers: &RequestHeaders<'_>,
     ) -> Option<Result<Self, Problem>> {
-        if let Some(request) = FeedRequest::parse(method, path) {
-            return Some(request.map(Self::Feed));
-        }
         match method {
             "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query, headers)),
             "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),

@@ -46,7 +46,6 @@ define_error_codes! {
     InvalidJson = 400 "invalid_json",
     InvalidBatch = 400 "invalid_batch",
     InvalidPatch = 400 "invalid_patch",
-    InvalidFeed = 400 "invalid_feed",
     TooManyStreams = 400 "too_many_streams",
     EmptyAppend = 400 "empty_append",
     IncompleteBody = 400 "incomplete_body",
@@ -63,7 +62,6 @@ define_error_codes! {
     StaleEpoch = 403 "stale_epoch",
     StreamNotFound = 404 "stream_not_found",
     PathNotFound = 404 "path_not_found",
-    FeedNotFound = 404 "feed_not_found",
     MethodNotAllowed = 405 "method_not_allowed",
     BodyTimeout = 408 "body_timeout",
     ConfigurationMismatch = 409 "configuration_mismatch",
@@ -73,10 +71,6 @@ define_error_codes! {
     SequenceGap = 409 "producer_seq_gap",
     StaleBarrierIndex = 409 "stale_barrier_index",
     HeldByForks = 409 "held_by_forks",
-    OwnedByFeed = 409 "owned_by_feed",
-    DestinationInUse = 409 "destination_in_use",
-    TooManyFeeds = 409 "too_many_feeds",
-    UpgradeNotFinalized = 409 "upgrade_not_finalized",
     SoftDeleted = 410 "stream_soft_deleted",
     StreamRecreated = 410 "stream_recreated",
     OffsetTrimmed = 410 "offset_trimmed",
@@ -281,9 +275,6 @@ impl From<StreamError> for Problem {
                 format!("Stream-Metadata-Version is not the current {}", version.0),
             )
             .update_head(|head| head.metadata_version = Some(version)),
-            StreamError::OwnedByFeed => {
-                Self::new(Code::OwnedByFeed, "the stream belongs to a feed, and can only be read")
-            }
             StreamError::SessionExpired | StreamError::PossiblyRecreated(_) => RouteError::Unknown.into(),
         }
     }

@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
-use super::feeds::{FeedRequest, MAX_FEED_BODY_BYTES};
 use super::json;
 use super::patch::{MAX_PATCH_BYTES, PatchHead};
 use super::problem::{ErrorCode, Problem};
@@ -204,7 +203,6 @@ impl StreamRequest {
                 | ExtendedRequest::Fence { .. }
                 | ExtendedRequest::Barrier { .. } => Some(MAX_APPEND_BYTES),
                 ExtendedRequest::Patch(_) => Some(MAX_PATCH_BYTES),
-                ExtendedRequest::Feed(FeedRequest::Create(_)) => Some(MAX_FEED_BODY_BYTES),
                 _ => None,
             },
             _ => matches!(self, Self::Create { .. } | Self::Append(_)).then_some(MAX_APPEND_BYTES),

@@ -14,7 +14,6 @@ mod event_stream;
 mod extended;
 mod fair_semaphore;
 pub mod fan_out;
-mod feeds;
 mod fork;
 mod listing;
 mod live;

@@ -2,7 +2,6 @@
 
 mod archive;
 mod commands;
-mod feeds;
 mod forks;
 mod metadata;
 mod model;

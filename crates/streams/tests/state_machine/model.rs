@@ -256,7 +256,6 @@ impl Model {
             }
             Operation::Fork(_)
             | Operation::CheckTimer
-            | Operation::Feed(_)
             | Operation::Conditional(..)
             | Operation::FenceProducer(_)
             | Operation::Barrier(_)
