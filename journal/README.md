@@ -3,6 +3,8 @@
 Each entry covers one design decision: the problem, the options with their measurements, and what failed. An entry
 describes the system at the time of its decision. The [manual](../README.md#documentation) describes it as it is.
 
+Feeds are built in commit 1cd8a85d, which has their entry. The next commit reverts it, because it has not passed the full CI or an independent check.
+
 ## Replication
 
 | Entry | Topic |
