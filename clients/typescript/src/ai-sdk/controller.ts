@@ -16,7 +16,7 @@ import type {
 import { isAbsentStream } from "../errors.js";
 import { raceWithSignal, sleep } from "../signals.js";
 import type { Stream } from "../stream.js";
-import { buildHeader, buildRequestKey, type ChatRequest, rewindMessages } from "./header.js";
+import { buildHeader, buildRequestKey, type ChatRequest, cloneJson, rewindMessages } from "./header.js";
 import { getTimeMs, type RequestHistory } from "./request-history.js";
 import { type ChatResponse, type Page, type ReadObserver, readStoredPage } from "./response.js";
 
@@ -62,7 +62,7 @@ function selectSendMessages(messages: UIMessage[], continuedId: string | undefin
  * share their responses. One of them runs a tool, all get its output, and one sends the next request.
  */
 const readersByResponse = new WeakMap<ChatResponse, ChatController[]>();
-/** The chat that has last sent a request or started a read. A new chat continues from its state. */
+/** The chat that has last started to read the answer to the last request. Other chats continue from its state. */
 const lastControllersByHistory = new WeakMap<RequestHistory, ChatController>();
 
 export class ChatController {
@@ -74,7 +74,6 @@ export class ChatController {
   #requestSignal: AbortSignal | undefined;
   /** The resumption that has no outcome yet. Until then, the last message may be incomplete. */
   #lookup: AbortController | undefined;
-  #isSendDeferred = false;
   /** The answer to the `sendMessage` call of a resumption. */
   #replay: [ChatResponse, Page] | undefined;
   /** By call ID, the position of the chunk that the SDK is about to pass to `onToolCall`. */
@@ -110,9 +109,10 @@ export class ChatController {
     const requestSignal = this.#requestSignal;
     this.#shareResults();
     if (!(await this.binding.callbacks.sendAutomaticallyWhen?.(state))) return false;
-    if (requestSignal !== this.#requestSignal || !this.#mayContinueResponse()) return false;
-    this.#isSendDeferred = this.#lookup?.signal.aborted === false;
-    return !this.#isSendDeferred;
+    if (requestSignal !== this.#requestSignal || !this.#canBuildNextRequest()) return false;
+    // A `stop` can still prevent the request, and the chat may be unmounted before its lookup ends.
+    if (!this.#response?.nextRequest) this.history.dueRequestKeys.add(this.#buildMessagesKey());
+    return this.#lookup?.signal.aborted !== false && this.#isSender();
   };
 
   /** Returns the chunks that answer a request of the SDK. It omits `postRequest` if the response exists. */
@@ -123,14 +123,14 @@ export class ChatController {
   ): Promise<AsyncGenerator<UIMessageChunk>> {
     const [response, storedPage] = this.#replay ?? [];
     this.#replay = this.#laterStream = this.#creationTimeMs = undefined;
-    lastControllersByHistory.set(this.history, this);
     this.#startOperation(undefined);
     this.#requestSignal = signal;
-    this.#isSendDeferred = false;
     const next = this.#response?.nextRequest;
     const isPosted =
       next?.header.data && buildRequestKey(next.header) === buildRequestKey(buildHeader(request));
     const answer = response ?? (isPosted ? next.answer : postRequest());
+    if (response || !isPosted || this.history.isLastRequest(next.header))
+      lastControllersByHistory.set(this.history, this);
     return this.#readResponse(await raceWithSignal(answer, signal), signal, storedPage);
   }
 
@@ -144,8 +144,9 @@ export class ChatController {
     if (this.#isReading()) return this.#followLaterResponse(route, options, lookup);
     this.#continueEarlierChat();
     this.history.addQuestion(chat.messages);
-    this.#isSendDeferred &&= !this.#isStopped();
     this.#startOperation(lookup);
+    // Other chats share results only with a chat that exists and is not stopped.
+    this.#restoreResults();
     const [messagesKey, { lastAnswer }] = [this.#buildMessagesKey(), this.history];
     const [outcome] = await Promise.allSettled([this.#findStoredResponse(route, options, lookup.signal)]);
     // In a new task, the SDK has applied every output that the application has added.
@@ -165,7 +166,7 @@ export class ChatController {
     }
     this.#lookup = undefined;
     if (
-      this.#isSendDeferred &&
+      this.history.dueRequestKeys.has(this.#buildMessagesKey()) &&
       (await this.sendAutomaticallyWhen({ messages: chat.messages })) &&
       !this.#isStopped()
     )
@@ -182,13 +183,16 @@ export class ChatController {
     const earlier = lastControllersByHistory.get(history);
     this.#creationTimeMs = undefined;
     if (creationTimeMs === undefined || !earlier) return;
-    const messages = history.updateMessages(chat.messages, earlier.binding.chat.messages, creationTimeMs);
+    const [response, { lastMessage }] = [earlier.#response, chat];
+    let snapshot = chat.messages;
+    // The snapshot may have results that the earlier chat lacks, such as an approval in a third chat.
+    for (const reader of earlier.#listReaders()) reader.#shareResults();
+    if (lastMessage && response?.messageIds.has(lastMessage.id))
+      snapshot = [...snapshot.slice(0, -1), response.toolResults.omitResults(lastMessage)];
+    const messages = history.updateMessages(snapshot, earlier.binding.chat.messages, creationTimeMs);
     if (messages) chat.messages = messages;
-    if (earlier.#response)
-      this.#joinResponse(
-        earlier.#response,
-        earlier.#hasUnreadChunks || history.wasActiveSince(creationTimeMs),
-      );
+    if (response)
+      this.#joinResponse(response, earlier.#hasUnreadChunks || history.wasActiveSince(creationTimeMs));
   }
 
   /** An active read outlasts faults by itself. If the route names a later response, this resumes after the read. */
@@ -285,12 +289,20 @@ export class ChatController {
     this.history.acceptResponse(response);
     this.#joinResponse(response, true);
     this.#shareResults();
-    const messages = rewindMessages(response.header, chat.messages, response.messageIds);
+    const messages = rewindMessages(response.header, this.#selectPrompt(response), response.messageIds);
     chat.messages = selectSendMessages(messages, response.header.data?.id);
     this.#replay = [response, storedPage];
     const completion = chat.sendMessage(undefined, options);
     chat.messages = messages;
     return completion;
+  }
+
+  /** Returns the chat's messages, or if they lack the question of `response`, those of the chat that has it. */
+  #selectPrompt({ header }: ChatResponse): UIMessage[] {
+    const { messages } = this.binding.chat;
+    const laterMessages = lastControllersByHistory.get(this.history)?.binding.chat.messages ?? [];
+    const hasQuestion = (list: UIMessage[]) => list.some(({ id }) => id === header.userMessage?.id);
+    return !hasQuestion(messages) && hasQuestion(laterMessages) ? cloneJson(laterMessages) : messages;
   }
 
   async *#readResponse(
@@ -308,6 +320,8 @@ export class ChatController {
     this.#joinResponse(response, true);
     // In the next task, the SDK has applied the outputs that preceded the `stop`.
     signal?.addEventListener("abort", () => {
+      // The SDK may not have processed the end of the stream, and then sends no automatic request.
+      this.#hasUnreadChunks ||= chat.status === "streaming";
       this.#shareResults();
       setTimeout(() => this.#shareResults());
     });
@@ -338,16 +352,18 @@ export class ChatController {
     readersByResponse.set(response, [...this.#listReaders().filter((reader) => reader !== this), this]);
   }
 
-  /**
-   * A stopped chat may be unmounted, so it leaves the next request to any chat that is newer or not stopped. If its
-   * message is incomplete, it leaves that request to the next resumption.
-   */
-  #mayContinueResponse(): boolean {
-    const [readers, next] = [this.#listReaders(), this.#response?.nextRequest];
+  /** Whether the chat's messages are those of the request that follows its response. */
+  #canBuildNextRequest(): boolean {
+    const next = this.#response?.nextRequest;
     if (this.history.getCurrentResponse()?.isCancelled) return false;
     if (next && buildRequestKey(next.header) !== this.#buildMessagesKey()) return false;
+    return !(this.#isStopped() && this.#hasUnreadChunks);
+  }
+
+  /** A stopped chat may be unmounted, so it leaves the next request to any chat that is newer or not stopped. */
+  #isSender(): boolean {
     if (!this.#isStopped()) return true;
-    if (this.#hasUnreadChunks) return false;
+    const readers = this.#listReaders();
     return (readers.at(-1) ?? this) === this && readers.every((reader) => reader.#isStopped());
   }
 
@@ -355,7 +371,11 @@ export class ChatController {
     const response = this.#response;
     if (!response?.toolResults.saveResults(this.#findMessage(response))) return;
     for (const reader of this.#listReaders())
-      if (reader !== this && reader.#response === response && !reader.#isStopped())
-        void response.toolResults.restoreResults(reader.#findMessage(response), reader.binding.chat);
+      if (reader !== this && reader.#response === response && !reader.#isStopped()) reader.#restoreResults();
+  }
+
+  #restoreResults(): void {
+    const response = this.#response;
+    void response?.toolResults.restoreResults(this.#findMessage(response), this.binding.chat);
   }
 }

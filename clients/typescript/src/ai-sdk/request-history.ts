@@ -60,6 +60,11 @@ export class RequestHistory {
   lastAnswer: Promise<ChatResponse | undefined> | undefined;
   /** The SDK passes a request's options on to the automatic request that follows it. */
   lastOptions: ChatRequestOptions = {};
+  /**
+   * The keys of the automatic requests that the application has asked for since the last request. The first
+   * resumption that ends with the messages of such a request sends it.
+   */
+  readonly dueRequestKeys = new Set<string>();
   /** Outlasts a reload of the tab. */
   #lastRequest: SentRequest | undefined;
   /** The keys of the earlier requests whose response is unknown. */
@@ -83,6 +88,10 @@ export class RequestHistory {
   getCurrentResponse(): ChatResponse | undefined {
     const response = this.lastResponse;
     return response && !this.#supersededStreams.has(response.stream.name) ? response : undefined;
+  }
+
+  isLastRequest(header: Header): boolean {
+    return this.#lastRequest?.header === header;
   }
 
   /** Whether the last request was unfinished at or after `timeMs`, a value of `getTimeMs`. */
@@ -153,6 +162,7 @@ export class RequestHistory {
     const { lastResponse } = this;
     this.#supersedeResponse(lastResponse);
     this.#setLastRequest(sent);
+    this.dueRequestKeys.clear();
     this.lastOptions = { headers: request.headers, body: request.body, metadata: request.metadata };
     const answer = streamPromise.then((stream) => {
       const response = new ChatResponse(stream, header);

@@ -48,6 +48,24 @@ export class ToolResults {
     return this.#outputs.has(key);
   }
 
+  /** Returns `message` without the values that `restoreResults` would add. The states of its parts stay. */
+  omitResults(message: UIMessage): UIMessage {
+    const parts = [...message.parts];
+    for (const [key, part] of listToolParts(message)) {
+      const saved: Record<string, unknown> = {
+        ...this.#outputs.get(key),
+        approval: this.#approvals.get(key),
+      };
+      const fields = ["approval", "output", "errorText"] as const;
+      const savedFields = fields.filter((name) => JSON.stringify(part[name]) === JSON.stringify(saved[name]));
+      parts[parts.indexOf(part)] = {
+        ...part,
+        ...Object.fromEntries(savedFields.map((name) => [name, undefined])),
+      };
+    }
+    return { ...message, parts };
+  }
+
   /** Adds the saved results that `message` lacks to `chat`. */
   async restoreResults(message: UIMessage | undefined, chat: AbstractChat<UIMessage>): Promise<void> {
     for (const [key, { state, toolCallId }] of listToolParts(message)) {

@@ -1,12 +1,14 @@
 // One seeded conversation of three turns in rendered React, with `streamText`, client tools and approvals.
 // Unlike in `DisturbedChat`, a remount passes on the rendered messages, and leaves an extended chat running.
 
-import { setTimeout as sleep } from "node:timers/promises";
+import * as reactSdk from "@ai-sdk/react";
+import * as otherReactSdk from "@ai-sdk/react?copy";
 import { extendChat, includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
 import { createElement, Fragment, StrictMode, useEffect, useState } from "react";
 import { create as createRenderer } from "react-test-renderer";
 import { createGate, createRandom } from "../support.js";
+import { sleep } from "./simulation.js";
 
 const USAGE = { inputTokens: { total: 1 }, outputTokens: { total: 1 } };
 const MAX_FAULTS_PER_TURN = 4;
@@ -14,7 +16,7 @@ const MAX_SNAPSHOT_AGE_MS = 1500;
 /** Only detects a hang. */
 const TURN_TIMEOUT_MS = Number(process.env.AI_SDK_TURN_TIMEOUT_MS ?? 120_000);
 
-const createSeededRandom = (seed) => createRandom(1 + ((seed * 2654435761) % 2147483646));
+export const createSeededRandom = (seed) => createRandom(1 + ((seed * 2654435761) % 2147483646));
 const normalizeMessages = (messages) =>
   JSON.stringify(
     messages.map(({ id: _, ...message }) => message),
@@ -46,6 +48,15 @@ function generateModelParts(random, key, mayCallTools) {
     { type: "finish", finishReason: { unified: calls.length > 0 ? "tool-calls" : "stop" }, usage: USAGE },
   ];
 }
+
+const ALL_FAULTS = ["resume", "stop", "remount", "reload"];
+export const CONVERSATION_CASES = [
+  { reactSdk: otherReactSdk, isExtended: true, faults: ALL_FAULTS },
+  { reactSdk: otherReactSdk, isExtended: true, faults: ["remount"] },
+  { reactSdk, isExtended: true, faults: ["reload"] },
+  { reactSdk, isExtended: false, faults: ALL_FAULTS },
+  { reactSdk, isExtended: false, faults: ["remount"] },
+];
 
 /** Without `createClient`, the chat uses `DefaultChatTransport`, and is not rendered. */
 export class Conversation {
@@ -89,12 +100,12 @@ export class Conversation {
   async #disturbTurn(expectedTurn) {
     const { requests } = this.result;
     const [deadline, requestCount] = [
-      Date.now() + TURN_TIMEOUT_MS,
+      performance.now() + TURN_TIMEOUT_MS,
       expectedTurn?.requestCount ?? requests.length + 1,
     ];
     for (let [idleCount, faultCount] = [0, 0]; idleCount < 4; ) {
       await sleep(25);
-      if (Date.now() > deadline) return false;
+      if (performance.now() > deadline) return false;
       const { messages, status, addToolApprovalResponse } = this.#view.helpers;
       const parts = messages.at(-1)?.parts ?? [];
       for (const { state, approval, toolCallId } of parts)
@@ -118,8 +129,8 @@ export class Conversation {
   async #injectFault(fault) {
     const { helpers, renderer, renderTimeMs } = this.#view;
     // The routes save no response, so the tab must know this one.
-    const savedRequest = sessionStorage.getItem(`tailwater-request/${this.#id}`);
-    if (fault === "reload" && !savedRequest.includes(this.#activeName)) return;
+    const { streamName } = JSON.parse(sessionStorage.getItem(`tailwater-request/${this.#id}`));
+    if (fault === "reload" && streamName !== this.#activeName) return;
     this.events.push(fault);
     if (fault === "stop") await helpers.stop();
     if (fault === "stop" || fault === "resume") void helpers.resumeStream();
@@ -132,7 +143,7 @@ export class Conversation {
 
   /** In messages that are seconds older than their chat, a missing question counts as deleted. */
   #selectSnapshot(messages, snapshotTimeMs) {
-    const isExpired = Date.now() - snapshotTimeMs > MAX_SNAPSHOT_AGE_MS;
+    const isExpired = performance.now() - snapshotTimeMs > MAX_SNAPSHOT_AGE_MS;
     if (isExpired) this.events.push("expired snapshot");
     return isExpired ? this.#savedMessages : messages;
   }
@@ -177,7 +188,7 @@ export class Conversation {
         this.isExtended ? { chat: new (extendChat(Chat))(buildOptions()) } : buildOptions(),
       );
       view.helpers = useChat({ ...options, resume: true });
-      view.renderTimeMs = Date.now();
+      view.renderTimeMs = performance.now();
       page.stopFunctions.add(view.helpers.stop);
       useEffect(() => void firstCommit.resolve());
     };

@@ -3,12 +3,12 @@
 import { includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
 import { createRandom } from "../support.js";
+import { sleep } from "./simulation.js";
 
 const TOOL_NAMES = ["awaited", "detached", "failing", "approved", "denied", "server"];
 /** Ends a chat that would send requests, or poll for an approval request, forever. */
 const [MAX_REQUEST_COUNT, MAX_POLL_COUNT] = [6, 5000];
 
-const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 const normalizeMessages = (messages) =>
   JSON.parse(JSON.stringify(messages.map(({ id: _, ...message }) => message)));
 const buildText = (id) =>

@@ -13,6 +13,7 @@ import { testMatching } from "./matching.js";
 import { testRaces } from "./races.js";
 import { testReads } from "./reads.js";
 import { testRemounts } from "./remounts.js";
+import { testSharedState } from "./shared-state.js";
 import { testSnapshots } from "./snapshots.js";
 import { testTools } from "./tools.js";
 
@@ -25,6 +26,7 @@ test("AI SDK scenarios", TEST_OPTIONS, async (context) => {
       testTools,
       testRemounts,
       testSnapshots,
+      testSharedState,
       testMatching,
       testRaces,
       testLaterResponses,

@@ -14,7 +14,8 @@ export async function testSdkVersion(alias) {
   const aliases = { ai: alias === "ai-6" ? "ai" : alias, "@ai-sdk/react": `${alias}-react` };
   const source = `export const resolve = (${resolveAlias}).bind(null, ...${JSON.stringify([aliases, import.meta.url])})`;
   register(`data:text/javascript,${encodeURIComponent(source)}`);
-  // The differential test is first, because no connection may exist during its virtual time.
+  // The tests in virtual time are first, because no connection may exist during them.
+  await import("./simulated-conversations.js");
   await import("./differential.js");
   await import("./scenarios.js");
   await import("./stress.js");

@@ -3,11 +3,20 @@
 import { setImmediate as waitForTask } from "node:timers/promises";
 import { createGate } from "../support.js";
 
-/** Calls `start` with a virtual `setTimeout`, and returns when no timer is left. */
-export async function runInVirtualTime(start) {
+/** Unlike the function in `node:timers/promises`, this follows virtual time. */
+export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+/**
+ * Calls `start` with a virtual `setTimeout` and `performance.now`, and returns when no timer is left.
+ * `getStallMs` returns the duration of a task. As on a busy core, React renders only after the timers that
+ * have expired meanwhile.
+ */
+export async function runInVirtualTime(start, getStallMs = () => 0) {
   const { setTimeout, clearTimeout } = globalThis;
   const timers = new Set();
-  let timeMs = 0;
+  let [timeMs, stallEndMs] = [0, 0];
+  const findNextTimer = () => [...timers].sort((first, second) => first.timeMs - second.timeMs)[0];
+  performance.now = () => timeMs;
   globalThis.setTimeout = (callback, delayMs = 0) => {
     const timer = { callback, timeMs: timeMs + delayMs };
     timers.add(timer);
@@ -17,15 +26,21 @@ export async function runInVirtualTime(start) {
   try {
     void start();
     for (;;) {
-      // React renders in one task, and runs effects in the next, which may cause another render.
-      for (let index = 0; index < (timers.size > 0 ? 1 : 6); index++) await waitForTask();
-      const [timer] = [...timers].sort((first, second) => first.timeMs - second.timeMs);
+      if (findNextTimer()?.timeMs < stallEndMs) {
+        await new Promise(process.nextTick);
+      } else {
+        // React renders in one task, and runs effects in the next, which may cause another render.
+        for (let index = 0; index < (timers.size > 0 ? 1 : 6); index++) await waitForTask();
+        timeMs = stallEndMs = timeMs + getStallMs();
+      }
+      const timer = findNextTimer();
       if (!timers.delete(timer)) return;
-      timeMs = timer.timeMs;
+      timeMs = Math.max(timeMs, timer.timeMs);
       timer.callback();
     }
   } finally {
     Object.assign(globalThis, { setTimeout, clearTimeout });
+    delete performance.now;
   }
 }
 
@@ -35,11 +50,13 @@ class MemoryStream {
   #closeReason;
   #change = createGate();
 
-  constructor(name, random) {
-    Object.assign(this, { name, random });
+  constructor(name, random, getDelayMs) {
+    Object.assign(this, { name, random, getDelayMs });
   }
 
-  async create() {}
+  async create() {
+    await this.#waitForNetwork();
+  }
 
   createMessageProducer() {
     return this;
@@ -53,6 +70,7 @@ class MemoryStream {
     }
     this.#closeReason = "completed";
     this.#change.resolve();
+    await this.#waitForNetwork();
   }
 
   async getMetadata({ signal }) {
@@ -74,12 +92,12 @@ class MemoryStream {
   }
 
   async #waitForNetwork(signal) {
-    await new Promise((resolve) => setTimeout(resolve, this.random(10)));
+    await sleep(this.getDelayMs());
     signal?.throwIfAborted();
   }
 }
 
-export function createMemoryClient(random) {
+export function createMemoryClient(random, getDelayMs = () => random(10)) {
   const streams = {};
-  return { getStream: (name) => (streams[name] ??= new MemoryStream(name, random)) };
+  return { getStream: (name) => (streams[name] ??= new MemoryStream(name, random, getDelayMs)) };
 }

@@ -5,25 +5,16 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import * as reactSdk from "@ai-sdk/react";
-import * as otherReactSdk from "@ai-sdk/react?copy";
 import { Client } from "@tailwater/client";
 import { FaultProxy } from "../fault-proxy.js";
 import { startCluster } from "../support.js";
-import { Conversation } from "./conversation.js";
+import { CONVERSATION_CASES, Conversation } from "./conversation.js";
 import { installSessionStorage } from "./fixtures.js";
 
 /** Each seed runs every case. */
 const SEED_COUNT = Number(process.env.AI_SDK_STRESS_SEED_COUNT ?? 4);
 const FIRST_SEED = Number(process.env.AI_SDK_STRESS_FIRST_SEED ?? 1);
 const CONCURRENT_SEED_COUNT = 2;
-const ALL_FAULTS = ["resume", "stop", "remount", "reload"];
-const CASES = [
-  { reactSdk: otherReactSdk, isExtended: true, faults: ALL_FAULTS },
-  { reactSdk: otherReactSdk, isExtended: true, faults: ["remount"] },
-  { reactSdk, isExtended: true, faults: ["reload"] },
-  { reactSdk, isExtended: false, faults: ALL_FAULTS },
-  { reactSdk, isExtended: false, faults: ["remount"] },
-];
 
 test("AI SDK conversations with remounts and reloads equal those of DefaultChatTransport", async (context) => {
   installSessionStorage(context);
@@ -48,7 +39,7 @@ test("AI SDK conversations with remounts and reloads equal those of DefaultChatT
         if (!isDeepStrictEqual(actual, expected))
           differences.push({ seed, caseIndex, events, actual, expected });
       };
-      await Promise.all(CASES.map(runCase));
+      await Promise.all(CONVERSATION_CASES.map(runCase));
     }
   };
   const restartNode = async () => {
@@ -58,7 +49,7 @@ test("AI SDK conversations with remounts and reloads equal those of DefaultChatT
   };
   await Promise.all([restartNode(), ...Array.from({ length: CONCURRENT_SEED_COUNT }, runSeeds)]);
   context.diagnostic(
-    `${differences.length} of ${SEED_COUNT * CASES.length} differ: ${JSON.stringify(eventCounts)}`,
+    `${differences.length} of ${SEED_COUNT * CONVERSATION_CASES.length} differ: ${JSON.stringify(eventCounts)}`,
   );
   for (const { actual, expected, ...labels } of differences) {
     const requestIndex = expected.requests.findIndex((request, index) => request !== actual.requests[index]);
