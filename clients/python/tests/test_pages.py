@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import itertools
+import random
 
 import pytest
 from aiohttp import web
@@ -48,6 +49,32 @@ def test_read_whole_characters(stream):
     assert stream.read_text_page(offset=page.offset).data == "€"
     assert stream.read_text_page(max_bytes=3).data == "a"
     assert stream.read_byte_page(offset=2, before=5).data == b"\x82\xacb"
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_concatenate_text_pages_of_invalid_utf8(stream, seed):
+    generator = random.Random(seed)
+    characters = [character.encode() for character in "aé€😀"] + [b"\xed\xa0\x80", b"\xc0\x80", b"\xff"]
+    # Whole characters, their prefixes and their suffixes.
+    parts = [part for data in characters for end in range(len(data)) for part in (data[:end], data[end:])]
+    content = b"\x80" * (seed % 4) + b"".join(generator.choices(parts, k=60))
+    stream.create()
+    with stream.create_producer() as producer:
+        producer.append(content)
+
+    backward_pages = [stream.read_text_page(tail_bytes=3)]
+    while backward_pages[0].has_earlier_data:
+        options = {"tail_bytes": generator.randint(1, 8), "before": backward_pages[0].first_offset}
+        backward_pages.insert(0, stream.read_text_page(**options))
+    forward_pages = [stream.read_text_page(max_bytes=3)]
+    while not forward_pages[-1].is_up_to_date and len(forward_pages) <= len(content):
+        options = {"max_bytes": generator.randint(1, 8), "offset": forward_pages[-1].offset}
+        forward_pages.append(stream.read_text_page(**options))
+    divided_pages = [stream.read_text_page(before=1)]
+    for before in range(2, len(content) + 1):
+        divided_pages.append(stream.read_text_page(offset=divided_pages[-1].offset, before=before))
+    for pages in (backward_pages, forward_pages, divided_pages):
+        assert "".join(page.data for page in pages) == content.decode(errors="replace")
 
 
 def test_refuse_invalid_bounds(stream):

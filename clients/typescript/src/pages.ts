@@ -4,7 +4,7 @@ import type { Attempt } from "./attempt.js";
 import { completeBarriers } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import type { HttpResponse } from "./http.js";
-import { decodeBytes, decodeMessages, decodeText, type RawChunk } from "./payloads.js";
+import { decodeBytes, decodeMessages, decodeText, type Payload, type RawChunk } from "./payloads.js";
 import {
   buildStreamPath,
   type CloseReason,
@@ -74,7 +74,7 @@ export async function readRawChunk(response: HttpResponse, attempt: Attempt): Pr
 async function readPage<T>(
   connection: Connection,
   { signal, ...options }: PageOptions,
-  decodeChunk: (chunk: RawChunk) => { data: T; offset?: string },
+  decodePayloads: (payloads: Payload[]) => T,
 ): Promise<Page<T>> {
   // With `before`, a node reports the first offset also if there is no other bound.
   const query: Record<string, string> = { before: "now" };
@@ -87,24 +87,29 @@ async function readPage<T>(
   await completeBarriers(connection, signal);
   const request = { method: "GET", path: buildStreamPath(connection.name), query, signal };
   return connection.runRequest(request, async (response, attempt) => {
-    const chunk = await readRawChunk(response, attempt);
-    const [{ payloads, ...end }, firstOffset] = [chunk, parseFirstOffset(response.headers)];
+    const { payloads, ...end } = await readRawChunk(response, attempt);
+    const firstOffset = parseFirstOffset(response.headers);
     const hasEarlierData = payloads.length > 0 && firstOffset !== parseStartOffset(response.headers);
-    return { ...end, ...decodeChunk(chunk), firstOffset, hasEarlierData };
+    return { ...end, data: decodePayloads(payloads), firstOffset, hasEarlierData };
   });
 }
 
 export function readBytePage(connection: Connection, options: PageOptions): Promise<Page<Uint8Array>> {
-  return readPage(connection, options, ({ payloads }) => ({ data: decodeBytes(payloads) }));
+  return readPage(connection, options, decodeBytes);
 }
 
-export function readTextPage(connection: Connection, options: PageOptions): Promise<Page<string>> {
-  return readPage(connection, options, ({ payloads, offset, closeReason }) => {
-    const [data, remainder] = decodeText(payloads, closeReason !== undefined);
-    return { data, offset: rewindOffset(offset, remainder.length) };
-  });
+/** Leaves an incomplete last character to the next page, unless no later byte can continue it. */
+export async function readTextPage(connection: Connection, options: PageOptions): Promise<Page<string>> {
+  const page = await readBytePage(connection, options);
+  let [data, remainder] = decodeText([page.data], page.closeReason !== undefined);
+  if (remainder.length > 0 && !page.isUpToDate) {
+    const nextOptions = { offset: page.offset, maxBytes: 1, signal: options.signal };
+    const [nextByte = 0x80] = (await readBytePage(connection, nextOptions)).data;
+    if ((nextByte & 0xc0) !== 0x80) [data, remainder] = decodeText([page.data], true);
+  }
+  return { ...page, data, offset: rewindOffset(page.offset, remainder.length) };
 }
 
 export function readMessagePage<T>(connection: Connection, options: PageOptions): Promise<Page<T[]>> {
-  return readPage(connection, options, ({ payloads }) => ({ data: decodeMessages<T>(payloads) }));
+  return readPage(connection, options, decodeMessages<T>);
 }

@@ -261,6 +261,36 @@ test("readers", TEST_OPTIONS, async (context) => {
     assert.equal((await stream.readMessagePage({ tailMessages: 1 })).closeReason, "completed");
   });
 
+  await context.test("pages of invalid UTF-8 concatenate to the text of the whole stream", async () => {
+    const invalidCharacters = [[0xed, 0xa0, 0x80], [0xc0, 0x80], [0xff]];
+    // Whole characters, their prefixes and their suffixes.
+    const parts = [..."aé€😀", ...invalidCharacters]
+      .map((character) => Buffer.from(character))
+      .flatMap((data) => [...data.keys()].flatMap((end) => [data.subarray(0, end), data.subarray(end)]));
+    for (let seed = 1; seed <= 12; seed++) {
+      const [stream, drawInteger] = [await createStream(), createRandom(seed)];
+      const drawnParts = Array.from({ length: 60 }, () => parts[drawInteger(parts.length)]);
+      const content = Buffer.concat([Buffer.alloc(seed % 4, 0x80), ...drawnParts]);
+      await stream.createProducer().pipeFrom([content]);
+
+      const backwardPages = [await stream.readTextPage({ tailBytes: 3 })];
+      while (backwardPages[0].hasEarlierData) {
+        const options = { tailBytes: 1 + drawInteger(8), before: backwardPages[0].firstOffset };
+        backwardPages.unshift(await stream.readTextPage(options));
+      }
+      const forwardPages = [await stream.readTextPage({ maxBytes: 3 })];
+      while (!forwardPages.at(-1).isUpToDate && forwardPages.length <= content.length) {
+        const options = { maxBytes: 1 + drawInteger(8), offset: forwardPages.at(-1).offset };
+        forwardPages.push(await stream.readTextPage(options));
+      }
+      const dividedPages = [];
+      for (let before = 1; before <= content.length; before++)
+        dividedPages.push(await stream.readTextPage({ offset: dividedPages.at(-1)?.offset, before }));
+      for (const pages of [backwardPages, forwardPages, dividedPages])
+        assert.equal(pages.map(({ data }) => data).join(""), content.toString(), `seed ${seed}`);
+    }
+  });
+
   await context.test("pages of text and bytes have their bounds, and refuse bad ones", async () => {
     const stream = await createStream();
     await stream.createProducer().append(Buffer.from("a€€😀").subarray(0, -1));

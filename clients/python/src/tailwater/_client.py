@@ -19,7 +19,7 @@ from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
 from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
 from ._metadata import send_conditional_patch, send_patch
-from ._pages import Page, PageOptions, decode_page_text, read_page
+from ._pages import Page, PageOptions, read_page, read_text_page
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
     DEFAULT_CONTENT_TYPE,
@@ -292,15 +292,15 @@ class AsyncStream:
 
     async def read_byte_page(self, **options: Unpack[PageOptions]) -> Page[bytes]:
         """Reads part of the stream in one request. Not for `application/json` streams."""
-        return await read_page(self._connection, options, lambda body, _: (body, 0))
+        return await read_page(self._connection, options, bytes)
 
     async def read_text_page(self, **options: Unpack[PageOptions]) -> Page[str]:
         """Like `read_byte_page`. An incomplete last character is left for the next read."""
-        return await read_page(self._connection, options, decode_page_text)
+        return await read_text_page(self._connection, options)
 
     async def read_message_page(self, **options: Unpack[PageOptions]) -> Page[list[Any]]:
         """Reads part of an `application/json` stream in one request, such as its last messages."""
-        return await read_page(self._connection, options, lambda body, _: (parse_messages(body), 0))
+        return await read_page(self._connection, options, parse_messages)
 
 
 class AsyncClient:

@@ -54,15 +54,6 @@ class Page(Generic[T]):
     """Set if the page reached the end of a closed stream."""
 
 
-# Receives a body and whether it ends the stream. Returns its value, and the length of its undecoded suffix.
-BodyDecoder = Callable[[bytes, bool], tuple[T, int]]
-
-
-def decode_page_text(body: bytes, is_closed: bool) -> tuple[str, int]:
-    text, decoded_length = codecs.utf_8_decode(body, "replace", is_closed)
-    return text, len(body) - decoded_length
-
-
 def check_body_length(headers: Mapping[str, str], body: bytes, byte_count: int) -> None:
     """A proxy can end an aborted body as if it were complete, and aiohttp accepts truncated gzip."""
     is_json = parse_media_type(headers.get("content-type", "")) == JSON_CONTENT_TYPE
@@ -71,7 +62,9 @@ def check_body_length(headers: Mapping[str, str], body: bytes, byte_count: int) 
         raise InvalidResponseError(f"the response has {len(body)} bytes instead of {expected_length}")
 
 
-async def read_page(connection: Connection, options: PageOptions, decode_body: BodyDecoder[T]) -> Page[T]:
+async def read_page(
+    connection: Connection, options: PageOptions, decode_body: Callable[[bytes], T]
+) -> Page[T]:
     # A node ignores an unknown parameter, so a misspelled one would read the whole stream.
     if unknown_names := options.keys() - PageOptions.__annotations__.keys():
         raise TypeError(f"unexpected keyword arguments {sorted(unknown_names)}")
@@ -81,11 +74,10 @@ async def read_page(connection: Connection, options: PageOptions, decode_body: B
     def parse_page(headers: Mapping[str, str], body: bytes) -> Page[T]:
         first_offset, closure = parse_offset(headers, "stream-first-offset"), parse_closure(headers)
         check_body_length(headers, body, parse_position(closure.offset) - parse_position(first_offset))
-        data, remainder_length = decode_body(body, "stream-closed" in headers)
         return Page(
-            data,
+            decode_body(body),
             first_offset,
-            rewind_offset(closure.offset, remainder_length),
+            closure.offset,
             first_offset not in (closure.offset, parse_offset(headers, "stream-start-offset")),
             "stream-up-to-date" in headers,
             closure.close_reason if "stream-closed" in headers else None,
@@ -94,3 +86,15 @@ async def read_page(connection: Connection, options: PageOptions, decode_body: B
     await complete_barriers(connection, connection.name)
     request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
     return await connection.send_request(request, parse_page)
+
+
+async def read_text_page(connection: Connection, options: PageOptions) -> Page[str]:
+    """Leaves an incomplete last character to the next page, unless no later byte can continue it."""
+    page = await read_page(connection, options, bytes)
+    text, decoded_length = codecs.utf_8_decode(page.data, "replace", page.close_reason is not None)
+    if decoded_length < len(page.data) and not page.is_up_to_date:
+        next_page = await read_page(connection, {"offset": page.offset, "max_bytes": 1}, bytes)
+        if next_page.data and next_page.data[0] & 0xC0 != 0x80:
+            text, decoded_length = codecs.utf_8_decode(page.data, "replace", True)
+    offset = rewind_offset(page.offset, len(page.data) - decoded_length)
+    return Page(text, page.first_offset, offset, page.has_earlier_data, page.is_up_to_date, page.close_reason)

@@ -122,13 +122,18 @@ impl<'a> BoundarySearch<'a> {
 
     /// Unless nothing else is retained, the result precedes the end, so that backward paging always proceeds.
     async fn find_last_bytes(&mut self, count: u64) -> Result<StreamOffset, Problem> {
-        // A trim can divide a character.
+        // A trim can divide a character. Without one, leading continuation bytes are invalid text.
+        let is_trimmed = self.info.start_offset > StreamOffset::ZERO;
         let position = self.end.saturating_sub(count).max(self.info.start_offset);
+        if position == StreamOffset::ZERO {
+            return Ok(position);
+        }
         let start = self.round_up(position).await?;
         if start < self.end || position == self.end {
             return Ok(start);
         }
-        Ok(self.round_down(position, self.info.start_offset).await?.unwrap_or(start))
+        let boundary = self.round_down(position, self.info.start_offset).await?;
+        Ok(boundary.unwrap_or(if is_trimmed { start } else { StreamOffset::ZERO }))
     }
 
     async fn find_last_messages(&mut self, count: u64) -> Result<StreamOffset, Problem> {

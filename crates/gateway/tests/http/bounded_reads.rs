@@ -117,6 +117,9 @@ fn start_after_a_trimmed_character_and_divide_invalid_text() {
         client.create_stream("invalid", &[TEXT], [0x80; 20]).await;
         assert_eq!(read_range(&client, "invalid?tail_bytes=2").await.0, 18..20);
         assert_eq!(read_range(&client, "invalid?max_bytes=5").await.0, 0..5);
+        for (query, expected_range) in [("tail_bytes=20", 0..20), ("tail_bytes=1&before=3", 0..3)] {
+            assert_eq!(read_range(&client, &format!("invalid?{query}")).await.0, expected_range);
+        }
         client.create_stream("empty", &[JSON], "").await;
         for query in ["tail_bytes=5", "tail_messages=5", "before=0", "before=now", "max_bytes=1"] {
             assert_eq!(read_range(&client, &format!("empty?{query}")).await, (0..0, "[]".to_owned()));
