@@ -64,6 +64,23 @@ Writing its test exposed another fault. A producer that had once got `stream_not
 error make identical calls, so one of them must say which it is. The default now refuses, since a wrong guess then raises an error instead of
 leaving a gap. That also deleted the last comparison of tasks.
 
+## A read, a resumption and then a successor
+
+A program that read the stream, resumed its failed Rust producer, and continued from the read stored a value twice. Release 0.2 did not, because
+its read stored the append. Python and TypeScript cannot resume values. Three programs of 0.2 constrain the fix:
+
+1. Fail, read, resume.
+2. Fail, read, resume, and append new values with another producer.
+3. Fail, read, resume, and append the values that the read lacks with another producer.
+
+The last two make the same calls. If the read lacks a value that the resumption stores, one of those calls must fail to save the third program, and
+it fails in the second too. Refusing the resumption also breaks the first, and refusing the successor is 0.2's `stale_read`. So the read must have the
+values, and the first option of the table above was rejected wrongly: it is needed in addition. A read now sends the appends with an unknown outcome again.
+
+They keep their old barrier index. Adopting a new one would store them after another process had fenced and continued the stream.
+Where they are refused, the read could only fail or lack them, and 0.2 promised both the read and the resumption at the hot budget. That case remains a
+documented limit. An append that the caller knows to be refused is not sent, because the caller may pass it to another producer without reading.
+
 ## What it costs
 
 A read without any valid write token now fails where it could miss a refused copy. `retry_append` fails with `ProducerReplaced` where 0.2

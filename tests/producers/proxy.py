@@ -36,6 +36,7 @@ class Outage:
 
     fault: str
     has_append: asyncio.Event = field(default_factory=asyncio.Event)
+    request_count: int = 0
 
 
 class FaultProxy:
@@ -58,6 +59,7 @@ class FaultProxy:
             if (outage := self.outages.get(token)) and (recorded.body or outage.has_append.is_set()):
                 fault = outage.fault
                 outage.has_append.set()
+                outage.request_count += 1
             if fault not in ("none", "delay"):
                 self._kept_requests[token].append(recorded)
         self._counts[f"fault: {fault}"] += 1

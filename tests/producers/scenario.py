@@ -15,6 +15,8 @@ MAX_IDLE_SECONDS = 0.1
 LONG_TIMEOUT_SECONDS = 120
 # No check depends on whether a producer with this timeout fails earlier than planned.
 SHORT_TIMEOUT_SECONDS = 0.5
+# These leave the outcome of an append unknown to its producer.
+UNANSWERED_FAULTS = ("drop request", "gateway timeout")
 
 
 class Scenario:
@@ -81,6 +83,11 @@ class Scenario:
         history.text_after_stop = await driver.execute_command("read", **reader)
         await self._proxy.deliver_kept_requests(history.name)
         del self._proxy.outages[history.name]
+
+        # The successor continues from the read, so a resumption must add nothing to it.
+        if outage.fault in UNANSWERED_FAULTS and outage.request_count:
+            history.error = None
+            await append_values(driver, history, 0)
 
         # The successor could have appended the missing values, so a flush must not store them.
         successor = await self._open_producer(driver, f"successor-{index}", True, None)

@@ -3,17 +3,21 @@
 //! A node may store such an attempt at any later time, so a caller who continues from a read would store its
 //! bytes twice. Each read therefore completes the stream's pending barriers first. All clients of the process
 //! share them, because an application may replace its client after a failure.
+//!
+//! A producer that still exists can be resumed after the read, which would then lack its appends. So a read first
+//! tries to store the appends with an unknown outcome, after which a resumption only acknowledges them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{HeaderValue, Method};
+use http::{HeaderValue, Method, StatusCode};
 use parking_lot::Mutex;
 use tailwater_types::{OffsetToken, StreamName};
 
 use crate::error::ClientError;
 use crate::incarnation::Incarnation;
+use crate::message::Request;
 use crate::stream::Stream;
 
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +32,8 @@ pub(crate) struct PendingBarrier {
     /// Has the highest barrier index of the producer's attempts.
     incarnation: Incarnation,
     cluster_id: Option<HeaderValue>,
+    /// What a resumption would store, in order. Empty if the producer is dropped, or knows that nothing is stored.
+    unanswered_appends: Mutex<Vec<Arc<Request>>>,
 }
 
 /// Returns the stored names that start with `prefix` and have pending barriers.
@@ -40,9 +46,13 @@ fn list_barriers(name: &StreamName) -> Vec<Arc<PendingBarrier>> {
 }
 
 impl PendingBarrier {
-    pub fn register_barrier(stream: Stream, incarnation: Incarnation) -> Arc<Self> {
+    pub fn register_barrier(
+        stream: Stream,
+        incarnation: Incarnation,
+        appends: Vec<Arc<Request>>,
+    ) -> Arc<Self> {
         let cluster_id = stream.client.0.cluster_id.read().clone();
-        let barrier = Arc::new(Self { stream, incarnation, cluster_id });
+        let barrier = Arc::new(Self { stream, incarnation, cluster_id, unanswered_appends: appends.into() });
         PENDING_BARRIERS.lock().entry(barrier.stream.name.clone()).or_default().push(barrier.clone());
         barrier
     }
@@ -55,6 +65,35 @@ impl PendingBarrier {
                 barriers_by_name.remove(&self.stream.name);
             }
         }
+    }
+
+    /// Call it when the producer can no longer be resumed.
+    pub fn discard_appends(&self) {
+        self.unanswered_appends.lock().clear();
+    }
+
+    /// Makes the barrier unnecessary, unless one of the appends is refused. They keep their barrier index, so this
+    /// stores nothing after a barrier.
+    async fn store_appends_for_reader(self: &Arc<Self>, reader: &Stream) -> Result<(), ClientError> {
+        let appends = self.unanswered_appends.lock().clone();
+        if appends.is_empty() || !self.is_in_cluster_of(reader).await? {
+            return Ok(());
+        }
+        for append in appends {
+            let attempt = Request { stops_at_hot_budget: true, ..append.build_attempt(self.incarnation) };
+            let mut response = reader.client.send_request(&attempt).await?;
+            // The producer's endpoints may have failed permanently.
+            if response.status == StatusCode::UNAUTHORIZED {
+                response = self.stream.client.send_request(&attempt).await.unwrap_or(response);
+            }
+            if !response.status.is_success() {
+                return Ok(());
+            }
+            // A proxy's page has no offset.
+            response.get_next_offset()?;
+        }
+        self.unregister_barrier();
+        Ok(())
     }
 
     /// Retries until the cluster answers. The barriers of one client wait for each other, which bounds their load.
@@ -142,8 +181,17 @@ impl Stream {
         self.complete_barriers().await
     }
 
-    /// Returns when no stopped producer of this process can change the stream.
+    /// Precedes a read. Returns when no stopped producer of this process can change the stream by itself.
     pub(crate) async fn complete_barriers(&self) -> Result<(), ClientError> {
+        // The barrier of one producer would exclude the appends of another.
+        for barrier in list_barriers(&self.name) {
+            barrier.store_appends_for_reader(self).await.map_err(ClientError::clear_unknown_outcome)?;
+        }
+        self.send_pending_barriers().await
+    }
+
+    /// Like [`Self::complete_barriers`], but stores no append.
+    pub(crate) async fn send_pending_barriers(&self) -> Result<(), ClientError> {
         self.record_read();
         for barrier in list_barriers(&self.name) {
             barrier.complete_for_reader(self).await.map_err(ClientError::clear_unknown_outcome)?;

@@ -51,6 +51,12 @@ impl Request {
     pub fn restrict_to_incarnation(self, incarnation: Incarnation) -> Self {
         self.add_condition(INCARNATION_HEADER, incarnation.id.into())
     }
+
+    /// Returns a copy of this append that the next barrier of `incarnation` excludes.
+    pub fn build_attempt(&self, incarnation: Incarnation) -> Self {
+        let attempt = self.clone().restrict_to_incarnation(incarnation);
+        attempt.add_condition(BARRIER_INDEX_HEADER, incarnation.barrier_index.into())
+    }
 }
 
 impl Stream {

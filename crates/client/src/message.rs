@@ -11,6 +11,7 @@ use serde::Deserialize;
 use tailwater_types::{CloseReason, OffsetToken, StreamName};
 
 use crate::error::ClientError;
+use crate::range::RangeStart;
 
 const CLOSE_REASONS: [(CloseReason, &str); 3] = [
     (CloseReason::Completed, "completed"),
@@ -44,6 +45,10 @@ pub(crate) struct Request {
     pub is_append: bool,
     /// Whether it names an incarnation or has a creation token, so that a late attempt is harmless.
     pub is_conditional: bool,
+    /// Whether `hot_budget_exhausted` is final, because its caller does not wait for the budget.
+    pub stops_at_hot_budget: bool,
+    /// The start of a catch-up read or a long-poll, whose body must have all bytes up to its next offset.
+    pub read_start: Option<RangeStart>,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
     /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
@@ -60,6 +65,8 @@ impl Request {
             stream: None,
             is_append: false,
             is_conditional: false,
+            stops_at_hot_budget: false,
+            read_start: None,
             effective_attempt_count: Arc::default(),
             may_have_accepted_copy: Arc::default(),
         }

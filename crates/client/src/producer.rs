@@ -31,7 +31,8 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 /// reports [`ClientError::ProducerReplaced`].
 ///
 /// No such attempt is stored after a read in this process, unless you use this producer again: a new reader and
-/// [`Stream::get_metadata`] first send a barrier. Another process calls [`Stream::fence_appends`] before it reads.
+/// [`Stream::get_metadata`] first store the appends with an unknown outcome, or else send a barrier. To exclude
+/// those appends instead, drop the producer. Another process calls [`Stream::fence_appends`] before it reads.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
@@ -86,6 +87,7 @@ impl Drop for Producer {
     fn drop(&mut self) {
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
         self.stop_appends();
+        self.barrier.iter().for_each(|barrier| barrier.discard_appends());
         if let (Some(barrier), Ok(runtime)) = (self.barrier.take(), tokio::runtime::Handle::try_current()) {
             runtime.spawn(barrier.complete_in_background());
         }
@@ -183,7 +185,9 @@ impl Producer {
         Ok(self.last_end)
     }
 
-    /// Sends the pending appends again, and returns the position after the last. An earlier read may lack them.
+    /// Sends the pending appends again, and returns the position after the last.
+    ///
+    /// A read since the failure has them, unless the cluster had refused them.
     pub async fn retry_append(&mut self) -> Result<OffsetToken, ClientError> {
         if self.pending.is_empty() {
             return Err(ClientError::InvalidArgument("the producer has no pending append".to_owned()));
@@ -225,7 +229,7 @@ impl Producer {
     /// The producer stays stopped. After its barrier, a node therefore acknowledges only duplicates.
     async fn acknowledge_stored_appends(&mut self) -> Result<(), ClientError> {
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
-        self.sender.stream.complete_barriers().await?;
+        self.sender.stream.send_pending_barriers().await?;
         while let Some(append) = self.pending.front() {
             if self.barrier.is_none() && append.sequence >= self.sender.progress.borrow().stored_count {
                 return Err(ClientError::ProducerReplaced);
@@ -271,18 +275,25 @@ impl Producer {
         }
         let Progress { incarnation, is_started, stored_count, .. } = *self.sender.progress.borrow();
         // No append is stored before its predecessors.
-        let first_append = self.pending.iter().find(|append| append.sequence >= stored_count);
+        let appends = self.pending.iter().filter(|append| append.sequence >= stored_count);
+        let first_append = appends.clone().next();
+        let is_unanswered =
+            first_append.is_some_and(|append| append.task.is_some() || append.request.may_have_executed());
         let may_be_stored =
-            first_append.is_some_and(|append| append.task.is_some() || append.request.may_be_stored());
+            is_unanswered || first_append.is_some_and(|append| append.request.may_be_stored());
         if first_append.is_some() && !self.has_final_refusal {
             self.stop_record = Some(StopRecord::register_producer(self.sender.stream.clone()));
         }
-        self.replace_barrier(incarnation.filter(|_| is_started && may_be_stored && !self.has_final_refusal));
+        let incarnation = incarnation.filter(|_| is_started && may_be_stored && !self.has_final_refusal);
+        let barrier = incarnation.map(|incarnation| {
+            // A read must not store a value that the caller knows to be refused.
+            let requests = appends.filter(|_| is_unanswered).map(|append| append.request.clone());
+            PendingBarrier::register_barrier(self.sender.stream.clone(), incarnation, requests.collect())
+        });
+        self.replace_barrier(barrier);
     }
 
-    fn replace_barrier(&mut self, incarnation: Option<Incarnation>) {
-        let barrier = incarnation
-            .map(|incarnation| PendingBarrier::register_barrier(self.sender.stream.clone(), incarnation));
+    fn replace_barrier(&mut self, barrier: Option<Arc<PendingBarrier>>) {
         if let Some(previous) = std::mem::replace(&mut self.barrier, barrier) {
             previous.unregister_barrier();
         }

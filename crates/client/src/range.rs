@@ -4,7 +4,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use flate2::read::GzDecoder;
-use tailwater_types::{OffsetToken, ReadStart};
+use tailwater_types::{MediaType, OffsetToken, ReadStart};
 
 use crate::client::MAX_RESPONSE_BYTES;
 use crate::error::ClientError;
@@ -103,8 +103,31 @@ impl Stream {
     }
 }
 
+/// Decompresses the response to a read from `start`, and compares its body with its offsets. A proxy can end an
+/// aborted body as if it were complete.
+pub(crate) fn decode_read_response(start: RangeStart, response: Response) -> Result<Response, ClientError> {
+    let body = decode_body(&response)?;
+    let first = match start {
+        RangeStart::Offset(ReadStart::At(token) | ReadStart::Pinned(token)) => Some(token),
+        RangeStart::Offset(ReadStart::Beginning) => response.get_offset("Stream-Start-Offset").ok(),
+        _ => response.get_offset("Stream-First-Offset").ok(),
+    };
+    if let (Some(first), Ok(end)) = (first, response.get_next_offset())
+        && let byte_count @ 1.. = end.offset.saturating_distance_from(first.offset)
+    {
+        let is_json =
+            response.get_content_type().is_ok_and(|text| MediaType::Json.matches_content_type(text));
+        let expected_length = byte_count + u64::from(is_json);
+        if body.len() as u64 != expected_length {
+            let cause = format!("it has {} bytes instead of {expected_length}", body.len());
+            return Err(ClientError::InvalidBody(cause));
+        }
+    }
+    Ok(Response { body, ..response })
+}
+
 /// Returns the body of `response` without its `Content-Encoding`.
-pub(crate) fn decode_body(response: &Response) -> Result<Bytes, ClientError> {
+fn decode_body(response: &Response) -> Result<Bytes, ClientError> {
     if !response.get_header("content-encoding").is_some_and(|coding| coding.eq_ignore_ascii_case("gzip")) {
         return Ok(response.body.clone());
     }

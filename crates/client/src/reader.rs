@@ -7,7 +7,7 @@ use tailwater_types::{CloseReason, MediaType, OffsetToken, ReadStart};
 
 use crate::error::ClientError;
 use crate::message::Request;
-use crate::range::{RangeOptions, RangeStart, decode_body};
+use crate::range::{RangeOptions, RangeStart};
 use crate::stream::Stream;
 
 /// Consecutive bytes of a stream.
@@ -82,7 +82,7 @@ impl Reader {
         }
         while !self.has_ended {
             let response = self.stream.send_request(&self.build_request()).await?;
-            let (end, data) = (response.get_next_offset()?, decode_body(&response)?);
+            let (end, data) = (response.get_next_offset()?, response.body.clone());
             let media_type = match data.is_empty() {
                 true => None,
                 false => Some(MediaType::parse(response.get_content_type()?)),
@@ -114,6 +114,7 @@ impl Reader {
     /// since its first attempt.
     fn build_request(&self) -> Request {
         let mut request = self.stream.build_request(Method::GET);
+        request.read_start = Some(self.range.start);
         request.target += &self.range.build_query();
         if self.is_up_to_date {
             request.target += "&live=long-poll";

@@ -12,6 +12,7 @@ use crate::client::Client;
 use crate::endpoint::Endpoint;
 use crate::error::ClientError;
 use crate::message::{Request, Response};
+use crate::range::decode_read_response;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -163,7 +164,18 @@ impl Client {
                 self.0.send_alone(endpoint, self.0.build_http_request(endpoint, request)?).await
             }
         };
-        Ok(result.and_then(check_retryable_status))
+        Ok(result.and_then(|response| check_response(request, response)))
+    }
+}
+
+/// Turns an incomplete read, or a status that a retry of `request` could change, into a failure.
+fn check_response(request: &Request, response: Response) -> Result<Response, AttemptFailure> {
+    if let Some(start) = request.read_start.filter(|_| response.status.is_success()) {
+        decode_read_response(start, response).map_err(|error| AttemptFailure::from_error(&error, false))
+    } else if request.stops_at_hot_budget && response.build_rejection().has_code("hot_budget_exhausted") {
+        Ok(response)
+    } else {
+        check_retryable_status(response)
     }
 }
 

@@ -53,9 +53,7 @@ impl AppendSender {
         loop {
             let progress = self.wait_for_progress(|progress| progress.is_started).await;
             let incarnation = progress.incarnation.expect("a started producer is bound");
-            let mut attempt = request.clone().restrict_to_incarnation(incarnation);
-            attempt.headers.insert(BARRIER_INDEX_HEADER, incarnation.barrier_index.into());
-            let response = self.stream.client.send_request(&attempt).await?;
+            let response = self.stream.client.send_request(&request.build_attempt(incarnation)).await?;
             if response.status.is_success() {
                 let end = response.get_next_offset()?;
                 self.progress
@@ -85,7 +83,7 @@ impl AppendSender {
 
     async fn prepare_first_append(&self, request: &Request) -> Result<(), ClientError> {
         let incarnation = self.bind_incarnation().await?;
-        self.stream.complete_barriers().await?;
+        self.stream.send_pending_barriers().await?;
         // A closure without bytes reveals a used epoch by itself, and its token need not allow a keep-alive.
         if !self.has_random_id && !request.body.is_empty() {
             self.check_epoch(incarnation).await.map_err(ClientError::clear_unknown_outcome)?;

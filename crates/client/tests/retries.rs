@@ -160,6 +160,26 @@ async fn resume_a_tail_at_the_last_complete_page() {
 }
 
 #[tokio::test]
+async fn repeat_a_read_that_a_proxy_ends_as_if_it_were_complete() {
+    let headers = format!(
+        "stream-up-to-date: true\r\nstream-start-offset: {0}\r\nstream-first-offset: {0}\r\n",
+        build_token(2)
+    );
+    let starts = [ReadStart::Beginning, ReadStart::At(build_token(2))].map(RangeStart::Offset);
+    for start in starts.into_iter().chain([RangeStart::TailBytes(4)]) {
+        for (content_type, body) in [("text/plain", "abcd"), ("application/json", "[1,2]")] {
+            let build_page = |length| {
+                build_response(200, 6, &headers, &body[..length]).replace("text/plain", content_type)
+            };
+            let (url, _) = start_server([0, body.len() - 1, body.len()].map(build_page).into()).await;
+            let options = RangeOptions { start, ..RangeOptions::default() };
+            let mut reader = get_stream(&[&url], ClientConfig::default()).open_range(options);
+            assert_eq!(reader.read_page().await.unwrap().map(|page| page.data), Some(body.into()));
+        }
+    }
+}
+
+#[tokio::test]
 async fn leave_an_endpoint_that_stalls() {
     let (stalling_url, _) = start_server(vec![STALL.to_owned()]).await;
     let (url, _) = start_server(vec![build_response(200, 4, "", ""); 100]).await;
@@ -364,16 +384,23 @@ async fn never_replace_the_refused_token_of_a_free_name() {
 
 #[tokio::test]
 async fn fence_through_the_producers_client_if_the_reader_may_not_write() {
-    let (writer_url, writer_server) = start_server(vec![DISCONNECT, build_response(200, 3, "", "")]).await;
-    let (reader_url, _) =
-        start_server([401, 200, 200].map(|status| build_response(status, 3, "", "")).into()).await;
-    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
-    let [writer, reader] = [writer_url, reader_url]
-        .map(|url| Client::new([url], config).unwrap().get_stream(&StreamName::parse("fenced").unwrap()));
-    let mut producer = Producer::new(writer, "text/plain".into(), "writer".into(), 0);
-    producer.append_bytes("abc").await.unwrap_err();
-    assert_eq!(reader.get_metadata().await.unwrap().tail, build_token(3));
-    assert!(writer_server.is_finished());
+    let refusal = build_response(503, 0, "stream-error-code: no_leader\r\n", "");
+    for (failure, reader_statuses, expected_header) in [
+        (refusal, &[401, 200, 200][..], "stream-barrier: 1\r\n"),
+        (DISCONNECT, &[401, 200], "producer-seq: 0\r\n"),
+    ] {
+        let (writer_url, writer_server) = start_server(vec![failure, build_response(200, 3, "", "")]).await;
+        let responses = reader_statuses.iter().map(|&status| build_response(status, 3, "", ""));
+        let (reader_url, _) = start_server(responses.collect()).await;
+        let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+        let [writer, reader] = [writer_url, reader_url]
+            .map(|url| Client::new([url], config).unwrap().get_stream(&StreamName::parse("fenced").unwrap()));
+        let mut producer = Producer::new(writer, "text/plain".into(), "writer".into(), 0);
+        producer.append_bytes("abc").await.unwrap_err();
+        assert_eq!(reader.get_metadata().await.unwrap().tail, build_token(3));
+        assert!(writer_server.is_finished());
+        assert!(writer_server.await.unwrap()[1].contains(expected_header));
+    }
 }
 
 fn get_named_stream(url: &str, name: &str) -> Stream {
@@ -386,7 +413,7 @@ fn create_named_producer(stream: &Stream) -> Producer {
 }
 
 #[tokio::test]
-async fn fence_an_append_that_a_proxy_has_refused() {
+async fn store_an_append_that_a_proxy_has_refused_before_a_read() {
     for status in [408, 429, 503, 530] {
         let responses = [status, 200, 200].map(|status| build_response(status, 3, "", ""));
         let (url, server) = start_server(responses.into()).await;
@@ -394,9 +421,9 @@ async fn fence_an_append_that_a_proxy_has_refused() {
         let mut producer = create_named_producer(&stream);
         producer.append_bytes("abc").await.unwrap_err();
         stream.get_metadata().await.unwrap();
-        assert!(server.is_finished(), "no request has fenced the append after status {status}");
+        assert!(server.is_finished(), "no request has repeated the append after status {status}");
         let requests = server.await.unwrap();
-        assert!(requests[1].contains("stream-barrier: 1\r\n"), "{requests:?}");
+        assert_eq!(requests[0], requests[1]);
     }
 }
 
@@ -411,9 +438,10 @@ async fn read_only_a_closed_stream_if_its_producer_cannot_be_fenced() {
     .map(|(status, headers)| build_empty_response(status, headers));
     let responses = [
         &[DISCONNECT][..],
-        &[build_empty_response(404, "")],
-        &[refusal.clone(), open, refusal.clone()],
-        &[refusal, closed.clone(), closed],
+        // Each read sends the append, with both tokens after a 401, and then the barrier.
+        &[build_empty_response(404, ""), build_empty_response(404, "")],
+        &[refusal.clone(), refusal.clone(), refusal.clone(), open, refusal.clone()],
+        &[refusal.clone(), refusal.clone(), refusal, closed.clone(), closed],
     ];
     let (url, _server) = start_server(responses.concat()).await;
     let stream = get_named_stream(&url, "expired");

@@ -482,7 +482,9 @@ fn store_no_value_twice_when_a_replaced_producer_is_flushed() {
                 if !is_concurrent {
                     successor.flush_appends().await.unwrap();
                 }
-                let expected_result = stored_copy.map(|_| Some(8)).ok_or(ClientError::ProducerReplaced);
+                // The read stores an append with an unknown outcome.
+                let is_acknowledged = stored_copy.is_some() || refusal == GATEWAY_TIMEOUT;
+                let expected_result = is_acknowledged.then_some(Some(8)).ok_or(ClientError::ProducerReplaced);
                 for _ in 0..2 {
                     let result = producer.flush_appends().await;
                     assert_eq!(result.map(|end| end.map(|end| end.offset.0)), expected_result, "{name}");
@@ -491,6 +493,58 @@ fn store_no_value_twice_when_a_replaced_producer_is_flushed() {
                 late_copy.as_ref().map(RecordedRequest::send_to_node);
                 assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
             }
+        }
+    });
+}
+
+#[test]
+fn store_no_value_twice_when_a_read_precedes_a_resumption_and_a_successor() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for case in 0..8 {
+            let [has_random_id, is_pipelined, has_two_producers] = [1, 2, 4].map(|bit| case & bit != 0);
+            let name = format!("resumed-{case}");
+            let stream = open_stream(&proxy.url, &name);
+            create_stream(&stream, "one").await;
+            let mut producer =
+                if has_random_id { stream.open_producer().await.unwrap() } else { create_producer(&stream) };
+            let mut other_producer = stream.open_producer().await.unwrap();
+            producer.append_bytes(" ").await.unwrap();
+            if has_two_producers {
+                // Its pending barrier would exclude the appends of `producer`.
+                refuse_copy(&proxy, &mut other_producer, NO_LEADER).await;
+            }
+            proxy.is_dropping.store(true, Ordering::SeqCst);
+            if is_pipelined {
+                producer.submit_bytes("tw").await.unwrap();
+            }
+            producer.append_bytes(if is_pipelined { "o " } else { "two " }).await.unwrap_err();
+            proxy.is_dropping.store(false, Ordering::SeqCst);
+
+            let content = stream.open_reader(ReadStart::Beginning).read_page().await.unwrap().unwrap().data;
+            assert_eq!(producer.retry_append().await.unwrap().offset.0, 8, "{name}");
+            let mut successor = stream.open_producer().await.unwrap();
+            successor.append_bytes(&"one two three"[content.len()..]).await.unwrap();
+            assert_eq!(proxy.read_stream(&name).1, "one two three", "{name}");
+        }
+    });
+}
+
+#[test]
+fn store_no_append_with_a_read_after_a_fence_or_a_drop() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        for is_dropped in [false, true] {
+            let name = format!("excluded-{is_dropped}");
+            let stream = open_stream(&proxy.url, &name);
+            create_stream(&stream, "one ").await;
+            let mut producer = create_producer(&stream);
+            refuse_copy(&proxy, &mut producer, GATEWAY_TIMEOUT).await;
+            let kept_producer = (!is_dropped).then_some(producer);
+            if kept_producer.is_some() {
+                stream.fence_appends().await.unwrap();
+            }
+            assert_eq!(stream.get_metadata().await.unwrap().tail.offset.0, 4, "{name}");
         }
     });
 }
@@ -518,7 +572,7 @@ fn fence_a_failed_producer_that_was_created_before_its_stream() {
         let mut producer = create_producer(&stream);
         assert_code(producer.append_bytes("late").await, "stream_not_found");
         stream.create(&CreateOptions::default()).await.unwrap();
-        let late_append = proxy.intercept_append(GATEWAY_TIMEOUT);
+        let late_append = proxy.intercept_append(NO_LEADER);
         producer.retry_append().await.unwrap_err();
         stream.get_metadata().await.unwrap();
         late_append.recv().unwrap().1.send_to_node();
@@ -588,7 +642,7 @@ fn keep_a_barrier_pending_after_a_refused_host() {
     run_async(async {
         let stream = open_stream(&proxy.url, "refused-host");
         create_stream(&stream, "one ").await;
-        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(GATEWAY_TIMEOUT));
+        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(NO_LEADER));
         producer.append_bytes("two ").await.unwrap_err();
         proxy.set_barrier_refusal(Some(HOST_NOT_ALLOWED));
         assert_code(stream.get_metadata().await, "host_not_allowed");
@@ -632,9 +686,9 @@ fn read_at_the_hot_budget(has_random_id: bool) {
             if is_stored {
                 late_append.send_to_node();
             }
-            let _refused_append = proxy.intercept_append(HOT_BUDGET_EXHAUSTED);
+            let refused_append = proxy.intercept_append(HOT_BUDGET_EXHAUSTED);
             let tail = stream.get_metadata().await.expect("the read waits for the hot budget").tail;
-            assert!(proxy.on_append.lock().unwrap().take().is_some(), "the read has sent an append");
+            assert!(refused_append.try_recv().is_ok(), "the read has not met the hot budget");
             late_append.send_to_node();
             assert_eq!(tail.offset.0, proxy.read_stream(&name).1.len() as u64);
             assert_eq!(producer.retry_append().await.unwrap().offset.0, 14);
