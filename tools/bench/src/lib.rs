@@ -4,11 +4,13 @@
 //! [`Report`]s are merged at the end, in the same way as those of separate machines.
 
 mod content;
+mod endpoint_report;
 mod error;
 mod histogram;
 mod http;
 mod operations;
 mod options;
+mod reader_tokens;
 mod record;
 mod report;
 mod report_text;
@@ -22,6 +24,7 @@ pub use error::BenchError;
 pub use histogram::LatencyHistogram;
 pub use operations::{OperationOptions, OperationReport, run_operations};
 pub use options::{ClientOptions, WorkloadOptions};
+pub use reader_tokens::create_signing_key;
 pub use report::Report;
-pub use resume::{ResumeOptions, ResumeReport, create_signing_key, run_resumes};
+pub use resume::{ResumeOptions, ResumeReport, run_resumes};
 pub use run::{run_workload, verify_record};

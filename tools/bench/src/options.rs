@@ -164,6 +164,9 @@ pub struct WorkloadOptions {
     /// Longest time for which a batch below 8 KiB waits for the first result of the previous one to the same endpoint
     #[arg(long, default_value = "20ms", value_parser = parse_duration)]
     pub(crate) max_batch_delay: Duration,
+    /// Give each reader an ES256 token of its own, signed with this key from `bench signing-key`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) signing_key: Option<PathBuf>,
     /// Fraction of chat responses whose reader disconnects once and resumes 0.1-1 s later
     #[arg(long, default_value_t = 0.1, value_parser = parse_ratio)]
     pub(crate) drop_ratio: f64,
@@ -334,7 +337,11 @@ impl WorkloadOptions {
             "--leaders-per-thread needs --routing leader",
         )?;
         require_condition((0.0..=4.0).contains(&self.zipf_exponent), "--zipf-exponent must be 0 to 4")?;
-        require_condition(self.shard.count == 1 || self.start_at.is_some(), "--shard needs --start-at")?;
+        let only_creates_streams = self.rate == 0 && self.history_rate == 0 && self.viral_readers == 0;
+        require_condition(
+            self.shard.count == 1 || self.start_at.is_some() || only_creates_streams,
+            "--shard needs --start-at",
+        )?;
         require_condition(
             self.viral_endpoint.is_none_or(|index| index < client.endpoints.len()),
             "--viral-endpoint must be less than the number of endpoints",

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::endpoint_report::EndpointReport;
 use crate::options::require_condition;
 use crate::{BenchError, LatencyHistogram};
 
@@ -108,6 +109,9 @@ pub struct Report {
     pub violation_messages: Vec<String>,
     pub generator: GeneratorReport,
     pub timeline: Vec<TimelineSecond>,
+    /// By the host and port from which the readers received.
+    #[serde(default)]
+    pub endpoints: BTreeMap<String, EndpointReport>,
 }
 
 impl Report {
@@ -160,6 +164,9 @@ impl Report {
             *self.violation_counts.entry(kind).or_default() += count;
         }
         other.violation_messages.into_iter().for_each(|message| self.add_violation_message(message));
+        for (authority, endpoint) in other.endpoints {
+            self.endpoints.entry(authority).or_default().merge(&endpoint);
+        }
         let generator = &mut self.generator;
         generator.thread_count += other.generator.thread_count;
         generator.peak_connection_count += other.generator.peak_connection_count;

@@ -7,6 +7,9 @@ use bytesize::ByteSize;
 use crate::report::TrafficReport;
 use crate::{LatencyHistogram, Report};
 
+/// The endpoints with the highest p99 are listed below the deliveries.
+const SLOWEST_ENDPOINT_COUNT: usize = 3;
+
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter) -> Result {
         if self.duration_seconds > 0.0 {
@@ -48,6 +51,17 @@ impl Report {
             ("history complete", &self.history_complete),
             ("generator lag", &self.generator.scheduling_lag),
         ];
+        let mut endpoints: Vec<_> = self
+            .endpoints
+            .iter()
+            .map(|(authority, endpoint)| (format!("  from {authority}"), &endpoint.delivery))
+            .collect();
+        endpoints.sort_by(|(_, left), (_, right)| {
+            right.get_percentile_ms(99.0).total_cmp(&left.get_percentile_ms(99.0))
+        });
+        endpoints.truncate(if endpoints.len() > 1 { SLOWEST_ENDPOINT_COUNT } else { 0 });
+        let mut rows = Vec::from(rows);
+        rows.splice(3..3, endpoints.iter().map(|(name, histogram)| (&name[..], *histogram)));
         for (name, histogram) in rows.into_iter().filter(|(_, histogram)| histogram.get_count() > 0) {
             write!(output, "{name:<24}")?;
             write_histogram(histogram, &[50.0, 90.0, 99.0, 99.9, 100.0], output)?;

@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::content::{ContentFormat, Corpus, mix_seed};
 use crate::http::ClientConfig;
 use crate::options::require_condition;
+use crate::reader_tokens::ReaderTokens;
 use crate::record::{Record, RecordEntry};
 use crate::stream_key::StreamKind;
 use crate::worker::Worker;
@@ -27,6 +28,7 @@ pub struct Run {
     pub client_config: ClientConfig,
     pub workload: WorkloadOptions,
     pub corpus: Corpus,
+    pub reader_tokens: Option<ReaderTokens>,
     pub run_id: u32,
     pub thread_count: usize,
     /// This shard's `--streams` from `--from-record`, ordered by number.
@@ -52,6 +54,7 @@ impl Run {
             client_config: client.build_client_config()?,
             client: client.clone(),
             corpus: Corpus::generate(format),
+            reader_tokens: workload.signing_key.as_deref().map(ReaderTokens::load).transpose()?,
             run_id: workload.start_at.map_or_else(rand::random, |start_at| mix_seed(0, start_at) as u32),
             thread_count: client.threads.map_or(default_thread_count, |count| count.get().into()),
             existing_population: Vec::new(),

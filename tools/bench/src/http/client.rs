@@ -25,7 +25,7 @@ pub struct ClientConfig {
     pub streams_per_connection: usize,
     /// Whether reads and writes use the same pool.
     pub shares_connections: bool,
-    /// Sent with every request. Names are in lower case.
+    /// Sent with every request, but a request's own `authorization` wins. Names are in lower case.
     pub common_headers: Vec<(String, String)>,
 }
 
@@ -92,8 +92,9 @@ impl Client {
 
         let mut digits = itoa::Buffer::new();
         let content_length = ("content-length", digits.format(request.body.len()).as_bytes());
-        let common_headers =
-            self.config.common_headers.iter().map(|(name, value)| (&name[..], value.as_bytes()));
+        let common_headers = (self.config.common_headers.iter())
+            .filter(|(name, _)| name != "authorization" || request.headers.iter().all(|(own, _)| own != name))
+            .map(|(name, value)| (&name[..], value.as_bytes()));
         let headers = common_headers
             .chain(request.headers.iter().copied())
             .chain(request.is_write().then_some(content_length));

@@ -4,9 +4,7 @@ mod readers;
 mod tickets;
 
 use std::fmt;
-use std::io::Write;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +12,6 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use tailwater_access::{Action, Scope, Selector, TokenIssuer};
 use tailwater_tls::rustls::client::Resumption;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
@@ -25,9 +22,8 @@ use crate::http::ClientConfig;
 use crate::operations::operation::{Operation, StreamSet};
 use crate::operations::runner::Runner;
 use crate::options::{HttpVersion, require_condition};
+use crate::reader_tokens::ReaderTokens;
 use crate::{BenchError, ClientOptions, LatencyHistogram};
-
-const TOKEN_VALIDITY: Duration = Duration::from_hours(24);
 
 /// The readers that resume.
 #[derive(clap::Args, Clone, Debug)]
@@ -99,14 +95,6 @@ impl fmt::Display for ResumeReport {
     }
 }
 
-/// Writes a new private key to `path`, and returns its public key as a JWK.
-pub fn create_signing_key(path: &Path) -> Result<String, BenchError> {
-    let key = TokenIssuer::generate_key();
-    let file = std::fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(&key)).map_err(|error| BenchError::for_file(path, error))?;
-    Ok(TokenIssuer::parse(&key).expect("a generated key is valid").build_public_key().to_string())
-}
-
 /// What all threads share.
 struct ResumePlan<'a> {
     options: &'a ResumeOptions,
@@ -150,14 +138,10 @@ impl ResumePlan<'_> {
     fn build_tokens(&self, key_path: Option<&Path>) -> Result<Vec<Option<String>>, BenchError> {
         let indexes = 0..self.options.reader_count.get();
         let Some(path) = key_path else { return Ok(indexes.map(|_| self.client.token.clone()).collect()) };
-        let key = std::fs::read(path).map_err(|error| BenchError::for_file(path, error))?;
-        let issuer = TokenIssuer::parse(&key)
-            .ok_or_else(|| BenchError::for_file(path, "expected a key from `bench signing-key`"))?;
-        let expiry_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default() + TOKEN_VALIDITY;
+        let tokens = ReaderTokens::load(path)?;
         let sign_token = |index| {
             let name = self.streams.format_name(index % self.streams.stream_count + 1);
-            let scope = Scope { selector: Selector::Stream(name), actions: vec![Action::Read] };
-            Some(issuer.sign_token(&format!("reader-{index}"), &scope, expiry_time.as_secs()))
+            Some(tokens.sign_token(&format!("reader-{index}"), name))
         };
         Ok(indexes.map(sign_token).collect())
     }

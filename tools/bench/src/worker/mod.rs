@@ -29,6 +29,7 @@ use self::routes::Routes;
 use self::stream::Stream;
 use self::writer::Write;
 use crate::content::mix_seed;
+use crate::endpoint_report::EndpointReport;
 use crate::http::{Client, EventBatch, RequestId};
 use crate::report::TimelineSecond;
 use crate::run::Run;
@@ -133,6 +134,7 @@ pub struct Worker<'a> {
     retired_streams: Vec<crate::record::RecordEntry>,
     path_buffer: Vec<u8>,
     body_buffer: Vec<u8>,
+    endpoint_reports: Vec<EndpointReport>,
     report: Report,
 }
 
@@ -177,11 +179,14 @@ impl<'a> Worker<'a> {
             retired_streams: Vec::new(),
             path_buffer: Vec::new(),
             body_buffer: Vec::new(),
+            endpoint_reports: run.client.endpoints.iter().map(|_| EndpointReport::default()).collect(),
             report: Report::new(run.run_id),
         })
     }
 
     pub fn into_report(mut self) -> Report {
+        let authorities = self.run.client.endpoints.iter().map(|endpoint| endpoint.authority.clone());
+        self.report.endpoints = authorities.zip(self.endpoint_reports).collect();
         self.report.generator.thread_count = 1;
         self.report.generator.peak_connection_count = self.client.peak_connection_count as u64;
         self.report

@@ -48,7 +48,9 @@ pub struct Reader {
     handle: Option<RequestHandle>,
     /// When a stall check first found it waiting for the server, or 0.
     waiting_since: u64,
-    endpoint_index: u16,
+    pub endpoint_index: u16,
+    /// The value of that header, with `--signing-key`.
+    authorization: Option<Box<str>>,
     failure_count: u8,
     redirect_count: u8,
     first_byte: FirstByte,
@@ -107,6 +109,10 @@ impl Worker<'_> {
             handle: None,
             waiting_since: 0,
             endpoint_index: 0,
+            authorization: self.run.reader_tokens.as_ref().map(|tokens| {
+                let subject = format!("reader-{}-{}", self.worker_index, attempt.serial);
+                format!("Bearer {}", tokens.sign_token(&subject, key.to_string())).into()
+            }),
             failure_count: 0,
             redirect_count: 0,
             first_byte: FirstByte::NotMeasured,
@@ -245,7 +251,9 @@ impl Worker<'_> {
         if !reader.cursor.cache_cursor.is_empty() && !live_query.is_empty() {
             write_query_value(path, "&cursor=", &reader.cursor.cache_cursor);
         }
-        let request = Request { id, method: "GET", path, headers: &[], body: &[], receive_mode };
+        let header = reader.authorization.as_ref().map(|value| ("authorization", value.as_bytes()));
+        let request =
+            Request { id, method: "GET", path, headers: header.as_slice(), body: &[], receive_mode };
         reader.endpoint_index = endpoint_index;
         reader.handle = self.client.send_request(endpoint_index.into(), &request);
     }

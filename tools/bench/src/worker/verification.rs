@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 use tailwater_sse::SseItem;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Worker;
 use super::reader::{Purpose, ReadState};
 use super::stream::{Append, get_traffic_report};
+use super::{SECOND, Worker};
 use crate::content::{ContentFormat, InterleavedVerifier};
 use crate::http::{HeaderValue, ResponseHead, parse_decimal};
 use crate::options::OffsetFormat;
@@ -236,13 +236,21 @@ impl Worker<'_> {
         let latency = self.now.saturating_sub(scheduled_time.max(reader.resume_time));
         let traffic = get_traffic_report(&mut self.report, reader.cursor.key);
         traffic.delivered_appends += 1;
-        if self.measured_interval.contains(&scheduled_time) {
+        let is_measured = self.measured_interval.contains(&scheduled_time);
+        if is_measured {
             traffic.delivery.record_latency(latency);
         }
-        if reader.cursor.key.kind != StreamKind::Viral
-            && let Some(row) = self.get_timeline_second(self.now)
-        {
-            row.delivery.record_latency(latency);
+        if reader.cursor.key.kind == StreamKind::Viral {
+            return;
+        }
+        let endpoint = &mut self.endpoint_reports[usize::from(reader.endpoint_index)];
+        if is_measured {
+            endpoint.delivery.record_latency(latency);
+        }
+        if let Some(elapsed) = self.now.checked_sub(self.start_time) {
+            let second = (elapsed / SECOND) as usize;
+            endpoint.count_delivery(second, latency);
+            self.report.get_timeline_second(second).delivery.record_latency(latency);
         }
     }
 

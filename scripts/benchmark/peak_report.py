@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Attributes a run's slow deliveries to nodes, seconds and stages.
+
+Reads the merged report of `tailwater bench`, and each node's output of monitor_node.py. See docs/benchmarking.md.
+"""
+
+import argparse
+import json
+import statistics
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+# The upper bounds of an endpoint's counts in the report.
+LATENCY_BOUNDS_MS = [12, 25, 50, 100, 200, 400, 800]
+
+Sample = defaultdict[str, float]
+Column = Callable[[Sample, Sample], float]
+
+
+def build_rate(*names: str, factor: float = 1) -> Column:
+    return lambda first, last: factor * sum(last[name] - first[name] for name in names) / (last["time"] - first["time"])
+
+
+def build_mean_ms(name: str) -> Column:
+    total, count = build_rate(f"{name}_seconds_sum"), build_rate(f"{name}_seconds_count")
+    return lambda first, last: 1000 * total(first, last) / (count(first, last) or 1)
+
+
+def build_gauge(name: str, factor: float = 1) -> Column:
+    return lambda _, last: factor * last[name]
+
+
+# CPU times are in percent of one core, and stages in ms.
+COLUMNS: dict[str, Column] = {
+    "appends": build_rate("appends_total"),
+    "idle": build_rate("cpu:idle", "cpu:iowait", factor=100),
+    "stolen": build_rate("cpu:steal", factor=100),
+    "worker": build_rate("run:worker", factor=100),
+    "waiting": build_rate("wait:worker", factor=100),
+    "chkpt": build_rate("run:checkpoint", factor=100),
+    "backgr": build_rate("run:background", "run:compaction", factor=100),
+    "segments": build_rate("tcp:InSegs", "tcp:OutSegs"),
+    "retrans": build_rate("tcp:RetransSegs"),
+    "cycle": build_gauge("cycle_seconds", 1000),
+    "append": build_mean_ms("append_duration"),
+    "queue": build_mean_ms("append_queue"),
+    "forward": build_mean_ms("append_forward"),
+    "commit": build_mean_ms("append_commit"),
+    "sync": build_mean_ms("wal_sync"),
+    "deliver": build_mean_ms("delivery_delay"),
+    "weight": build_gauge("leader_weight"),
+    "leaders": build_gauge("leaders"),
+    "moves": build_rate("raft_transfers_total"),
+}
+
+
+def load_samples(path: Path, start_time: int) -> dict[int, Sample]:
+    """Returns the samples by their second of the run."""
+    samples, sample = {}, Sample(float)
+    for line in path.read_text().splitlines():
+        sample.update(json.loads(line))
+        samples[int(sample["time"]) - start_time] = sample.copy()
+    return samples
+
+
+def compute_columns(samples: dict[int, Sample], seconds: range) -> list[float]:
+    present = [second for second in range(seconds.start, seconds.stop + 1) if second in samples]
+    if len(present) < 2:
+        return [0.0] * len(COLUMNS)
+    return [column(samples[present[0]], samples[present[-1]]) for column in COLUMNS.values()]
+
+
+def print_header(title: str) -> None:
+    print(f"\n{title:24}{'slow':>8}{'p50':>7}{'p99':>7}" + "".join(f" {name:>7.7}" for name in COLUMNS))
+
+
+def print_row(label: str, slow_count: int, latency: dict[str, float], values: list[float]) -> None:
+    percentiles = "".join(f"{latency[name]:7.0f}" if latency else " " * 7 for name in ("p50_ms", "p99_ms"))
+    print(f"{label:24}{slow_count:8}{percentiles}" + "".join(f" {value:7.{int(value < 100)}f}" for value in values))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path)
+    parser.add_argument("monitors", nargs="+", metavar="HOST:PORT=FILE")
+    parser.add_argument("--start-at", type=int, required=True, help="the generators' --start-at")
+    parser.add_argument("--slow-ms", type=int, default=50, choices=LATENCY_BOUNDS_MS)
+    parser.add_argument("--rows", type=int, default=10, help="rows of each table")
+    parser.add_argument("--node", help="print every second of this HOST:PORT")
+    options = parser.parse_args()
+    report = json.loads(options.report.read_text())
+    paths = dict(monitor.split("=", 1) for monitor in options.monitors)
+    nodes = {node: load_samples(Path(path), options.start_at) for node, path in paths.items()}
+    measured = range(int(report["warmup_seconds"]), int(report["warmup_seconds"] + report["duration_seconds"]))
+    first_slow_index = LATENCY_BOUNDS_MS.index(options.slow_ms) + 1
+
+    def count_slow(node: str, seconds: range) -> int:
+        rows = report["endpoints"][node]["timeline"][seconds.start : seconds.stop]
+        return sum(sum(counts[first_slow_index:]) for counts in rows)
+
+    def print_node(label: str, node: str, seconds: range, latency: dict[str, float]) -> None:
+        print_row(label, count_slow(node, seconds), latency, compute_columns(nodes[node], seconds))
+
+    def print_cluster(label: str, seconds: range, latency: dict[str, float]) -> None:
+        columns = zip(*(compute_columns(samples, seconds) for samples in nodes.values()), strict=True)
+        slow_count = sum(count_slow(node, seconds) for node in nodes)
+        print_row(label, slow_count, latency, [statistics.mean(column) for column in columns])
+
+    if options.node:
+        print_header(f"{options.node} in second")
+        for second in measured:
+            print_node(str(second), options.node, range(second, second + 1), {})
+        return
+    print_header("nodes")
+    print_cluster("mean", measured, report["main"]["delivery"])
+    ranking = sorted(nodes, key=lambda node: -count_slow(node, measured))
+    for node in [*ranking[: options.rows], ranking[len(ranking) // 2], ranking[-1]]:
+        print_node(node, node, measured, report["endpoints"][node]["delivery"])
+    print_header("seconds (mean node)")
+    step = max(1, len(measured) // options.rows)
+    for second in measured[::step]:
+        rows = report["timeline"][second : second + step]
+        latency = max((row["delivery"] for row in rows), key=lambda histogram: histogram["p99_ms"])
+        print_cluster(f"{second}, worst of {step}", range(second, second + step), latency)
+    print_header("one node in one second")
+    cells = [(node, range(second, second + 1)) for node in nodes for second in measured]
+    for node, seconds in sorted(cells, key=lambda cell: -count_slow(*cell))[: options.rows]:
+        print_node(f"{node} in {seconds.start}", node, seconds, {})
+
+
+if __name__ == "__main__":
+    main()
