@@ -310,9 +310,10 @@ impl ResponseHead {
     }
 }
 
-/// Returns `time` in RFC 3339 format, unless it is out of range.
+/// Returns `time` in RFC 3339 format. A time zone can put it after the year 9999, whose end then stands for it.
 pub fn format_time(time: tailwater_types::UnixMillis) -> Option<String> {
-    let time = DateTime::from_timestamp_millis(time.0.try_into().ok()?)?;
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    let time = DateTime::from_timestamp_millis(time.0.min(MAX_TIME_MS) as i64)?;
     Some(time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
 }
 

@@ -220,3 +220,13 @@ fn confirm_equal_json_fork_that_is_trimmed_like_its_source() {
         assert_eq!(repeat_json_fork_after_trim(&server, &["s", "fork"]).await, [200, 410, 410]);
     });
 }
+
+#[test]
+fn report_an_expiry_after_the_year_9999_as_the_last_rfc_3339_time() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT, ("stream-expires-at", "9999-12-31T23:59:59-23:00")], "").await;
+        let reply = client.send("HEAD", "s", &[], "").await;
+        assert_eq!(reply.get_header("stream-expires-at"), Some("9999-12-31T23:59:59.999Z"));
+    });
+}
