@@ -29,6 +29,13 @@ An item that gets 503 ends, and the others continue. Repeating the whole request
 others once a second, and a large message on a slow link might never complete. The Rust and Python clients send a further request for the failed items, and merge their requests once
 they have four too many. The node does not retry by itself, because another node may reach the leader.
 
+## Resuming inside a message
+
+At first, each response sent an incomplete message again from its start. An independent tester (a model) never received a message of 8 MiB at 0.8 MB/s
+with a rotation of 3 s. Letting the node finish the message before it ends a response, as a `GET` does, would cover rotations, but not a cut connection or a
+browser that replaces its request. An item therefore takes `partial_bytes`. An incomplete array has one byte for each stored byte, so the node only adds that
+number to the offset, and keeps no state.
+
 ## Latency
 
 `cargo run -p tailwater-client --example many_tails -- URL MODE 200 2000 8 [STREAM]` sends 2,000 uneven appends a second to 200 streams, and checks each record. Three nodes of the

@@ -66,6 +66,24 @@ async def test_resume_each_stream_exactly_across_cut_connections(endpoints):
     assert proxy.cut_count > 0
 
 
+@pytest.mark.timeout(120)
+async def test_receive_message_that_is_longer_than_any_response(endpoints):
+    generator, messages = random.Random(1), [1, {"text": "é" * 300_000}, "x" * 200_000, 2]
+    async with (
+        AsyncClient(endpoints) as writer,
+        FaultProxy(endpoints[0], lambda: generator.randrange(100_000, 200_000)) as proxy,
+        AsyncClient([proxy.url]) as reader,
+    ):
+        stream = writer.get_stream("long-message")
+        await stream.create("application/json")
+        async with stream.create_message_producer() as producer:
+            for message in messages:
+                await producer.append(message)
+        events = [event async for event in reader.tail_streams({stream.name: "-1"})]
+    assert [message for event in events for message in event.data] == messages
+    assert proxy.cut_count >= 4
+
+
 async def test_retry_only_the_unavailable_stream_and_refresh_the_token(endpoints):
     requested_names, token_prefixes = [], []
 

@@ -63,6 +63,8 @@ type RequestKind = LiveReadMode | "catch-up";
 
 class Reader {
   #offset: string;
+  /** The parts of the message at `#offset` that shared responses have carried. */
+  #partialMessage: Uint8Array[] = [];
   #retryState: RetryState;
   #hasChunk = false;
   /** Whether the last request has succeeded and reached the tail. */
@@ -164,7 +166,14 @@ class Reader {
   async *#sendRequest(kind: RequestKind, endpoint: Endpoint): AsyncGenerator<RawChunk> {
     const [{ transport }, { signal }, { timeoutCount }] = [this.connection, this.options, this.#retryState];
     if (kind === "shared")
-      return yield* transport.sharedReads.followStream(this.connection, this.#offset, timeoutCount, signal);
+      return yield* transport.sharedReads.followStream(
+        this.connection,
+        this.#offset,
+        this.#partialMessage,
+        timeoutCount,
+        signal,
+      );
+    this.#partialMessage = [];
     const attempt = transport.startAttempt(timeoutCount, 0, signal);
     try {
       if (kind === "sse") yield* this.#fetchEvents(endpoint, attempt);

@@ -5,7 +5,7 @@
 
 import { buildResponseError, type Problem, ResponseError, TailwaterError } from "./errors.js";
 import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
-import { decodeBase64, decodeBytes, type Payload, type RawChunk } from "./payloads.js";
+import { decodeBase64, decodeBytes, type RawChunk } from "./payloads.js";
 import { type CloseReason, getStoredName } from "./protocol.js";
 import { isRetryable } from "./retry.js";
 import { SetMap } from "./set-map.js";
@@ -45,23 +45,35 @@ class Tail {
   /** Set when the tail has left the response. */
   outcome: { error?: unknown } | undefined;
   change = createDeferred<void>();
-  /** These two belong to the current response. */
-  partialMessage: Payload[] = [];
+  /** In the current response. */
   isUpToDate = false;
   #hasChunk = false;
 
   constructor(
     readonly name: string,
     public offset: string,
+    readonly partialMessage: Uint8Array[],
     public timeoutCount: number,
   ) {}
 
+  buildLine(): string {
+    const byteCount = this.partialMessage.reduce((sum, { length }) => sum + length, 0);
+    const fields = {
+      stream: getStoredName(this.name),
+      offset: this.offset,
+      partial_bytes: byteCount || undefined,
+    };
+    return `${JSON.stringify(fields)}\n`;
+  }
+
   /** Returns whether the tail continues. */
   addEvent(event: TailEvent, length: number): boolean {
-    const { data = "", next_offset: offset, close_reason: closeReason } = event;
+    const { data = "", next_offset: offset = this.offset, close_reason: closeReason } = event;
     const payload = event.encoding ? decodeBase64(data as string) : data;
-    if (offset === undefined) return this.partialMessage.push(payload) > 0;
-    const parts = [...this.partialMessage.splice(0), payload].filter((part) => part.length > 0);
+    if (event.partial) this.partialMessage.push(payload as Uint8Array);
+    const parts = event.partial
+      ? []
+      : [...this.partialMessage.splice(0), payload].filter((part) => part.length > 0);
     const payloads = this.queuedChunk?.payloads ?? [];
     if (parts.length > 0) payloads.push(parts.length > 1 ? decodeBytes(parts) : (parts[0] ?? ""));
     [this.offset, this.timeoutCount, this.isUpToDate] = [offset, 0, event.up_to_date === true];
@@ -128,11 +140,9 @@ class SharedRequest {
   async #sendRequest(permitSignal: AbortSignal | undefined): Promise<void> {
     const [transport, tails] = [this.transport, [...this.tails]];
     const endpoint = transport.endpoints.current;
-    const lines = tails.map(
-      ({ name, offset }) => `${JSON.stringify({ stream: getStoredName(name), offset })}\n`,
-    );
+    const lines = tails.map((tail) => tail.buildLine());
     const request = { method: "POST", path: "/v1/read", query: EVENT_STREAM_QUERY, body: decodeBytes(lines) };
-    for (const tail of tails) [tail.partialMessage, tail.isUpToDate] = [[], false];
+    for (const tail of tails) tail.isUpToDate = false;
     const timeoutCount = Math.max(...tails.map((tail) => tail.timeoutCount));
     const attempt = transport.startAttempt(timeoutCount, request.body.length, permitSignal);
     const [startTime, minDuration] = [performance.now(), createDeferred<void>()];
@@ -181,15 +191,19 @@ export class SharedReads {
 
   constructor(private readonly transport: Transport) {}
 
-  /** Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. */
+  /**
+   * Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. It keeps the
+   * received parts of the next message in `partialMessage`, from which a later call continues.
+   */
   async *followStream(
     { name, token }: { name: string; token: string | undefined },
     offset: string,
+    partialMessage: Uint8Array[],
     timeoutCount: number,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<RawChunk> {
     throwIfAborted(signal);
-    const tail = new Tail(name, offset, timeoutCount);
+    const tail = new Tail(name, offset, partialMessage, timeoutCount);
     const request = this.#joinRequest(tail, token);
     const leaveRequest = () => request.removeTail(tail, {});
     signal?.addEventListener("abort", leaveRequest);

@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "@tailwater/client";
 import { FaultProxy } from "./fault-proxy.js";
 import {
+  collectChunks,
   collectText,
   createRandom,
   createRecordingClient,
@@ -71,6 +72,22 @@ test("shared reads", TEST_OPTIONS, async (context) => {
     controller.abort();
     await waitUntil("no response is open", () => requests.at(-1).signal.aborted);
   });
+
+  await context.test(
+    "a message that is longer than any response arrives",
+    { timeout: 120_000 },
+    async (subtest) => {
+      const stream = backendClient.getStream(crypto.randomUUID());
+      await stream.create({ contentType: "application/json" });
+      const messages = [1, { text: "é".repeat(300_000) }, "x".repeat(200_000), 2];
+      await stream.createMessageProducer().pipeFrom(messages);
+      const [proxy, drawInteger] = [await FaultProxy.start(subtest, endpoints[0]), createRandom(1)];
+      proxy.getByteLimit = () => 100_000 + drawInteger(100_000);
+      const proxiedStream = new Client({ endpoints: [proxy.url], liveReadMode }).getStream(stream.name);
+      const chunks = await collectChunks(proxiedStream.readMessages({ signal: subtest.signal }));
+      assert.deepEqual([chunks.flatMap(({ data }) => data), proxy.cutCount >= 4], [messages, true]);
+    },
+  );
 
   await context.test("the retries of one stream do not replace the response of the others", async () => {
     const [failing, healthy] = await createStreams(backendClient, 2);

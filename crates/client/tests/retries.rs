@@ -530,8 +530,7 @@ async fn resume_tail_set_after_partial_message_unavailable_item_and_refused_toke
         build_event_response(&[(0, unavailable, None)]),
         build_response(401, 0, "", ""),
         build_event_response(&[
-            (0, start, Some(4)),
-            (0, r#""data":"WzE=","partial":true"#, None),
+            (0, r#""data":"","content_type":"application/json","partial":true"#, None),
             (0, r#""data":"Ml0=","close_reason":"failed""#, Some(7)),
         ]),
     ])
@@ -546,10 +545,8 @@ async fn resume_tail_set_after_partial_message_unavailable_item_and_refused_toke
     assert_eq!(tails.read_event().await, Ok(None));
     let requests = server.await.unwrap();
     assert!(requests[0].contains(r#""offset":"now""#), "{}", requests[0]);
-    assert!(
-        requests[1..].iter().all(|request| request.contains(&build_token(4).to_string())),
-        "{requests:?}"
-    );
+    let expected_fields = format!(r#""offset":"{}","partial_bytes":2"#, build_token(4));
+    assert!(requests[1..].iter().all(|request| request.contains(&expected_fields)), "{requests:?}");
 }
 
 #[tokio::test]

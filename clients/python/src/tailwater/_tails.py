@@ -46,11 +46,20 @@ class TailEvent:
 
 @dataclass
 class Item:
-    """One stream in one request."""
+    """One unfinished stream."""
 
     name: str
+    offset: str
+    """The position after its last queued event."""
     media_type: str = ""
     partial_data: bytearray = field(default_factory=bytearray)
+    """The bytes of the partial events since `offset`."""
+
+    def build_line(self) -> str:
+        fields: dict[str, object] = {"stream": get_stored_name(self.name), "offset": self.offset}
+        if self.partial_data:
+            fields["partial_bytes"] = len(self.partial_data)
+        return json.dumps(fields, ensure_ascii=False)
 
     def decode_event(self, event: Any) -> TailEvent | None:
         """Returns `None` for a partial event."""
@@ -79,18 +88,17 @@ def parse_event(data: bytes) -> Any:
 class TailSet:
     def __init__(self, connection: Connection, offsets: Mapping[str, str | int]) -> None:
         self._connection = connection
-        # The unfinished streams, each with the position after its last queued event.
-        self._offsets = {name: str(offset) for name, offset in offsets.items()}
+        self._items = {name: Item(name, str(offset)) for name, offset in offsets.items()}
         self._events: asyncio.Queue[TailEvent | Exception] = asyncio.Queue(MAX_QUEUED_EVENT_COUNT)
         self._request_tasks: set[asyncio.Task[None]] = set()
         self._retry_task: asyncio.Task[None] | None = None
         self._delayed_names: list[str] = []
 
     async def read_events(self) -> AsyncGenerator[TailEvent, None]:
-        for name in self._offsets:
+        for name in self._items:
             await complete_barriers(self._connection, name)
-        unfinished_count = len(self._offsets)
-        self._start_requests(list(self._offsets), self._connection.cluster.policy.retry_timeout, None)
+        unfinished_count = len(self._items)
+        self._start_requests(list(self._items), self._connection.cluster.policy.retry_timeout, None)
         try:
             while unfinished_count:
                 event = await self._events.get()
@@ -117,7 +125,7 @@ class TailSet:
         """Reconnects until each of `names` has ended or is delayed. Queues a permanent error."""
         try:
             while names:
-                items = {index: Item(name) for index, name in enumerate(names)}
+                items = {index: self._items[name] for index, name in enumerate(names)}
                 try:
                     await self._receive_response(items, state)
                 except ATTEMPT_ERRORS as error:
@@ -129,12 +137,7 @@ class TailSet:
     async def _receive_response(self, items: dict[int, Item], state: RetryState) -> None:
         """Removes the items that end or are delayed."""
         connection, cluster = self._connection, self._connection.cluster
-        lines = (
-            json.dumps(
-                {"stream": get_stored_name(item.name), "offset": self._offsets[item.name]}, ensure_ascii=False
-            )
-            for item in items.values()
-        )
+        lines = map(Item.build_line, items.values())
         request = Request(
             "POST", f"/v1/read?live=sse&heartbeat={HEARTBEAT_SECONDS}", {}, "\n".join(lines).encode()
         )
@@ -173,22 +176,22 @@ class TailSet:
                     delay = max(parse_retry_after(headers), MIN_BACKOFF_SECONDS) * random.uniform(1, 1.5)
                     self._retry_task = asyncio.create_task(self._retry_streams(delay, state.endpoint_url))
                 return
-            result: TailEvent | None = TailEvent(item.name, None, self._offsets[item.name], error=error)
+            result: TailEvent | None = TailEvent(item.name, None, item.offset, error=error)
         else:
             result = item.decode_event(event)
         if result:
             # After a cancellation of this wait, the stream resumes before the event.
             await self._events.put(result)
-            self._offsets[item.name] = result.offset
+            item.offset = result.offset
             if result.close_reason or result.error:
-                del self._offsets[item.name], items[event["index"]]
+                del self._items[item.name], items[event["index"]]
 
     async def _retry_streams(self, delay: float, failed_url: str | None) -> None:
         await asyncio.sleep(delay)
         names, self._delayed_names, self._retry_task = self._delayed_names, [], None
-        required_count = math.ceil(len(self._offsets) / MAX_REQUEST_STREAM_COUNT)
+        required_count = math.ceil(len(self._items) / MAX_REQUEST_STREAM_COUNT)
         if len(self._request_tasks) > required_count + MAX_SPARE_REQUEST_COUNT:
             for task in self._request_tasks:
                 task.cancel()
-            names = list(self._offsets)
+            names = list(self._items)
         self._start_requests(names, math.inf, failed_url)

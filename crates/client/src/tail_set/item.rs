@@ -76,8 +76,12 @@ impl Item {
 
     /// Assigns the item to the response `response_id`, and returns its line of the request.
     pub fn begin_request(&mut self, name: &StreamName, response_id: u64) -> String {
-        (self.state, self.partial_data) = (ItemState::Requested(response_id), Vec::new());
-        format!("{}\n", serde_json::json!({"stream": name.as_str(), "offset": format_start(self.position)}))
+        self.state = ItemState::Requested(response_id);
+        let mut line = serde_json::json!({"stream": name.as_str(), "offset": format_start(self.position)});
+        if !self.partial_data.is_empty() {
+            line["partial_bytes"] = self.partial_data.len().into();
+        }
+        format!("{line}\n")
     }
 
     /// Returns for how long the item has made no progress, and its number of failures in that time.
@@ -98,15 +102,20 @@ impl Item {
             self.media_type = Some(MediaType::parse(content_type));
         }
         let media_type = self.media_type.clone().ok_or_else(|| reject_event("no content_type"))?;
-        BASE64
-            .decode_vec(&*event.data, &mut self.partial_data)
-            .map_err(|_| reject_event("invalid base64"))?;
-        if self.partial_data.len() > MAX_RESPONSE_BYTES {
+        // After an invalid event, the item resumes at `position`.
+        let mut data = std::mem::take(&mut self.partial_data);
+        BASE64.decode_vec(&*event.data, &mut data).map_err(|_| reject_event("invalid base64"))?;
+        if data.len() > MAX_RESPONSE_BYTES {
             return Err(reject_event(&format!("a message above {MAX_RESPONSE_BYTES} bytes")));
         }
-        let Some(next_offset) = event.next_offset else { return Ok(None) };
+        let Some(next_offset) = event.next_offset else {
+            self.partial_data = data;
+            if !event.data.is_empty() {
+                self.clear_failures();
+            }
+            return Ok(None);
+        };
         let end = OffsetToken::parse(next_offset).ok_or_else(|| reject_event("an invalid next_offset"))?;
-        let data = std::mem::take(&mut self.partial_data);
         let is_empty = data.is_empty() || (media_type == MediaType::Json && data == b"[]");
         self.position = ReadStart::At(end);
         if !is_empty || event.up_to_date {

@@ -185,6 +185,11 @@ fn refuse_malformed_requests_and_accept_usual_variants() {
             "/v1/read?live=long-poll",
             "/v1/read?live=sse&encoding=x",
             "/v1/read?live=sse&heartbeat=0",
+            "/v1/read?live=sse&offset=-1",
+            "/v1/read?live=sse&tail_messages=1",
+            "/v1/read?live=sse&tail_bytes=1",
+            "/v1/read?live=sse&before=1",
+            "/v1/read?live=sse&max_bytes=1",
         ] {
             client.send("POST", target, &[], &line).await.assert_problem(400, "invalid_query").await;
         }
@@ -196,6 +201,7 @@ fn refuse_malformed_requests_and_accept_usual_variants() {
             r#"["s","0"]"#,
             r#"{"stream":"s"}"#,
             r#"{"stream":"s","offset":0,"x":1}"#,
+            r#"{"stream":"s","offset":0,"partial_bytes":-1}"#,
             &long_line,
         ] {
             client.send("POST", PATH, &[], body).await.assert_problem(400, "invalid_batch").await;
@@ -292,6 +298,39 @@ fn end_item_whose_later_page_fails() {
         read_to_end(open_tails(&client, "", &[("s", "-1")]).await, &mut records).await;
         assert_eq!(records[0].get_problem_code(), "stream_not_found");
         assert!(!records[0].bytes.is_empty() && text.as_bytes().starts_with(&records[0].bytes));
+    });
+}
+
+#[test]
+fn resume_a_message_after_any_number_of_its_bytes() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[JSON, CLOSED], r#"[1,"abc",2]"#).await;
+        client.create_stream("text", &[TEXT], "abc").await;
+        let read_item = async |stream: &str, offset: &str, partial_bytes: usize| {
+            let body = json!({"stream": stream, "offset": offset, "partial_bytes": partial_bytes});
+            let mut reply = client.send("POST", PATH, &[], body.to_string()).await;
+            let mut records = [ItemRecord::default()];
+            read_until(&mut reply, &mut records, have_all_started).await;
+            let first_event = records[0].last_event.clone();
+            read_to_end(reply, &mut records).await;
+            (first_event, records[0].clone())
+        };
+        let array = br#"["abc",2]"#;
+        for partial_bytes in 1..array.len() {
+            let (first_event, record) = read_item("s", "2", partial_bytes).await;
+            assert_eq!((&first_event["partial"], first_event.get("next_offset")), (&json!(true), None));
+            assert_eq!(first_event["content_type"], JSON.1);
+            assert_eq!((&record.bytes[..], record.get_next_offset()), (&array[partial_bytes..], 10));
+        }
+        for (stream, offset, partial_bytes, expected_code) in [
+            ("s", "2", array.len(), "offset_beyond_tail"),
+            ("s", "-1", 1, "invalid_offset"),
+            ("s", "now", 1, "invalid_offset"),
+            ("text", "0", 1, "invalid_offset"),
+        ] {
+            assert_eq!(read_item(stream, offset, partial_bytes).await.1.get_problem_code(), expected_code);
+        }
     });
 }
 

@@ -5,6 +5,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use tailwater_router::Chunk;
 use tailwater_types::{MediaType, OffsetToken, StreamId, StreamInfo, StreamOffset};
 
+use super::reject_partial_bytes;
 use crate::protocol::batch::write_result;
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
@@ -59,9 +60,10 @@ impl ItemEncoder {
         index: usize,
         info: &StreamInfo,
         offset: StreamOffset,
+        is_inside_message: bool,
         requests_base64: bool,
         output: &mut Vec<u8>,
-    ) -> Self {
+    ) -> Result<Self, Problem> {
         let media_type = MediaType::parse(&info.content_type);
         let encoder = Self {
             index: index as u32,
@@ -69,14 +71,20 @@ impl ItemEncoder {
             framing: Framing::select(&media_type, requests_base64, None),
             is_text: is_text_type(&media_type),
             held_bytes: Box::default(),
-            is_inside_message: false,
+            is_inside_message,
         };
-        encoder.write_data(&[], output);
+        if !is_inside_message {
+            encoder.write_data(&[], output);
+            encoder.write_position(offset, offset == info.tail_offset && info.close_reason.is_none(), output);
+        } else if encoder.framing.is_json() {
+            encoder.write_partial_data(&[], output);
+        } else {
+            return Err(reject_partial_bytes("an application/json stream"));
+        }
         output.extend_from_slice(b",\"content_type\":");
         write_string(&info.content_type, output);
-        encoder.write_position(offset, offset == info.tail_offset && info.close_reason.is_none(), output);
         output.extend_from_slice(b"}\n\n");
-        encoder
+        Ok(encoder)
     }
 
     /// Appends the events of `chunk`. `try_reserve` gets the number of bytes to hold until the next chunk, and
@@ -121,9 +129,8 @@ impl ItemEncoder {
         if !is_json || (may_hold && is_reserved) {
             self.held_bytes = rest.into();
         } else if !rest.is_empty() {
-            self.begin_event(output);
-            write_base64(&json::build_array_part(rest, !self.is_inside_message, false), output);
-            output.extend_from_slice(b",\"partial\":true}\n\n");
+            self.write_partial_data(rest, output);
+            output.extend_from_slice(b"}\n\n");
             self.is_inside_message = true;
         }
         Ok(())
@@ -133,6 +140,13 @@ impl ItemEncoder {
         output.extend_from_slice(b"data:{\"index\":");
         output.extend_from_slice(itoa::Buffer::new().format(self.index).as_bytes());
         output.extend_from_slice(b",\"data\":");
+    }
+
+    /// Begins an event with `stored`, whose last message may continue.
+    fn write_partial_data(&self, stored: &[u8], output: &mut Vec<u8>) {
+        self.begin_event(output);
+        write_base64(&json::build_array_part(stored, !self.is_inside_message, false), output);
+        output.extend_from_slice(b",\"partial\":true");
     }
 
     /// Begins an event with `stored`, which ends at a boundary.

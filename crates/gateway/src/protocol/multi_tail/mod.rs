@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tailwater_access::Grant;
 use tailwater_types::limits::MAX_MULTI_TAIL_COUNT;
-use tailwater_types::{ReadStart, StreamName};
+use tailwater_types::{OffsetToken, ReadStart, StreamName};
 
 pub use self::encoder::{ItemEncoder, write_problem_event};
 use super::problem::{ErrorCode, Problem};
@@ -22,6 +22,8 @@ const MULTI_TAIL_PATH: &str = "/v1/read";
 pub const MAX_MULTI_TAIL_BODY_BYTES: usize = 2 << 20;
 /// Suffices for the longest name with every byte escaped.
 const MAX_LINE_BYTES: usize = 8 << 10;
+/// These select the bytes of a `GET`. Ignoring one would return other bytes than the client expects.
+const POSITION_PARAMETERS: [&str; 5] = ["offset", "tail_bytes", "tail_messages", "before", "max_bytes"];
 
 pub fn is_multi_tail_path(path: &str) -> bool {
     path.trim_end_matches('/') == MULTI_TAIL_PATH
@@ -43,6 +45,13 @@ impl MultiTailQuery {
         if live.as_deref() != Some("sse") {
             return Err(reject_query(format!("{MULTI_TAIL_PATH} requires live=sse")));
         }
+        let mut parameters =
+            std::iter::zip(POSITION_PARAMETERS, find_parameters(query, POSITION_PARAMETERS)?);
+        if let Some((key, _)) = parameters.find(|(_, value)| value.is_some()) {
+            return Err(reject_query(format!(
+                "{MULTI_TAIL_PATH} does not take {key}; each item has its own offset"
+            )));
+        }
         Ok(Self {
             requests_base64: parse_encoding(encoding.as_deref())?,
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
@@ -59,10 +68,41 @@ struct ItemLine<'a> {
     #[serde(borrow)]
     stream: Cow<'a, str>,
     offset: Value,
+    #[serde(default)]
+    partial_bytes: u32,
+}
+
+/// Where one item starts.
+pub struct ItemStart {
+    pub position: ReadStart,
+    /// Whether the client has the start of a JSON array, which the bytes at `position` continue.
+    pub is_inside_message: bool,
+}
+
+impl ItemLine<'_> {
+    fn parse_start(&self) -> Result<ItemStart, Problem> {
+        let start = match &self.offset {
+            Value::String(offset) => parse_start("offset", offset),
+            offset => parse_start("offset", &offset.to_string()),
+        };
+        // Each byte of an incomplete array stands for one stored byte.
+        let position = match (start?, self.partial_bytes) {
+            (start, 0) => start,
+            (ReadStart::At(token), count) => {
+                ReadStart::At(OffsetToken { offset: token.offset + u64::from(count), ..token })
+            }
+            _ => return Err(reject_partial_bytes("the item's last next_offset as its offset")),
+        };
+        Ok(ItemStart { position, is_inside_message: self.partial_bytes > 0 })
+    }
+}
+
+fn reject_partial_bytes(requirement: &str) -> Problem {
+    Problem::new(ErrorCode::InvalidOffset, format!("partial_bytes requires {requirement}"))
 }
 
 /// One tail of the request, or why it is invalid.
-pub type TailRequest = Result<(StreamName, ReadStart), Problem>;
+pub type TailRequest = Result<(StreamName, ItemStart), Problem>;
 
 /// Returns an item for each line of `body` that is not blank.
 pub fn parse_tail_requests(body: &[u8]) -> Result<Vec<TailRequest>, Problem> {
@@ -82,11 +122,7 @@ pub fn parse_tail_requests(body: &[u8]) -> Result<Vec<TailRequest>, Problem> {
         }
         let line: ItemLine<'_> =
             serde_json::from_slice(line).map_err(|error| reject_line(error.to_string()))?;
-        let start = match &line.offset {
-            Value::String(offset) => parse_start("offset", offset),
-            offset => parse_start("offset", &offset.to_string()),
-        };
-        items.push(validate_name(&line.stream).and_then(|name| Ok((name, start?))));
+        items.push(validate_name(&line.stream).and_then(|name| Ok((name, line.parse_start()?))));
     }
     if items.is_empty() {
         return Err(Problem::new(ErrorCode::InvalidBatch, "the body has no line that names a stream"));

@@ -11,7 +11,7 @@ use tailwater_types::{ClientId, ReadStart, StreamName};
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
 use crate::fair_share::FairReservation;
-use crate::protocol::multi_tail::ItemEncoder;
+use crate::protocol::multi_tail::{ItemEncoder, TailRequest};
 use crate::protocol::problem::Problem;
 use crate::service::deadline::Deadline;
 use crate::service::delays::report_delays;
@@ -67,23 +67,25 @@ pub struct Item {
     state: Option<State>,
     /// Whether the last event has reached the tail.
     is_up_to_date: bool,
+    starts_inside_message: bool,
     reservation: FairReservation,
 }
 
 impl Item {
     pub fn new(
-        request: Result<(StreamName, ReadStart), Problem>,
+        request: TailRequest,
         shared: &Rc<ItemContext>,
         deadline: Deadline,
         reservation: FairReservation,
     ) -> Self {
+        let starts_inside_message = request.as_ref().is_ok_and(|(_, start)| start.is_inside_message);
         let state = match request {
             Ok((name, start)) => {
-                State::Opening(open_reader(shared.clone(), name, start, deadline).boxed_local())
+                State::Opening(open_reader(shared.clone(), name, start.position, deadline).boxed_local())
             }
             Err(problem) => State::Failed(problem),
         };
-        Self { state: Some(state), is_up_to_date: false, reservation }
+        Self { state: Some(state), is_up_to_date: false, starts_inside_message, reservation }
     }
 
     pub fn find_tail(&self) -> Option<&Tail> {
@@ -162,7 +164,14 @@ impl Item {
         match self.state.take() {
             Some(State::Opened(reader)) => {
                 let (info, offset) = (reader.get_tail().get_info(), reader.get_tail().get_offset());
-                let encoder = ItemEncoder::begin_item(index, &info, offset, shared.requests_base64, output);
+                let encoder = ItemEncoder::begin_item(
+                    index,
+                    &info,
+                    offset,
+                    self.starts_inside_message,
+                    shared.requests_base64,
+                    output,
+                )?;
                 self.is_up_to_date = offset == info.tail_offset;
                 self.state = Some(State::Streaming(reader, encoder));
                 Ok(ItemProgress::Continuing)
