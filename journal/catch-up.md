@@ -49,6 +49,21 @@ Scenario `hot-group-catch-up`: one group, 50 appenders, 40 KiB of log memory, an
 
 With 48 groups (`catch-up`), six seeds needed no reservation. 1,000 swarm seeds made 12.
 
+## A sole voter
+
+Seeds 302138 and 403975 of `swarm`, at 2a629094, missed the availability limit when a node failed 2 s and 25 s after `cluster recover`. In both, that node was still the only voter of a group.
+In the first, the group's learners were about to be promoted, so the check had failed a majority. It now waits for the voters, and fails if they do not return under load.
+
+In the second, they never did: the learners still fetched one snapshot after another after 120 s. A group with several voters commits no faster than a follower receives, but a sole voter waits for nobody.
+
+| Cause | Change | `sole-voter-catch-up` | Seed 403975 |
+|---|---|---|---|
+| | None | 7 of 12 seeds fail | Fails |
+| Learners are promoted together, but a reservation served one, and ended when it had caught up. It was overtaken again in the cooldown | The learners share the reservation, and keep it until their promotion or its deadline | 24 of 24 pass | Fails |
+| The group's own commands filled a log budget of 5.5 kB in a second, although writes were refused, and the reserved entries were freed | A sole voter keeps them until the deadline. Above the budget, all writes of its shard wait | | Passes |
+
+The first guess for the second cause was a burst of other groups' unapplied entries. Tolerating only that changed nothing. Promoting each learner by itself was not built: with two voters, either one's failure stops the group.
+
 ## What remains
 
 A follower whose rounds take over 4.5 s, and during which one group overwrites the log memory, still waits for the load to

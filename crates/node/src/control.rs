@@ -194,8 +194,8 @@ pub(crate) enum ControlRequest {
     CheckRemainingEvidence(ClusterId),
     /// Asks the receiver to upload these missing objects from its segments. Answered with `()`.
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
-    /// Answered with an `Option<Option<ScrubCursor>>`, which only that running node fills, with its next cursor.
-    ScrubFragments { cluster_id: ClusterId, node: NodeId, cursor: tailwater_replica_store::ScrubCursor },
+    /// Answered with an `Option<RecoveryScrub>`, which only that running node fills, with its next step.
+    ScrubReplicas { cluster_id: ClusterId, node: NodeId, progress: crate::repair::RecoveryScrub },
     /// Answered after a second with an `Option<LoadSample>`, which only a node of that cluster fills.
     SampleLoad(ClusterId),
 }

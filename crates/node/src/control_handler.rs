@@ -96,9 +96,9 @@ impl Node {
                     None => None,
                 })
             }
-            ControlRequest::ScrubFragments { cluster_id, node, cursor } => {
+            ControlRequest::ScrubReplicas { cluster_id, node, progress } => {
                 codec::encode(&match find_addressee(cluster_id, node) {
-                    Some(running) => Some(running.disk_monitor.scrub_for_recovery(cursor).await),
+                    Some(running) => running.disk_monitor.scrub_for_recovery(progress).await,
                     None => None,
                 })
             }

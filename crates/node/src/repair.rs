@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tailwater_replica_store::ScrubCursor;
 use tailwater_replication::{REPAIR_INTERVAL, StoredReadFailure};
 use tailwater_tiering::StoredReadError;
-use tailwater_types::{GroupId, Priority};
+use tailwater_types::{Bytes, GroupId, Priority};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::ClusterView;
@@ -34,6 +35,15 @@ pub(crate) struct DiskHealth {
     pub checkpoint_start_time: Mutex<Option<Instant>>,
     pub is_checkpoint_stalled: AtomicBool,
     pub corrupt_replica_count: AtomicUsize,
+}
+
+/// What a node verifies next before a recovery.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RecoveryScrub {
+    Fragments(ScrubCursor),
+    /// With the first key that is not verified.
+    Rows(Bytes),
+    Finished,
 }
 
 /// Acts on the corruption that reads and scrubs find.
@@ -130,11 +140,29 @@ impl DiskMonitor {
         })
     }
 
-    /// Like [`Self::scrub_step`]. Every later report of a replica shows the corruption that it has found.
-    pub(crate) async fn scrub_for_recovery(&self, cursor: ScrubCursor) -> Option<ScrubCursor> {
-        let next_cursor = self.scrub_step(cursor, RECOVERY_SCRUB_STEP_BYTES).await;
-        self.shared.store.list_corrupt_groups().into_iter().for_each(|group| self.request_repair(group));
-        next_cursor
+    /// Performs one step of the check before a recovery. Every later report of a replica shows the corrupt fragments
+    /// that it has found. Returns `None` for unreadable rows, on which this node is about to stop.
+    pub(crate) async fn scrub_for_recovery(&self, progress: RecoveryScrub) -> Option<RecoveryScrub> {
+        match progress {
+            RecoveryScrub::Fragments(cursor) => {
+                let next_cursor = self.scrub_step(cursor, RECOVERY_SCRUB_STEP_BYTES).await;
+                self.shared
+                    .store
+                    .list_corrupt_groups()
+                    .into_iter()
+                    .for_each(|group| self.request_repair(group));
+                Some(next_cursor.map_or(RecoveryScrub::Rows(Bytes::new()), RecoveryScrub::Fragments))
+            }
+            RecoveryScrub::Rows(start_key) if self.cluster.has_other_replicas() => {
+                let store = self.shared.store.clone();
+                let scrub = move || store.scrub_rows(start_key, RECOVERY_SCRUB_STEP_BYTES);
+                let result = self.node.environment.executor.run(Priority::Background, scrub).await;
+                let next_key =
+                    result.inspect_err(|error| tracing::error!(%error, "cannot verify the rows")).ok()?;
+                Some(next_key.map_or(RecoveryScrub::Finished, RecoveryScrub::Rows))
+            }
+            RecoveryScrub::Rows(_) | RecoveryScrub::Finished => Some(RecoveryScrub::Finished),
+        }
     }
 
     async fn scrub_fragments(&self) -> Result<(), NodeError> {

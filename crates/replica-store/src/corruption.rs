@@ -11,7 +11,7 @@ use tailwater_types::{Bytes, GroupId, SegmentId, codec};
 
 use crate::hot_files::{HotFiles, get_file_path};
 use crate::layout::{
-    FragmentId, FragmentRecord, KeyspaceId, MachineRecord, get_fragment_range, get_successor,
+    FragmentId, FragmentRecord, KeyspaceId, MachineRecord, Table, get_fragment_range, get_successor,
 };
 use crate::transaction::visit_rows_until;
 use crate::{ReplicaStore, StoreError};
@@ -158,5 +158,18 @@ impl ReplicaStore {
             }
         }
         Ok(None)
+    }
+
+    /// Reads about `byte_count` bytes of rows from `start_key`, which verifies their blocks. Returns the next start
+    /// key, or `None` after the last row.
+    pub fn scrub_rows(&self, start_key: Bytes, byte_count: usize) -> Result<Option<Bytes>, StoreError> {
+        let (mut remaining_bytes, mut next_key) = (byte_count, None);
+        let range = start_key..Table::Replicated.get_range().end;
+        visit_rows_until(&*self.get_committed_state().rows, range, |key, value| {
+            remaining_bytes = remaining_bytes.saturating_sub(key.len() + value.len());
+            next_key = (remaining_bytes == 0).then(|| get_successor(&key));
+            Ok(next_key.is_some())
+        })?;
+        Ok(next_key)
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! A follower that installs a snapshot and still needs another is *overtaken*. After that has happened
 //! repeatedly, the leader *reserves* half of the shard's log memory for the entries after the next snapshot,
-//! and refuses the group's writes while that half is full. The memory budget always takes precedence. Only
-//! one group of a shard has a reservation, which is short, and a slow follower gets none.
+//! and refuses the group's writes while that half is full. The memory budget takes precedence, except at a sole voter. Only
+//! one group of a shard has a reservation, which is short, and a slow follower gets none. Learners are promoted
+//! together, so they share a reservation and keep it until their promotion.
 //! See `journal/catch-up.md`.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, LogIndex, NodeId};
+use tailwater_types::{GroupId, LogIndex, Membership, NodeId};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -59,11 +60,18 @@ impl CatchUp {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Reservation {
     group: GroupId,
-    pub(crate) node: NodeId,
+    node: NodeId,
     /// The follower's next snapshot includes this index.
     pub(crate) index: LogIndex,
     deadline: Duration,
     first_refusal_at: Option<Duration>,
+}
+
+impl Reservation {
+    /// Returns whether the log is kept for the follower `node` of a group with `membership`.
+    pub(crate) fn covers_follower(&self, node: NodeId, membership: &Membership) -> bool {
+        node == self.node || [node, self.node].iter().all(|node| membership.learners.contains(node))
+    }
 }
 
 /// A shard's only reservation.
@@ -196,9 +204,12 @@ impl Shard {
         let is_behind = |follower: tailwater_raft::FollowerStatus| {
             follower.node == node && follower.match_index < group.get_applied_index()
         };
+        // No commit waits for a learner, so it could be overtaken again before the others are ready.
+        let is_learner =
+            group.replica.is_leader() && group.replica.get_log().get_membership().learners.contains(&node);
         if context.now >= deadline
             || !context.health.is_responsive(node)
-            || !group.replica.iter_followers().any(is_behind)
+            || !(is_learner || group.replica.iter_followers().any(is_behind))
         {
             context.reservation_slot.release(context.now);
         }

@@ -19,7 +19,7 @@ pub(crate) enum LogPressure {
     High,
     /// Keep only unapplied entries, and those of the shard's reservation.
     Exhausted,
-    /// Keep only unapplied entries.
+    /// Keep only unapplied entries, and those of a sole voter's reservation.
     OverBudget,
 }
 
@@ -46,20 +46,26 @@ impl Group {
             return;
         }
         let reservation = context.reservation_slot.get_reservation(self.id);
+        let membership = self.replica.get_log().get_membership();
         // The index after which a live follower needs the log, and whether those entries are reserved.
         let iter_needs = || {
             let live_followers =
                 self.replica.iter_followers().filter(|follower| context.health.is_up(follower.node));
             live_followers.map(|follower| {
-                match reservation.filter(|reservation| reservation.node == follower.node) {
+                match reservation.filter(|reservation| reservation.covers_follower(follower.node, membership))
+                {
                     Some(reservation) => (follower.match_index.max(reservation.index), true),
                     None => (follower.match_index, false),
                 }
             })
         };
         let get_live_index = || iter_needs().map(|(index, _)| index).min().unwrap_or(LogIndex::MAX);
-        let get_reserved_index =
-            || iter_needs().find(|(_, is_reserved)| *is_reserved).map_or(LogIndex::MAX, |(index, _)| index);
+        let get_reserved_index = || {
+            iter_needs()
+                .filter(|(_, is_reserved)| *is_reserved)
+                .min()
+                .map_or(LogIndex::MAX, |(index, _)| index)
+        };
         let index = match pressure {
             LogPressure::None => self.replica.get_replicated_index(),
             LogPressure::Moderate => get_live_index(),
@@ -67,6 +73,8 @@ impl Group {
                 get_live_index().max(self.checkpoint.get_previous_index()).min(get_reserved_index())
             }
             LogPressure::Exhausted => get_reserved_index(),
+            // All writes of the shard now wait. Freeing the entries instead could keep a group without redundancy forever.
+            LogPressure::OverBudget if membership.voters.len() == 1 => get_reserved_index(),
             LogPressure::OverBudget => LogIndex::MAX,
         };
         self.replica.compact_through(index.min(self.get_applied_index()));

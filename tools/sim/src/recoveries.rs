@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tailwater_raft::get_epoch;
 use tailwater_types::{CloseReason, GroupId, Outcome, StreamError, StreamId, StreamInfo, StreamName};
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::process::{Process, Sample};
+use crate::signal::wait_until;
 
 pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 
@@ -92,6 +94,15 @@ impl Recoveries {
 }
 
 impl Cluster {
+    /// Waits until each recovered group has all its voters again, which must take at most `timeout`.
+    pub async fn wait_for_recovered_voters(&self, timeout: Duration) {
+        wait_until("redundancy", timeout, || match self.recoveries.has_under_replicated_group() {
+            true => Err("a recovered group lacks voters".into()),
+            false => Ok(()),
+        })
+        .await;
+    }
+
     fn find_recovered_group(&self, name: &StreamName) -> Option<RecoveredGroup> {
         self.recoveries.groups.borrow().get(&name.get_group(self.settings.group_count)).copied()
     }

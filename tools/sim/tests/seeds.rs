@@ -240,6 +240,11 @@ fn catch_up_with_group_that_overwrites_its_log() {
 }
 
 #[test]
+fn add_voters_to_a_sole_voter_under_load() {
+    assert_seeds_reach("sole-voter-catch-up", 0..4, &["available during a lasting outage"]);
+}
+
+#[test]
 fn expire_streams_and_empty_the_bucket() {
     assert!(assert_seeds_pass("retention", 0..40).coverage["expired_streams"] > 0);
 }

@@ -87,7 +87,9 @@ pub enum RecoveryError {
     )]
     UnrestoredSurvivor(NodeId, GroupId),
     /// Nothing was done. Retry.
-    #[error("node {0} stopped answering while it verified its files; repeat the command")]
+    #[error(
+        "node {0} has unreadable rows, or stopped answering while it verified its files; repeat the command"
+    )]
     Unscrubbed(NodeId),
     /// A survivor or the bucket did not answer. Retry.
     #[error("cannot check that the bucket has the survivors' objects: {0}")]

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::plan::Reports;
 use super::{ForcedRecovery, GroupRecovery, POLL_INTERVAL, RecoveryError, RecoveryPlan};
 use crate::control::ControlRequest;
+use crate::repair::RecoveryScrub;
 
 /// A corrupt replica gets this long to fetch a snapshot from an intact one.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,7 +22,7 @@ fn has_repairable_replica(planned: &GroupRecovery, reports: &Reports) -> bool {
 }
 
 impl ForcedRecovery {
-    /// Verifies the untiered bytes of all nodes in `reports`, and waits for the repair of the replicas in `plan`.
+    /// Verifies the untiered bytes and the rows of all nodes in `reports`, and waits for the repair of the replicas in `plan`.
     pub(super) async fn repair_replicas(
         &self,
         plan: &RecoveryPlan,
@@ -40,17 +41,17 @@ impl ForcedRecovery {
     }
 
     async fn scrub_node(&self, node: NodeId) -> Result<(), RecoveryError> {
-        let (cluster_id, mut next_cursor) =
-            (self.cluster.descriptor.cluster_id, Some(ScrubCursor::default()));
-        while let Some(cursor) = next_cursor {
-            next_cursor = if node == self.node.config.node_id {
-                self.disk_monitor.scrub_for_recovery(cursor).await
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        let mut progress = RecoveryScrub::Fragments(ScrubCursor::default());
+        while !matches!(progress, RecoveryScrub::Finished) {
+            let next_progress = if node == self.node.config.node_id {
+                self.disk_monitor.scrub_for_recovery(progress).await
             } else {
                 let address = self.node.addresses.find_address(node).unwrap_or_default();
-                let request = ControlRequest::ScrubFragments { cluster_id, node, cursor };
-                let response: std::io::Result<Option<_>> = self.node.call_node(&address, &request).await;
-                response.ok().flatten().ok_or(RecoveryError::Unscrubbed(node))?
+                let request = ControlRequest::ScrubReplicas { cluster_id, node, progress };
+                self.node.call_node(&address, &request).await.ok().flatten()
             };
+            progress = next_progress.ok_or(RecoveryError::Unscrubbed(node))?;
         }
         Ok(())
     }

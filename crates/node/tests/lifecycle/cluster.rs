@@ -227,6 +227,8 @@ pub struct Launcher {
     pub object_store: Arc<InMemory>,
     /// Replaces `object_store` for the nodes with these IDs.
     pub node_stores: BTreeMap<u32, Arc<dyn object_store::ObjectStore>>,
+    /// Replaces [`Machine::rows`] for the nodes with these IDs.
+    pub row_stores: BTreeMap<u32, Arc<dyn tailwater_storage::RowStore>>,
     pub store_url: &'static str,
     pub store_endpoint: Option<&'static str>,
     start_time: Instant,
@@ -259,7 +261,7 @@ impl Launcher {
         let start_time = self.start_time;
         let environment = Environment {
             disk: machine.disk.clone(),
-            rows: machine.rows.clone(),
+            rows: self.row_stores.get(&id).cloned().unwrap_or(machine.rows.clone()),
             marker: machine.marker.clone(),
             location: format!("{:p}", machine.disk),
             object_store: self.node_stores.get(&id).cloned().unwrap_or(self.object_store.clone()),
@@ -378,6 +380,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             network: Network::default(),
             object_store: Arc::default(),
             node_stores: BTreeMap::new(),
+            row_stores: BTreeMap::new(),
             store_url: "s3://bucket",
             store_endpoint: None,
             start_time: Instant::now(),

@@ -1,5 +1,6 @@
 //! `cluster recover` after the loss of a quorum.
 
+mod corrupt_rows;
 mod evidence;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -86,7 +86,7 @@ async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
 }
 
 /// The copy has served no client, so the recovery may close streams but must lose nothing.
-async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
+pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
     let node = process.get_node().clone();
     let Some(Ok(plan)) = process.run(async move { node.plan_recovery().await }).await else { return };
     // As the command demands, the operator waits for nodes that will return, and for those with a second disk.

@@ -67,6 +67,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "1000-node-traffic", run: || peer_traffic::run_peer_traffic(1000).boxed_local() },
     Scenario { name: "catch-up", run: || catch_up::run_catch_up(48).boxed_local() },
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
+    Scenario { name: "sole-voter-catch-up", run: || catch_up::run_sole_voter_catch_up().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },

@@ -10,7 +10,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::{hang_disk, inject_random_faults, pause_process};
 use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
@@ -96,7 +96,9 @@ async fn run_in_cluster(cluster: Rc<Cluster>) {
 
 /// Checks that every stream accepts appends while a minority stays failed. Random faults end or change
 /// too soon to show a group that cannot make progress under one of them.
-async fn verify_availability(cluster: &Rc<Cluster>) {
+pub(super) async fn verify_availability(cluster: &Rc<Cluster>) {
+    // Until then, one node is the majority of a recovered group.
+    cluster.wait_for_recovered_voters(RECOVERY_TIMEOUT).await;
     cluster.wait_for_rejoin().await;
     let mut healthy_machines = cluster.list_machines();
     let mut outages = Vec::new();
