@@ -27,7 +27,7 @@ pub struct StoreConfig {
     pub sparse_file_delay: Duration,
     /// Any hot file is rewritten this long after its first fragment was trimmed.
     pub max_trimmed_age: Duration,
-    /// Staged snapshot rows are committed ahead of the next checkpoint when they exceed this size.
+    /// The staged rows of small snapshots and of fragments are committed ahead of the next checkpoint when they exceed this size.
     pub staging_buffer_bytes: usize,
     /// How many rows one checkpoint visits to trim, purge and copy, before it defers the rest. A commit
     /// also purges as many fragments as it adds to new keyspaces.

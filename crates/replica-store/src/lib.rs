@@ -6,7 +6,8 @@
 //! and then commits one row batch; that commit is the only point at which the saved state changes.
 //!
 //! A group's rows are keyed by one node-local *keyspace*, and its fragments by another. A full
-//! snapshot is staged in two new keyspaces and installed by pointing the group's record at them.
+//! snapshot is staged in two new keyspaces and installed by pointing the group's record at them. Its rows
+//! go straight into tables of their own.
 //! A *delta* snapshot replaces only the fragments, and changes the existing rows.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -27,6 +28,7 @@ mod non_blocking;
 mod pending_reads;
 mod recovery;
 mod snapshot;
+mod staged_rows;
 mod staging;
 mod store;
 mod transaction;
@@ -38,8 +40,8 @@ pub use config::StoreConfig;
 pub use corruption::ScrubCursor;
 pub use error::StoreError;
 pub use snapshot::{
-    FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotServer, SnapshotService,
-    SnapshotStats,
+    FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotRates, SnapshotServer,
+    SnapshotService, SnapshotStats,
 };
 pub use staging::StagedSnapshot;
 pub use store::{ReplicaStore, StoreStats};

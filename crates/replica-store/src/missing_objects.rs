@@ -53,6 +53,11 @@ impl MissingObjects {
         Ok(Self { keyspace: view.get_machine().map_or(0, |machine| machine.keyspace), objects })
     }
 
+    /// Returns whether [`Self::find_in_rows`] has anything to find.
+    pub fn needs_rows(&self) -> bool {
+        self.objects.iter().any(|(_, is_shared)| !is_shared)
+    }
+
     pub fn find_in_rows(&mut self, rows: &[RowChange]) -> Result<(), StoreError> {
         for (object, is_shared) in self.objects.iter_mut().filter(|(_, is_shared)| !is_shared) {
             *is_shared = find_object(&PageRows(rows), object.last_segment)? == Some(*object);

@@ -1,9 +1,11 @@
 //! Writes a received snapshot into a detached keyspace.
 //!
-//! Staged rows and fragments join the writer's open transaction, so that the next checkpoint's sync
-//! covers them. The keyspace's [`Table::Detached`](crate::layout::Table) row is committed no later
-//! than any of its data, and is deleted by the checkpoint that installs it. The rows of a delta
-//! instead stay in memory until that checkpoint, which applies them atomically. If nothing was
+//! Fragments join the writer's open transaction, so that the next checkpoint's sync covers them. The keyspace's
+//! [`Table::Detached`](crate::layout::Table) row is committed no later than any of its data, and is deleted by the
+//! checkpoint that installs it. The rows of a full snapshot go into tables of their own, which that checkpoint
+//! commits. If they fit in one page, they are not worth a file, and join the transaction too.
+//!
+//! The rows of a delta stay in memory until that checkpoint, which applies them atomically. If nothing was
 //! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's keyspace.
 
 use std::sync::Arc;
@@ -16,13 +18,19 @@ use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::confirmation::SnapshotSegments;
+use crate::fragment::EncodedFragment;
 use crate::layout::{KeyspaceId, MachineRecord, build_detached_key};
 use crate::missing_objects::MissingObjects;
 use crate::snapshot::Page;
-use crate::{ReplicaStore, StoreError};
+use crate::staged_rows::{StagedRows, decode_rows};
+use crate::{FetchError, ReplicaStore, StoreError};
 
-/// The keyspaces of dropped snapshots, which the next checkpoint schedules for purging.
-pub(crate) type AbandonedKeyspaces = Arc<Mutex<Vec<KeyspaceId>>>;
+/// The data of dropped snapshots, which the next checkpoint frees. The thread that drops one must not block.
+#[derive(Debug, Default)]
+pub(crate) struct AbandonedSnapshots {
+    pub keyspaces: Vec<KeyspaceId>,
+    pub rows: Vec<StagedRows>,
+}
 
 /// The sealed segments of a checkpoint that are in no object. They have the same content in every replica.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -87,9 +95,11 @@ pub struct StagedSnapshot {
     pub(crate) missing_objects: MissingObjects,
     pub(crate) machine: Option<Box<MachineRecord>>,
     pub(crate) delta: Option<StagedDelta>,
+    /// Present in a full snapshot whose rows exceed one page.
+    pub(crate) rows: Option<StagedRows>,
     /// Whether the group has no quorum without this replica.
     pub(crate) may_use_reserve: bool,
-    abandoned_keyspaces: AbandonedKeyspaces,
+    abandoned_snapshots: Arc<Mutex<AbandonedSnapshots>>,
 }
 
 impl StagedSnapshot {
@@ -108,7 +118,9 @@ impl Drop for StagedSnapshot {
     fn drop(&mut self) {
         if let Some(machine) = &self.machine {
             let row_keyspace = self.delta.is_none().then_some(machine.row_keyspace);
-            self.abandoned_keyspaces.lock().extend([machine.keyspace].into_iter().chain(row_keyspace));
+            let mut abandoned = self.abandoned_snapshots.lock();
+            abandoned.keyspaces.extend([machine.keyspace].into_iter().chain(row_keyspace));
+            abandoned.rows.extend(self.rows.take());
         }
     }
 }
@@ -123,7 +135,7 @@ impl ReplicaStore {
         segments: SnapshotSegments,
         delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
-        let abandoned_keyspaces = self.abandoned_keyspaces.clone();
+        let abandoned_snapshots = self.abandoned_snapshots.clone();
         StagedSnapshot {
             group,
             raft_state,
@@ -132,8 +144,9 @@ impl ReplicaStore {
             missing_objects: MissingObjects::default(),
             machine: None,
             delta,
+            rows: None,
             may_use_reserve: false,
-            abandoned_keyspaces,
+            abandoned_snapshots,
         }
     }
 
@@ -152,8 +165,34 @@ impl ReplicaStore {
     }
 
     /// Adds the next verified `page` to `snapshot`.
-    pub(crate) fn stage_page(&self, snapshot: &mut StagedSnapshot, page: Page) -> Result<(), StoreError> {
-        let Some(header) = &snapshot.header else { return Ok(()) };
+    pub(crate) fn stage_page(&self, snapshot: &mut StagedSnapshot, mut page: Page) -> Result<(), FetchError> {
+        if snapshot.header.is_none() {
+            return Ok(());
+        }
+        self.check_staging_space(snapshot)?;
+        if snapshot.machine.is_none() {
+            snapshot.missing_objects = MissingObjects::load(self, snapshot.group, snapshot.delta.is_some())?;
+        }
+        if snapshot.missing_objects.needs_rows() {
+            snapshot.missing_objects.find_in_rows(&decode_rows(&page.encoded_rows)?)?;
+        }
+        let has_table = snapshot.rows.is_some() || (!page.is_last() && !page.encoded_rows.is_empty());
+        let rows = if has_table { Vec::new() } else { decode_rows(&page.encoded_rows)? };
+        if snapshot.machine.is_none() || !page.fragments.is_empty() || !rows.is_empty() {
+            self.extend_transaction(snapshot, &page.fragments, rows)?;
+        }
+        if let Some(delta) = &mut snapshot.delta {
+            delta.rows.append(&mut page.changed_rows);
+        }
+        if let Some(machine) = snapshot.machine.as_ref().filter(|_| has_table) {
+            let rows =
+                snapshot.rows.get_or_insert_with(|| StagedRows::new(&*self.row_store, machine.row_keyspace));
+            rows.add_page(&page.encoded_rows, page.is_last())?;
+        }
+        Ok(())
+    }
+
+    fn check_staging_space(&self, snapshot: &StagedSnapshot) -> Result<(), StoreError> {
         let available_bytes = self.measure_usable_bytes()?;
         // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
         let frees_fragments = (self.open_view(snapshot.group).get_header())
@@ -167,10 +206,17 @@ impl ReplicaStore {
         if available_bytes < self.config.min_available_bytes / 16 * sixteenth_count {
             return Err(StoreError::DiskFull { available_bytes });
         }
-        if snapshot.machine.is_none() {
-            snapshot.missing_objects = MissingObjects::load(self, snapshot.group, snapshot.delta.is_some())?;
-        }
-        snapshot.missing_objects.find_in_rows(&page.rows)?;
+        Ok(())
+    }
+
+    /// Allocates the keyspaces of `snapshot` unless it has them, and adds `fragments` and `rows` to them.
+    fn extend_transaction(
+        &self,
+        snapshot: &mut StagedSnapshot,
+        fragments: &[(SegmentId, EncodedFragment)],
+        rows: Vec<RowChange>,
+    ) -> Result<(), StoreError> {
+        let Some(header) = &snapshot.header else { return Ok(()) };
         self.with_writer(|writer| {
             let machine = snapshot.machine.get_or_insert_with(|| {
                 let machine = MachineRecord {
@@ -184,17 +230,14 @@ impl ReplicaStore {
                 }
                 Box::new(machine)
             });
-            for (segment_id, fragment) in &page.fragments {
+            for (segment_id, fragment) in fragments {
                 writer.add_fragment(machine.keyspace, *segment_id, fragment.get_summary(), &fragment.data)?;
                 if *segment_id >= header.first_uncommitted_segment {
                     machine.untiered_bytes += fragment.data.len() as u64;
                 }
             }
-            writer.new_fragment_count += page.fragments.len();
-            match &mut snapshot.delta {
-                Some(delta) => delta.rows.extend(page.rows),
-                None => writer.transaction.change_replicated_rows(machine.row_keyspace, page.rows),
-            }
+            writer.new_fragment_count += fragments.len();
+            writer.transaction.change_replicated_rows(machine.row_keyspace, rows);
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {
                 match writer.last_checkpoint_time {
                     Some(time) => writer.purge_garbage(0, time)?,

@@ -13,7 +13,7 @@ use crate::layout::{GroupRecord, KeyspaceId, build_replicated_key};
 use crate::maintenance::MaintenanceSchedule;
 use crate::non_blocking::NonBlockingRows;
 use crate::recovery::recover_writer;
-use crate::staging::AbandonedKeyspaces;
+use crate::staging::AbandonedSnapshots;
 use crate::writer::{FilePin, Writer};
 use crate::{Checkpoint, GroupView, Recovered, SavedGroup, StoreConfig, StoreError};
 
@@ -74,11 +74,11 @@ pub struct ReplicaStore {
     writer: Mutex<Result<Writer, String>>,
     committed: RwLock<Arc<CommittedState>>,
     maintenance_schedule: Mutex<MaintenanceSchedule>,
-    row_store: Arc<dyn RowStore>,
+    pub(crate) row_store: Arc<dyn RowStore>,
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
-    pub(crate) abandoned_keyspaces: AbandonedKeyspaces,
+    pub(crate) abandoned_snapshots: Arc<Mutex<AbandonedSnapshots>>,
 }
 
 impl ReplicaStore {
@@ -108,7 +108,7 @@ impl ReplicaStore {
             config,
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
-            abandoned_keyspaces: AbandonedKeyspaces::default(),
+            abandoned_snapshots: Arc::default(),
             writer: Mutex::new(Ok(writer)),
         };
         Ok((Arc::new(store), recovered))
@@ -118,8 +118,11 @@ impl ReplicaStore {
     ///
     /// After an error the checkpoint may or may not be saved, and all further writes fail.
     pub fn write_checkpoint(&self, checkpoint: Checkpoint, wall_time: UnixMillis) -> Result<(), StoreError> {
+        let AbandonedSnapshots { keyspaces, rows } = std::mem::take(&mut *self.abandoned_snapshots.lock());
+        // This frees their tables, whose space the checkpoint may need.
+        drop(rows);
         self.with_writer(|writer| {
-            writer.detached_keyspaces.append(&mut self.abandoned_keyspaces.lock());
+            writer.detached_keyspaces.extend(keyspaces);
             writer.apply_checkpoint(checkpoint, wall_time)?;
             writer.run_maintenance(wall_time)?;
             self.commit_and_publish(writer)
@@ -129,7 +132,7 @@ impl ReplicaStore {
     /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.
     pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
         self.maintenance_schedule.lock().is_due(wall_time, &self.confirmations)
-            || !self.abandoned_keyspaces.lock().is_empty()
+            || !self.abandoned_snapshots.lock().keyspaces.is_empty()
     }
 
     /// Calls `read` with a view that fails with [`std::io::ErrorKind::WouldBlock`] instead of waiting for the disk, or of

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tailwater_storage::{RowChange, RowSnapshot, RowStore};
+use tailwater_storage::{RowChange, RowImport, RowSnapshot, RowStore};
 use tailwater_types::{Bytes, codec};
 
 use crate::StoreError;
@@ -48,13 +48,21 @@ pub(crate) struct Transaction {
     local_rows: BTreeMap<Bytes, Option<Bytes>>,
     /// Changes to [`Table::Replicated`], each list in key order. The writer never reads them back.
     replicated_rows: BTreeMap<KeyspaceId, Vec<RowChange>>,
+    /// The rows of the full snapshots that the commit installs.
+    pub imports: Vec<Box<dyn RowImport>>,
     /// Approximate memory of the changes.
     pub byte_count: usize,
 }
 
 impl Transaction {
     pub(crate) fn new(committed: Arc<dyn RowSnapshot>) -> Self {
-        Self { committed, local_rows: BTreeMap::new(), replicated_rows: BTreeMap::new(), byte_count: 0 }
+        Self {
+            committed,
+            local_rows: BTreeMap::new(),
+            replicated_rows: BTreeMap::new(),
+            imports: Vec::new(),
+            byte_count: 0,
+        }
     }
 
     pub(crate) fn put_row(&mut self, key: Bytes, value: &impl Serialize) {
@@ -122,7 +130,7 @@ impl Transaction {
         let mut batch = Vec::with_capacity(row_count);
         batch.extend(std::mem::take(&mut self.local_rows));
         batch.extend(std::mem::take(&mut self.replicated_rows).into_values().flatten());
-        store.commit(batch)?;
+        store.commit_with_imports(batch, std::mem::take(&mut self.imports))?;
         *self = Self::new(store.snapshot());
         Ok(())
     }

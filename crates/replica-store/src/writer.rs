@@ -181,6 +181,7 @@ impl Writer {
         let Some(delta) = &mut snapshot.delta else {
             self.detach_machine(previous);
             self.transaction.delete_row(build_detached_key(machine.row_keyspace));
+            self.transaction.imports.extend(snapshot.rows.take().map(|rows| rows.import));
             machine.last_change = ChangeLink { applied_index, position: None };
             return Ok(Some(machine));
         };

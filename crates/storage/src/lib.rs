@@ -27,6 +27,9 @@ pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;
 pub use full_disk::retry_while_disk_is_full;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker};
-pub use rows::{LsmConfig, LsmRowStore, MemoryRowStore, RowChange, RowSnapshot, RowStore, RowUsage};
+pub use rows::{
+    ExportQuery, InvalidRow, LsmConfig, LsmRowStore, MAX_ROW_KEY_BYTES, MemoryRowStore, RowChange,
+    RowDecoder, RowExport, RowImport, RowSnapshot, RowStore, RowUsage,
+};
 pub use tailwater_types::WalPosition;
 pub use wal::{MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};

@@ -71,6 +71,33 @@ fn finish_commits_drops_and_merges_after_disk_was_full() {
 }
 
 #[test]
+fn discard_import_that_finds_disk_full_and_finish_its_commit() {
+    let write_count = fail_each_write(|write_index| {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || {
+            LsmRowStore::open(directory.path(), LsmConfig { table_bytes: 10, ..LsmConfig::default() })
+                .unwrap()
+        };
+        let store = open_store();
+        REMAINING_WRITE_COUNT.set(Some(write_index));
+        let write_import = || {
+            let mut import = store.start_import();
+            [b"a", b"b", b"c"].into_iter().try_for_each(|key| import.add_row(key, b"value"))?;
+            import.sync_rows().map(|()| import)
+        };
+        let import = write_import().or_else(|_| write_import()).unwrap();
+        store.commit_with_imports(Vec::new(), vec![import]).unwrap();
+        assert_eq!(
+            std::fs::read_dir(directory.path().join("tables")).unwrap().count(),
+            2,
+            "write {write_index}"
+        );
+        assert_eq!(open_store().snapshot().scan(b"a"..b"z", 10).unwrap().len(), 3, "write {write_index}");
+    });
+    assert!(write_count >= 3, "write_count is {write_count}");
+}
+
+#[test]
 fn finish_wal_write_after_disk_was_full() {
     let write_count = fail_each_write(|write_index| {
         let directory = tempfile::tempdir().unwrap();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailwater_replica_store::SnapshotRates;
 use tailwater_replication::{LoadLimits, ShardHealth};
 
 use super::commit_meter::CommitMeter;
@@ -25,6 +26,13 @@ impl LoadController {
 
     pub fn get_background_rates(&self) -> TrafficClasses {
         self.pacer.get_rates()
+    }
+
+    pub fn get_snapshot_rates(&self) -> SnapshotRates {
+        SnapshotRates {
+            max_bytes_per_second: self.pacer.get_rates().replica_copies,
+            min_send_bytes_per_second: self.pacer.get_deadline_rate(),
+        }
     }
 
     pub fn can_shed_leaderships(&self) -> bool {

@@ -146,7 +146,7 @@ impl HealthMonitor {
             impairment.is_some(),
             elapsed,
         );
-        self.apply_background_rates(health.load.get_background_rates());
+        self.apply_background_rates(&health.load);
         let impairment = match permit {
             ServingPermit::Granted => impairment,
             ServingPermit::Pending => impairment.or(Some(Impairment::AwaitingPermit)),
@@ -180,13 +180,15 @@ impl HealthMonitor {
             // A full disk refuses appends like a full hot budget, and uploads free it too.
             hot_budget_ratio: if disk_space.is_full() { 1.0 } else { hot_budget_ratio },
             replica_bytes: untiered_bytes + disk_space.rows.live_bytes,
+            min_receive_rate: shared.snapshots.get_min_receive_rate(),
             min_scan_rate: MIN_SCAN_BYTES_PER_WORKER_SECOND * self.node.config.worker_count as u64,
         }
     }
 
     /// The shards take their rate of log entries from [`Self::get_limits`].
-    fn apply_background_rates(&self, rates: TrafficClasses) {
-        self.shared.snapshots.set_spare_rate(rates.replica_copies);
+    fn apply_background_rates(&self, load: &LoadController) {
+        let rates = load.get_background_rates();
+        self.shared.snapshots.set_rates(load.get_snapshot_rates());
         self.shared.tiering.pacing.backlog_uploads.set_bytes_per_second(rates.backlog_uploads);
         self.shared.tiering.pacing.rewrites.set_bytes_per_second(rates.rewrites);
         self.shared.tiering.pacing.scans.set_bytes_per_second(rates.scans);

@@ -52,6 +52,8 @@ pub(super) struct BackgroundLoad {
     pub hot_budget_ratio: f64,
     /// The size of the snapshots of all local replicas.
     pub replica_bytes: u64,
+    /// The rate at which the sources of the current fetches must send to meet their deadlines.
+    pub min_receive_rate: u64,
     /// Scans always get this rate. Only what they use beyond it is spare.
     pub min_scan_rate: u64,
 }
@@ -85,6 +87,11 @@ impl BackgroundPacer {
         self.rates
     }
 
+    /// Returns the rate at which the copies that this node knows of end within [`COPY_DEADLINE`].
+    pub fn get_deadline_rate(&self) -> u64 {
+        (self.pending_copy_bytes / COPY_DEADLINE.as_secs_f64()) as u64
+    }
+
     pub fn update_rates(&mut self, window: CommitWindow, shards: &[ShardHealth], load: BackgroundLoad) {
         let previous = std::mem::replace(&mut self.previous_load, load);
         let compute_rate = |get_bytes: fn(&BackgroundLoad) -> u64| {
@@ -100,7 +107,7 @@ impl BackgroundPacer {
         self.ingest_rate =
             window.update_average(self.ingest_rate, compute_rate(|load| load.ingested_bytes), TIME_CONSTANT);
 
-        let min_copy_rate = self.update_min_copy_rate(shards, load.replica_bytes);
+        let min_copy_rate = self.update_min_copy_rate(shards, load);
         let min_upload_rate = match 1.0 - load.hot_budget_ratio {
             ..=0.0 => f64::INFINITY,
             free_ratio => MIN_INGEST_FACTOR * self.ingest_rate / free_ratio,
@@ -141,19 +148,21 @@ impl BackgroundPacer {
         self.spare_rate = rate.clamp(min_rate, max_rate);
     }
 
-    fn update_min_copy_rate(&mut self, shards: &[ShardHealth], replica_bytes: u64) -> f64 {
+    fn update_min_copy_rate(&mut self, shards: &[ShardHealth], load: BackgroundLoad) -> f64 {
         let (min_rate, max_rate) = compute_rate_range(shards);
         let copy_count: usize = shards.iter().map(|shard| shard.snapshot_group_count).sum();
         let complete_count: usize =
             shards.iter().map(|shard| shard.replica_count - shard.lagging_replica_count).sum();
-        let pending_bytes = replica_bytes as f64 / complete_count.max(1) as f64 * copy_count as f64;
+        let degraded_count: usize = shards.iter().map(|shard| shard.degraded_group_count).sum();
+        let mean_replica_bytes = load.replica_bytes as f64 / complete_count.max(1) as f64;
+        let pending_bytes = mean_replica_bytes * copy_count.max(degraded_count) as f64;
         self.pending_copy_bytes =
             if copy_count == 0 { 0.0 } else { self.pending_copy_bytes.max(pending_bytes) };
         if shards.iter().any(|shard| shard.is_catch_up_urgent) {
             return max_rate;
         }
         let write_rate = shards.iter().map(|shard| shard.lagging_write_rate).max().unwrap_or(0);
-        let deadline_rate = self.pending_copy_bytes / COPY_DEADLINE.as_secs_f64();
+        let deadline_rate = self.get_deadline_rate().max(load.min_receive_rate) as f64;
         deadline_rate.max(MIN_WRITE_RATE_FACTOR * write_rate as f64).clamp(min_rate, max_rate)
     }
 }

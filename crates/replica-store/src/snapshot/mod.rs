@@ -1,12 +1,13 @@
 //! Copies a group's last checkpoint from another node.
 //!
-//! The receiver pulls pages, one at a time. The first request makes the source open a view, which
+//! The receiver pulls pages, and requests the next one while it writes the last. The first request makes the source open a view, which
 //! it keeps until the last page, a cancellation or an idle timeout. Each later request carries the
 //! cursor of the previous page, so that it can be repeated when a message is lost.
 //!
 //! A receiver that has a checkpoint states its log index. If the source still has the keys that
 //! changed since then, it sends only those rows: a *delta*.
 
+mod fetch_queue;
 mod pacer;
 mod page;
 mod protocol;
@@ -16,6 +17,7 @@ mod service;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_storage::InvalidRow;
 use tailwater_types::{Bytes, Message, NodeId};
 
 pub(crate) use page::Page;
@@ -35,13 +37,11 @@ pub type RaftStateFilter = fn(&Bytes) -> Result<Bytes, StoreError>;
 pub struct SnapshotConfig {
     /// A page ends once it has this many bytes. Raft messages to the same node can queue behind it.
     pub page_bytes: usize,
-    /// Most snapshots that this node receives at once. Further fetches wait.
+    /// Most snapshots that this node receives at once, at most half of them from one source. Further fetches wait.
     pub max_fetch_count: usize,
     /// Most snapshots that this node sends at once. A further one replaces a transfer that has made no
     /// progress for half of `request_timeout`, or is refused.
     pub max_session_count: usize,
-    /// Most bytes that this node receives each second, over all snapshots.
-    pub max_bytes_per_second: u64,
     /// How long a fetch waits for one page, and for a source that is at `max_session_count`.
     pub request_timeout: Duration,
     /// How long a source keeps the view of a transfer that requests nothing.
@@ -49,6 +49,15 @@ pub struct SnapshotConfig {
     /// Memory for the rows of all deltas that are received but not installed. A group whose delta
     /// alone exceeds it gets a full snapshot.
     pub delta_budget_bytes: usize,
+}
+
+/// What the node's pacer tells a [`SnapshotService`].
+#[derive(Debug, Clone, Copy)]
+pub struct SnapshotRates {
+    /// Limits the pages that this node sends and receives together.
+    pub max_bytes_per_second: u64,
+    /// The rate at which it must send to restore redundancy in time. Its receivers accept at least that.
+    pub min_send_bytes_per_second: u64,
 }
 
 /// Counts what a [`SnapshotService`] has transferred since the start.
@@ -70,7 +79,6 @@ impl Default for SnapshotConfig {
             page_bytes: 256 << 10,
             max_fetch_count: 16,
             max_session_count: 64,
-            max_bytes_per_second: 100 << 20,
             request_timeout: Duration::from_secs(5),
             session_timeout: Duration::from_secs(30),
             delta_budget_bytes: 32 << 20,
@@ -105,4 +113,10 @@ pub enum FetchError {
     /// The local store cannot stage the snapshot.
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl From<InvalidRow> for FetchError {
+    fn from(error: InvalidRow) -> Self {
+        Self::InvalidPage(error.0)
+    }
 }

@@ -1,7 +1,9 @@
 //! Cuts a view into pages: first the fragments that are in no confirmed object, then all rows or the changed ones.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use tailwater_storage::RowChange;
+use tailwater_storage::{ExportQuery, MAX_ROW_KEY_BYTES, RowChange};
 use tailwater_streams::RowSource;
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, LogIndex, SegmentId, codec};
@@ -70,12 +72,16 @@ fn build_query(base: DeltaBase, start_key: &[u8], max_key_count: usize) -> Chang
 pub(crate) struct Page {
     /// In the order of the source's fragment rows.
     pub fragments: Vec<(SegmentId, EncodedFragment)>,
-    /// In ascending order of key. Only a delta has deletions.
-    pub rows: Vec<RowChange>,
+    /// Those of a full snapshot, for a [`tailwater_storage::RowDecoder`].
+    pub encoded_rows: Bytes,
+    /// Those of a delta, in ascending order of key.
+    pub changed_rows: Vec<RowChange>,
     /// Absent on the last page.
     pub(super) next_cursor: Option<Cursor>,
-    /// Size of the keys, values and fragments.
+    /// Size of the rows and fragments.
     pub(super) byte_count: usize,
+    /// The rate at which the source must send all its snapshots to meet its deadline.
+    pub(super) min_bytes_per_second: u64,
 }
 
 impl Page {
@@ -107,14 +113,34 @@ impl Page {
             range.start = range.start.max(cursor.start_key.clone());
             match cursor.base {
                 Some(base) => page.add_changed_rows(view, machine, base, &range.start, page_bytes)?,
-                None => visit_rows_until(&*view.rows, range, |key, value| {
-                    Ok(page.add_row(key, Some(value), page_bytes))
-                })?,
+                None => page.add_encoded_rows(view, range, page_bytes)?,
             }
         }
         page.next_cursor =
             page.next_cursor.map(|next| Cursor { start_key: next.start_key, ..cursor.clone() });
         Ok(page)
+    }
+
+    pub(crate) fn is_last(&self) -> bool {
+        self.next_cursor.is_none()
+    }
+
+    fn add_encoded_rows(
+        &mut self,
+        view: &GroupView,
+        range: Range<Bytes>,
+        page_bytes: usize,
+    ) -> Result<(), StoreError> {
+        let export = view.rows.export_rows(ExportQuery {
+            start_key: &range.start,
+            end_key: &range.end,
+            prefix_length: KEYSPACE_PREFIX_BYTES,
+            max_bytes: page_bytes.saturating_sub(self.byte_count),
+        })?;
+        self.byte_count += export.rows.len();
+        self.encoded_rows = export.rows.into();
+        self.next_cursor = export.next_key.map(|start_key| Cursor { start_key, ..Cursor::default() });
+        Ok(())
     }
 
     fn add_changed_rows(
@@ -130,18 +156,14 @@ impl Page {
         let keys = keys.ok_or_else(|| StoreError::Corrupt("a view has lost a change record".into()))?;
         for (index, key) in keys.iter().enumerate() {
             let page_bytes = if index + 1 == MAX_CHANGED_ROW_COUNT { 0 } else { page_bytes };
-            if self.add_row(build_replicated_key(machine.row_keyspace, key), view.get(key)?, page_bytes) {
+            let (stored_key, value) = (build_replicated_key(machine.row_keyspace, key), view.get(key)?);
+            let byte_count = stored_key.len() + value.as_ref().map_or(0, Bytes::len);
+            self.changed_rows.push((key.clone(), value));
+            if self.finish_item(&stored_key, byte_count, page_bytes) {
                 break;
             }
         }
         Ok(())
-    }
-
-    /// Adds the row with the row store's `key`, and returns whether the page is full.
-    fn add_row(&mut self, key: Bytes, value: Option<Bytes>, page_bytes: usize) -> bool {
-        let byte_count = key.len() + value.as_ref().map_or(0, Bytes::len);
-        self.rows.push((key.slice(KEYSPACE_PREFIX_BYTES..), value));
-        self.finish_item(&key, byte_count, page_bytes)
     }
 
     /// Counts the item that was added for `key`, and returns whether the page is full.
@@ -152,10 +174,11 @@ impl Page {
         self.next_cursor.is_some()
     }
 
-    /// Returns the memory of the rows.
+    /// Returns the memory of the changed rows.
     pub(super) fn get_row_bytes(&self) -> usize {
-        let sizes = self.rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
-        sizes.sum::<usize>() + self.rows.len() * ROW_OVERHEAD_BYTES
+        let sizes =
+            self.changed_rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        sizes.sum::<usize>() + self.changed_rows.len() * ROW_OVERHEAD_BYTES
     }
 
     /// Returns the memory of the rows that name the fragments.
@@ -163,7 +186,7 @@ impl Page {
         self.fragments.iter().map(|(_, fragment)| fragment.index.len() + 2 * ROW_OVERHEAD_BYTES).sum()
     }
 
-    /// Checks what the writer assumes. `last_key` is the last row key of the earlier pages, and is advanced.
+    /// Checks what the writer assumes, except in `encoded_rows`. `last_key` is the last changed key of the earlier pages, and is advanced.
     pub(super) fn verify(
         &self,
         snapshot: &StagedSnapshot,
@@ -187,11 +210,19 @@ impl Page {
                 return Err(FetchError::InvalidPage("a fragment has a wrong checksum"));
             }
         }
-        let keys = last_key.iter().chain(self.rows.iter().map(|(key, _)| key));
+        let foreign_length =
+            if snapshot.is_delta() { self.encoded_rows.len() } else { self.changed_rows.len() };
+        if foreign_length > 0 {
+            return Err(FetchError::InvalidPage("the rows belong to another kind of snapshot"));
+        }
+        if self.changed_rows.iter().any(|(key, _)| KEYSPACE_PREFIX_BYTES + key.len() > MAX_ROW_KEY_BYTES) {
+            return Err(FetchError::InvalidPage("a key is too long"));
+        }
+        let keys = last_key.iter().chain(self.changed_rows.iter().map(|(key, _)| key));
         if !keys.is_sorted_by(|earlier, later| earlier < later) {
             return Err(FetchError::InvalidPage("row keys do not ascend"));
         }
-        if let Some((key, _)) = self.rows.last() {
+        if let Some((key, _)) = self.changed_rows.last() {
             *last_key = Some(key.clone());
         }
         Ok(())

@@ -9,7 +9,7 @@ use tailwater_types::{Bytes, GroupId, Message, RunId};
 use super::page::{Cursor, DeltaBase, Page};
 use crate::confirmation::SnapshotSegments;
 
-const PROTOCOL_VERSION: u8 = 5;
+const PROTOCOL_VERSION: u8 = 6;
 const PREFIX_BYTES: usize = 5;
 
 /// Chosen by the receiving node. Never reused, also across restarts.
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_protocol_version() {
-        let error = SnapshotMessage::decode(&[6; PREFIX_BYTES]).unwrap_err();
-        assert_eq!(error.to_string(), "snapshot protocol version 6 is not supported; expected 5");
+        let error = SnapshotMessage::decode(&[7; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 7 is not supported; expected 6");
     }
 }

@@ -106,20 +106,24 @@ impl SnapshotServer {
         };
         let (context, page_bytes) = (self.context.clone(), self.context.config.page_bytes);
         let (store, filter_raft_state) = (context.store.clone(), context.filter_raft_state);
+        let min_bytes_per_second = context.rates.lock().min_send_bytes_per_second;
         let read = move || {
-            let response =
-                read_response(&store, &view, start, page_bytes, filter_raft_state).unwrap_or_else(|error| {
+            let mut response = read_response(&store, &view, start, page_bytes, filter_raft_state)
+                .unwrap_or_else(|error| {
                     tracing::error!(%error, "cannot read a snapshot page");
                     Response::Failed { message: error.to_string() }
                 });
             // A longer transfer stays open until `Close`, because its last page may be requested again.
             let ends_session = match &response {
-                Response::Opened { page, .. } => page.next_cursor.is_none(),
+                Response::Opened { page, .. } => page.is_last(),
                 Response::Continued { .. } => false,
                 _ => true,
             };
-            let byte_count = match &response {
-                Response::Opened { page, .. } | Response::Continued { page } => page.byte_count,
+            let byte_count = match &mut response {
+                Response::Opened { page, .. } | Response::Continued { page } => {
+                    page.min_bytes_per_second = min_bytes_per_second;
+                    page.byte_count
+                }
                 _ => 0,
             };
             (FinishedRead { key, message: encode(response), ends_session }, byte_count)

@@ -6,16 +6,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::try_join;
 use parking_lot::Mutex;
 use tailwater_types::{BlockingExecutor, Bytes, GroupId, NodeId, Priority, RunId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::fetch_queue::FetchQueue;
 use super::pacer::Pacer;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::server::IncomingRequest;
-use super::{FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotServer, SnapshotStats};
+use super::{
+    FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotRates, SnapshotServer, SnapshotStats,
+};
 use crate::staging::StagedDelta;
 use crate::{ReplicaStore, StagedSnapshot};
 
@@ -34,7 +38,7 @@ pub(super) struct Context {
     pub filter_raft_state: RaftStateFilter,
     run_id: RunId,
     next_sequence: AtomicU64,
-    fetch_permits: Semaphore,
+    fetches: FetchQueue,
     /// One permit for each free byte of `delta_budget_bytes`.
     delta_permits: Arc<Semaphore>,
     stats: Mutex<SnapshotStats>,
@@ -42,18 +46,15 @@ pub(super) struct Context {
     waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
     /// How often the fetches from each source were cancelled.
     cancellation_counts: Mutex<BTreeMap<NodeId, u64>>,
-    /// Enforces `max_bytes_per_second`.
-    reception_pacer: Pacer,
-    /// Enforces `spare_bytes_per_second`.
-    load_pacer: Pacer,
-    spare_bytes_per_second: AtomicU64,
+    pacer: Pacer,
+    pub rates: Mutex<SnapshotRates>,
 }
 
 impl Context {
     /// Delays a page that is sent or received. Many transfers exceed the rate instead of timing out.
     pub async fn wait_for_spare_capacity(&self, byte_count: usize) {
-        let bytes_per_second = self.spare_bytes_per_second.load(Ordering::Relaxed);
-        self.load_pacer.wait_for_turn(byte_count, bytes_per_second, self.config.request_timeout / 5).await;
+        let bytes_per_second = self.rates.lock().max_bytes_per_second;
+        self.pacer.wait_for_turn(byte_count, bytes_per_second, self.config.request_timeout / 5).await;
         self.stats.lock().page_bytes += byte_count as u64;
     }
 
@@ -109,13 +110,13 @@ impl SnapshotService {
         filter_raft_state: RaftStateFilter,
     ) -> (Self, SnapshotServer) {
         assert!(
-            config.max_fetch_count > 0 && config.max_session_count > 0 && config.max_bytes_per_second > 0,
+            config.max_fetch_count > 0 && config.max_session_count > 0,
             "snapshot limits must be positive: {config:?}"
         );
         let context = Arc::new(Context {
             store,
             executor,
-            fetch_permits: Semaphore::new(config.max_fetch_count),
+            fetches: FetchQueue::new(config.max_fetch_count),
             delta_permits: Arc::new(Semaphore::new(config.delta_budget_bytes)),
             stats: Mutex::default(),
             config,
@@ -125,9 +126,8 @@ impl SnapshotService {
             next_sequence: AtomicU64::new(0),
             waiters: Mutex::default(),
             cancellation_counts: Mutex::default(),
-            reception_pacer: Pacer::default(),
-            load_pacer: Pacer::default(),
-            spare_bytes_per_second: AtomicU64::new(u64::MAX),
+            pacer: Pacer::default(),
+            rates: Mutex::new(SnapshotRates { max_bytes_per_second: u64::MAX, min_send_bytes_per_second: 0 }),
         });
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         (Self { context: context.clone(), requests }, SnapshotServer::new(context, receiver))
@@ -168,9 +168,14 @@ impl SnapshotService {
         self.handle_link_reset(source);
     }
 
-    /// Limits the pages that this node sends and receives together, to what its other load leaves.
-    pub fn set_spare_rate(&self, bytes_per_second: u64) {
-        self.context.spare_bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
+    /// Replaces the rates, which are unlimited at first.
+    pub fn set_rates(&self, rates: SnapshotRates) {
+        *self.context.rates.lock() = rates;
+    }
+
+    /// Returns the sum of [`SnapshotRates::min_send_bytes_per_second`] over the sources of the current fetches.
+    pub fn get_min_receive_rate(&self) -> u64 {
+        self.context.fetches.get_min_rate()
     }
 
     /// Returns the counters.
@@ -203,7 +208,7 @@ impl SnapshotService {
     ) -> Result<StagedSnapshot, FetchError> {
         let context = &*self.context;
         let cancellation_count = context.get_cancellation_count(source);
-        let _permit = context.fetch_permits.acquire().await.expect("fetch_permits is never closed");
+        let _permit = context.fetches.acquire_permit(source).await;
         let deadline = Instant::now() + context.config.request_timeout;
         loop {
             let mut delta = None;
@@ -271,17 +276,16 @@ impl<'a> Transfer<'a> {
             response => return Err(convert_refusal(response)),
         };
         snapshot.may_use_reserve = may_use_reserve;
-        self.is_open = page.next_cursor.is_some();
+        self.is_open = !page.is_last();
         let mut last_key = None;
         loop {
-            let next_cursor = page.next_cursor.take();
+            let next_cursor = page.next_cursor.clone();
+            self.context.fetches.set_min_rate(self.source, page.min_bytes_per_second);
             // The checkpoint that installs a delta beside kept segments rewrites the rows of its fragments.
             let moved_bytes = snapshot.find_kept_end().map_or(0, |_| page.get_fragment_row_bytes());
             if let Some(delta) = &mut snapshot.delta {
                 self.context.reserve_rows(delta, page.get_row_bytes() + moved_bytes)?;
             }
-            let max_rate = self.context.config.max_bytes_per_second;
-            self.context.reception_pacer.wait_for_turn(page.byte_count, max_rate, Duration::MAX).await;
             self.context.wait_for_spare_capacity(page.byte_count).await;
             let store = self.context.store.clone();
             let stage_page = move || {
@@ -289,11 +293,9 @@ impl<'a> Transfer<'a> {
                 store.stage_page(&mut snapshot, page)?;
                 Ok::<_, FetchError>((snapshot, last_key))
             };
-            (snapshot, last_key) = self.context.executor.run(Priority::Background, stage_page).await?;
-            match next_cursor {
-                Some(cursor) => page = self.request_next_page(cursor).await?,
-                None => return Ok(snapshot),
-            }
+            let staging = self.context.executor.run(Priority::Background, stage_page);
+            let Some(cursor) = next_cursor else { return Ok(staging.await?.0) };
+            ((snapshot, last_key), page) = try_join(staging, self.request_next_page(cursor)).await?;
         }
     }
 

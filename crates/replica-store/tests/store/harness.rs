@@ -10,7 +10,9 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SnapshotConfig, SnapshotService,
     StagedSnapshot, StoreConfig, StoreError,
 };
-use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore, RowUsage};
+use tailwater_storage::{
+    Disk, MemoryDisk, MemoryRowStore, RowChange, RowImport, RowSnapshot, RowStore, RowUsage,
+};
 use tailwater_types::{
     Bytes, GroupId, InlineExecutor, LogIndex, Message, NodeId, RunId, SegmentId, UnixMillis,
 };
@@ -61,10 +63,18 @@ impl RowSnapshot for CountingSnapshot {
 
 /// Syncs the disk's root around each commit, so that injected errors strike before and after it too.
 impl RowStore for Storage {
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()> {
         self.disk.sync_directory("")?;
-        self.rows.commit(changes)?;
+        self.rows.commit_with_imports(changes, imports)?;
         self.disk.sync_directory("")
+    }
+
+    fn start_import(&self) -> Box<dyn RowImport> {
+        self.rows.start_import()
     }
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {

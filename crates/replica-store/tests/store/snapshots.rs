@@ -1,11 +1,12 @@
 //! Full snapshot transfers between two stores.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use tailwater_replica_store::{
-    Checkpoint, FetchError, ReplicaStore, SnapshotConfig, StoreConfig, StoreError,
+    Checkpoint, FetchError, ReplicaStore, SnapshotConfig, SnapshotRates, StoreConfig, StoreError,
 };
 use tailwater_storage::DiskOperation;
 use tailwater_types::{Bytes, GroupId, NodeId, ObjectDescriptor, ObjectKey, SegmentId, UnixMillis, codec};
@@ -16,6 +17,8 @@ use crate::model::GroupModel;
 /// The key of the manifest row of an object that ends with segment 0.
 const MANIFEST_KEY: &[u8] = b"m\0";
 const ROW_VERSION: u8 = 1;
+/// A snapshot message's version and checksum.
+const MESSAGE_PREFIX_BYTES: usize = 5;
 
 /// A source whose group needs many pages, and an empty receiver.
 struct Scenario {
@@ -253,6 +256,56 @@ async fn repeat_requests_after_lost_and_corrupt_messages() {
     scenario.assert_transfer_succeeds(&network).await;
 }
 
+/// Each response in turn gets each of its bytes changed, and then a valid checksum.
+#[tokio::test(start_paused = true)]
+async fn refuse_or_install_pages_with_wrong_rows_and_valid_checksum() {
+    let (source, mut model) = (Storage::default().open(build_config()), GroupModel::default());
+    (0..60u8).for_each(|index| model.change_row(vec![index / 8, index], Some(vec![index; 4].into())));
+    write_groups(&source, vec![model.take_checkpoint(GROUP)], 0);
+    let mut refusals = BTreeSet::new();
+    for (response_index, byte_index) in
+        (1..3).flat_map(|response_index| (0..60).map(move |index| (response_index, index)))
+    {
+        let (storage, mut response_count) = (Storage::default(), 0);
+        let receiver = storage.open(build_config());
+        let network =
+            Network::connect([&source, &receiver], build_snapshot_config(), move |destination, payload| {
+                response_count += usize::from(destination == RECEIVER);
+                let mut payload = payload.to_vec();
+                if destination == RECEIVER && response_count == response_index + 1 {
+                    payload[MESSAGE_PREFIX_BYTES + byte_index] ^= 3;
+                    let checksum = codec::compute_checksum(&payload[MESSAGE_PREFIX_BYTES..]);
+                    payload[1..MESSAGE_PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
+                }
+                Some(payload.into())
+            });
+        match network.receiver.fetch_snapshot(SOURCE, GROUP).await {
+            Ok(snapshot) => write_groups(&receiver, vec![build_install(snapshot)], 0),
+            Err(error) => {
+                refusals.insert(error.to_string());
+                finish_maintenance(&receiver, 0);
+                assert_eq!(storage.count_rows(), 1);
+            }
+        }
+    }
+    for cause in ["row keys do not ascend", "a key's prefix is unknown"] {
+        assert!(refusals.contains(&format!("invalid snapshot page: {cause}")), "{refusals:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tell_receiver_the_minimum_rate_of_its_source() {
+    let scenario = Scenario::new();
+    let network = scenario.connect(|_, payload| Some(payload));
+    network.source.set_rates(SnapshotRates { max_bytes_per_second: 1000, min_send_bytes_per_second: 700 });
+    let read_rate = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        network.receiver.get_min_receive_rate()
+    };
+    assert_eq!(tokio::join!(scenario.assert_transfer_succeeds(&network), read_rate).1, 700);
+    assert_eq!(network.receiver.get_min_receive_rate(), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn release_both_sides_after_a_partition() {
     let scenario = Scenario::new();
@@ -345,7 +398,10 @@ async fn pace_pages_by_spare_rate_without_timeout() {
         let scenario = Scenario::new();
         let (network, start_time) =
             (scenario.connect(|_, payload| Some(payload)), tokio::time::Instant::now());
-        network.source.set_spare_rate(bytes_per_second);
+        network.source.set_rates(SnapshotRates {
+            max_bytes_per_second: bytes_per_second,
+            min_send_bytes_per_second: 0,
+        });
         scenario.assert_transfer_succeeds(&network).await;
         assert!(expected_ms.contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
     }

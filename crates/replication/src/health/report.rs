@@ -27,6 +27,8 @@ pub struct ShardHealth {
     pub lagging_write_rate: u64,
     /// The groups for which this shard fetches a snapshot, or leads a follower that needs one.
     pub snapshot_group_count: usize,
+    /// The led groups with a voter that is down. If it stays down, the planner replaces it in a few groups at a time.
+    pub degraded_group_count: usize,
     /// The nodes that share a group with this shard.
     pub peer_count: usize,
     /// Those with which messages pass in both directions.
@@ -92,6 +94,9 @@ impl Shard {
             health.lagging_write_rate = health.lagging_write_rate.max(write_rate);
             health.snapshot_group_count +=
                 usize::from(group.snapshot_fetch.is_running() || group.leader.catch_up.is_some());
+            let is_down = |&node: &NodeId| node != own_node && !context.health.is_up(node);
+            health.degraded_group_count +=
+                usize::from(group.replica.is_leader() && membership.voters.iter().any(is_down));
             if is_voter(membership, own_node) {
                 let is_isolated =
                     health.reachable_peer_count < health.peer_count && !has_quorum(membership, is_reachable);

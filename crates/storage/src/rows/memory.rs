@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
+use super::{RowChange, RowImport, RowSnapshot, RowStore, RowUsage, assert_valid_keys, downcast_import};
 
 #[derive(Clone, Default)]
 struct Rows {
@@ -36,12 +36,49 @@ impl MemoryRowStore {
     }
 }
 
+#[derive(Default)]
+struct MemoryImport {
+    rows: Vec<RowChange>,
+    synced_row_count: usize,
+}
+
+impl RowImport for MemoryImport {
+    fn add_row(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        self.rows.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
+        Ok(())
+    }
+
+    fn sync_rows(&mut self) -> io::Result<()> {
+        self.synced_row_count = self.rows.len();
+        Ok(())
+    }
+}
+
+impl MemoryImport {
+    /// Checks the conditions of [`RowStore::start_import`], as far as `current_rows` show them.
+    fn take_rows(&mut self, current_rows: &BTreeMap<Bytes, Bytes>) -> Vec<RowChange> {
+        assert_eq!(self.synced_row_count, self.rows.len(), "an import must be synced before its commit");
+        assert_valid_keys(&self.rows);
+        if let Some(((first_key, _), (last_key, _))) = self.rows.first().zip(self.rows.last()) {
+            let used_row = current_rows.range::<Bytes, _>(first_key..=last_key).next();
+            assert!(used_row.is_none(), "an import overlaps the row {used_row:?}");
+        }
+        std::mem::take(&mut self.rows)
+    }
+}
+
 impl RowStore for MemoryRowStore {
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        mut imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()> {
         assert_valid_keys(&changes);
         let mut shared_rows = self.rows.lock();
         let Rows { values, byte_count } = Arc::make_mut(&mut shared_rows);
-        for (key, value) in changes {
+        let imports = imports.iter_mut().map(downcast_import::<MemoryImport>);
+        let imported_rows: Vec<_> = imports.flat_map(|import| import.take_rows(values)).collect();
+        for (key, value) in imported_rows.into_iter().chain(changes) {
             *byte_count -= values.remove(&key).map_or(0, |previous| key.len() + previous.len());
             if let Some(value) = value {
                 *byte_count += key.len() + value.len();
@@ -49,6 +86,10 @@ impl RowStore for MemoryRowStore {
             }
         }
         Ok(())
+    }
+
+    fn start_import(&self) -> Box<dyn RowImport> {
+        Box::new(MemoryImport::default())
     }
 
     fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {

@@ -1,19 +1,22 @@
 //! An ordered key-value store with atomic, durable commits and snapshots.
 
+mod export;
 mod lsm;
 mod memory;
 
+use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use export::{ExportQuery, InvalidRow, RowDecoder, RowExport};
 pub use lsm::{LsmConfig, LsmRowStore};
 pub use memory::MemoryRowStore;
 
 /// The maximum length of a row key. Keys must not be empty.
-const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
+pub const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
 
 /// A key with its new value, or with `None` to delete the row.
 pub type RowChange = (Bytes, Option<Bytes>);
@@ -21,7 +24,8 @@ pub type RowChange = (Bytes, Option<Bytes>);
 /// The disk space of a [`RowStore`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct RowUsage {
-    /// The size of the current rows, including the superseded versions that no merge has removed yet.
+    /// The size of the current rows, including the superseded versions that no merge has removed yet, and
+    /// of the uncommitted imports.
     pub live_bytes: u64,
     /// The size of dropped ranges and of the files that only snapshots retain. It is freed without a commit.
     pub reclaimable_bytes: u64,
@@ -34,7 +38,20 @@ pub trait RowStore: Send + Sync {
     /// Applies `changes`, whose keys must be strictly ascending, atomically and durably.
     ///
     /// After an error the commit may or may not have taken effect.
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()>;
+    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+        self.commit_with_imports(changes, Vec::new())
+    }
+
+    /// Like [`Self::commit`], and atomically adds the rows of `imports`, which are older than `changes`.
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()>;
+
+    /// Starts an import. From its first key to its last, no earlier commit and no other committed import may have
+    /// a key. Never blocks on I/O.
+    fn start_import(&self) -> Box<dyn RowImport>;
 
     /// Durably deletes all rows of `ranges`, at a cost that does not depend on their number. No later commit
     /// may change a key in them.
@@ -62,6 +79,22 @@ pub trait RowStore: Send + Sync {
     }
 }
 
+/// New rows that are written ahead of their commit, which then costs nothing for each row. They are discarded if the
+/// import is dropped, which blocks on I/O, or if the process ends. After an error it must be dropped.
+pub trait RowImport: Any + Send {
+    /// Adds a row, whose `key` must be above all earlier ones.
+    fn add_row(&mut self, key: &[u8], value: &[u8]) -> io::Result<()>;
+
+    /// Makes the added rows ready for the commit.
+    fn sync_rows(&mut self) -> io::Result<()>;
+}
+
+fn downcast_import<T: RowImport>(import: &mut Box<dyn RowImport>) -> &mut T {
+    (&mut **import as &mut dyn Any)
+        .downcast_mut()
+        .expect("an import is committed by the store that started it")
+}
+
 /// An immutable state of a [`RowStore`]. It retains that state's disk space until it is dropped.
 pub trait RowSnapshot: Send + Sync {
     /// Returns the value of `key`.
@@ -78,6 +111,15 @@ pub trait RowSnapshot: Send + Sync {
     /// Like [`Self::scan`], but returns `None` instead of waiting for I/O, reading many blocks or reporting an error.
     fn try_scan(&self, _range: Range<&[u8]>, _limit: usize) -> Option<Vec<(Bytes, Bytes)>> {
         None
+    }
+
+    /// Encodes rows for another store.
+    fn export_rows(&self, query: ExportQuery) -> io::Result<RowExport> {
+        let mut export = RowExport::default();
+        // Each row has at least one byte.
+        let rows = self.scan(query.start_key..query.end_key, query.max_bytes.saturating_add(2))?;
+        let _ = rows.iter().try_for_each(|(key, value)| export.add_row(&query, key, value));
+        Ok(export)
     }
 }
 

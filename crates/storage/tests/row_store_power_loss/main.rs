@@ -35,6 +35,20 @@ fn build_changes(commit_count: u8) -> Vec<RowChange> {
     (0..8).map(build_change).chain([(COMMIT_COUNT_KEY.into(), Some(vec![commit_count].into()))]).collect()
 }
 
+/// Commits [`build_changes`]. From the third on, it also imports a range of several tables, and deletes a row of the
+/// previous import.
+fn write_commit(store: &dyn RowStore, commit_count: u8) -> io::Result<()> {
+    let (mut changes, mut imports) = (build_changes(commit_count), Vec::new());
+    if commit_count > 2 {
+        let (prefix, mut import) = (0x80 + commit_count, store.start_import());
+        (0..6).try_for_each(|index| import.add_row(&[prefix, index], &[commit_count; 100]))?;
+        import.sync_rows()?;
+        imports.push(import);
+        changes.push((vec![prefix - 1, 1].into(), None));
+    }
+    store.commit_with_imports(changes, imports)
+}
+
 fn read_commit_count(store: &LsmRowStore) -> u8 {
     store.snapshot().get(COMMIT_COUNT_KEY).unwrap().map_or(0, |value| value[0])
 }
@@ -63,7 +77,7 @@ impl History {
         self.record_operation(Some(read_commit_count(&store)));
         for next_count in self.observed_count + 1..=commit_count {
             self.attempted_count = next_count;
-            store.commit(build_changes(next_count))?;
+            write_commit(&store, next_count)?;
             self.record_operation(Some(next_count));
             store.compact()?;
         }
@@ -86,7 +100,7 @@ impl History {
                     "crash point {index} has {commit_count} commits; expected {expected_counts:?}"
                 );
                 let model = MemoryRowStore::new();
-                (1..=commit_count).for_each(|count| model.commit(build_changes(count)).unwrap());
+                (1..=commit_count).for_each(|count| write_commit(&model, count).unwrap());
                 let [actual_rows, expected_rows] = [store.snapshot(), model.snapshot()]
                     .map(|rows| rows.scan(b""..b"\xff", usize::MAX).unwrap());
                 assert!(actual_rows == expected_rows, "crash point {index} has wrong rows");

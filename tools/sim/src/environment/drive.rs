@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tailwater_storage::{
-    Disk, DiskOperation, FreshnessMarker, MemoryDisk, MemoryMarker, MemoryRowStore, RowChange, RowSnapshot,
-    RowStore, RowUsage, WalPosition,
+    Disk, DiskOperation, FreshnessMarker, MemoryDisk, MemoryMarker, MemoryRowStore, RowChange, RowImport,
+    RowSnapshot, RowStore, RowUsage, WalPosition,
 };
 use tailwater_types::{Bytes, ClusterId, NodeId, RunId};
 
@@ -100,10 +100,18 @@ impl Drive {
 }
 
 impl RowStore for Drive {
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()> {
         self.check_write()?;
-        self.rows.commit(changes)?;
+        self.rows.commit_with_imports(changes, imports)?;
         self.check_write()
+    }
+
+    fn start_import(&self) -> Box<dyn RowImport> {
+        self.rows.start_import()
     }
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {

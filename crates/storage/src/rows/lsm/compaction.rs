@@ -13,9 +13,9 @@ use super::table::{Compression, Cursor, TableDirectory, TableFile, TableId, skip
 
 /// The number of runs of equal size that are merged into one.
 const MERGE_WIDTH: usize = 5;
-/// All runs are merged once the oldest is at most this many times as large as the others together.
+/// All runs are merged once the base is at most this many times as large as the others together.
 /// Superseded rows therefore add at most the reciprocal to the store's size.
-const OLDEST_RUN_RATIO: u64 = 4;
+const BASE_RATIO: u64 = 4;
 /// A step starts only with this multiple of its output free, so that it leaves space for commits.
 const OUTPUT_RESERVE_FACTOR: u64 = 2;
 
@@ -42,8 +42,9 @@ pub struct StepLimits {
 pub struct Step {
     pub run: Arc<Run>,
     kind: StepKind,
-    /// Whether no other run has older rows, so that a merge can drop tombstones.
-    is_oldest: bool,
+    /// A merge drops the tombstones whose keys none of these can have.
+    older_runs: Vec<Arc<Run>>,
+    compression: Compression,
     table_bytes: u64,
     /// Below the ID of any range that `dropped_ranges` lacks.
     output_id: TableId,
@@ -80,10 +81,13 @@ pub fn plan_step(
         // The newest merge goes first, so small merges overtake large ones between two steps.
         (runs.clone().find(can_merge)?, StepKind::AdvanceMerge)
     };
+    let index = manifest.runs.iter().position(|other| other.id == run.id).expect("the run is listed");
+    let is_base = index >= manifest.get_base_index();
     Some(Step {
         run: run.clone(),
         kind,
-        is_oldest: manifest.runs.last().is_some_and(|oldest| oldest.id == run.id),
+        older_runs: manifest.runs[index + 1..].to_vec(),
+        compression: if is_base { Compression::WhereEffective } else { Compression::None },
         table_bytes: limits.table_bytes,
         output_id: directory.allocate_id(),
         dropped_ranges: manifest.dropped_ranges.clone(),
@@ -100,17 +104,19 @@ pub fn compute_merge_reserve(manifest: &Manifest, table_bytes: u64) -> u64 {
 
 /// Replaces the newest runs with a pending merge of them, if one is due.
 fn start_due_merge(manifest: &mut Manifest, claimed_run_ids: &BTreeSet<u64>) {
-    let complete_runs =
-        manifest.runs.iter().take_while(|run| run.merge.is_none() && !claimed_run_ids.contains(&run.id));
-    let sizes: Vec<_> = complete_runs.map(|run| RunSize::measure_run(run)).collect();
-    let has_all_runs = sizes.len() == manifest.runs.len();
+    let is_complete = |run: &&Arc<Run>| run.merge.is_none() && !claimed_run_ids.contains(&run.id);
+    let (run_count, complete_count) =
+        (manifest.runs.len(), manifest.runs.iter().take_while(is_complete).count());
+    let (newer_runs, base_runs) = manifest.runs.split_at(manifest.get_base_index());
+    let sizes: Vec<_> = newer_runs.chunks(1).take(complete_count).map(RunSize::measure_runs).collect();
+    let has_all_runs = complete_count == run_count;
     let input_count = if has_all_runs && std::mem::take(&mut manifest.is_erasure_requested) {
-        let has_superseded_rows = sizes.len() > 1
-            || sizes.iter().any(|size| size.tombstone_count > 0)
+        let has_superseded_rows = run_count > 1
+            || RunSize::measure_runs(base_runs).tombstone_count > 0
             || manifest.dropped_ranges.get_last_id().is_some();
-        has_superseded_rows.then_some(sizes.len())
-    } else if has_all_runs && is_full_merge_due(&sizes) {
-        Some(sizes.len())
+        has_superseded_rows.then_some(run_count)
+    } else if has_all_runs && is_full_merge_due(&sizes, RunSize::measure_runs(base_runs)) {
+        Some(run_count)
     } else {
         select_newest_runs(&sizes)
     };
@@ -130,8 +136,8 @@ struct RunSize {
 }
 
 impl RunSize {
-    fn measure_run(run: &Run) -> Self {
-        run.tables.iter().fold(Self::default(), |size, file| Self {
+    fn measure_runs(runs: &[Arc<Run>]) -> Self {
+        runs.iter().flat_map(|run| &run.tables).fold(Self::default(), |size, file| Self {
             byte_count: size.byte_count + file.get_byte_count(),
             row_count: size.row_count + file.metadata.row_count,
             tombstone_count: size.tombstone_count + file.metadata.tombstone_count,
@@ -139,14 +145,11 @@ impl RunSize {
     }
 }
 
-fn is_full_merge_due(sizes: &[RunSize]) -> bool {
-    let Some((oldest, newer)) = sizes.split_last().filter(|_| sizes.len() >= MERGE_WIDTH) else {
-        return false;
-    };
+fn is_full_merge_due(newer: &[RunSize], base: RunSize) -> bool {
     // A tombstone is small, but it supersedes a whole row.
-    let row_bytes = oldest.byte_count / oldest.row_count.max(1);
+    let row_bytes = base.byte_count / base.row_count.max(1);
     let newer_bytes: u64 = newer.iter().map(|size| size.byte_count + size.tombstone_count * row_bytes).sum();
-    newer_bytes * OLDEST_RUN_RATIO >= oldest.byte_count
+    newer.len() + 1 >= MERGE_WIDTH && newer_bytes * BASE_RATIO >= base.byte_count
 }
 
 /// Returns the most runs whose oldest is at most `1 / MERGE_WIDTH` of their size, with a margin of
@@ -167,36 +170,36 @@ fn select_newest_runs(sizes: &[RunSize]) -> Option<usize> {
 impl Step {
     /// Returns the run that replaces `self.run`.
     pub fn write_output(&self, directory: &TableDirectory) -> io::Result<Run> {
-        let compression = if self.is_oldest { Compression::WhereEffective } else { Compression::None };
         match &self.kind {
             StepKind::UnlinkDropped => Ok(self
                 .run
                 .replace_tables(|file| (!self.dropped_ranges.covers_table(file)).then(|| file.clone()))),
             StepKind::Rewrite(input) => {
                 let output =
-                    self.dropped_ranges.rewrite_table(input, directory, self.output_id, compression)?;
+                    self.dropped_ranges.rewrite_table(input, directory, self.output_id, self.compression)?;
                 Ok(self.run.replace_tables(|file| {
                     if Arc::ptr_eq(file, input) { output.clone() } else { Some(file.clone()) }
                 }))
             }
-            StepKind::AdvanceMerge => self.advance_merge(directory, compression),
+            StepKind::AdvanceMerge => self.advance_merge(directory),
         }
     }
 
     /// Moves about `table_bytes` of rows from the merge's inputs into one new table.
-    fn advance_merge(&self, directory: &TableDirectory, compression: Compression) -> io::Result<Run> {
+    fn advance_merge(&self, directory: &TableDirectory) -> io::Result<Run> {
         let run = &self.run;
         let merge = run.merge.as_ref().expect("only a run with a pending merge is advanced");
         let cursors = merge.inputs.iter().map(|tables| Cursor::new(tables, &merge.next_key, None));
         let (mut merged_bytes, mut next_key) = (0, None);
-        let table = directory.write_table(self.output_id, compression, |writer| {
+        let table = directory.write_table(self.output_id, self.compression, |writer| {
             merge_rows(cursors, |key, value| {
                 if merged_bytes >= self.table_bytes {
                     next_key = Some(key.to_vec());
                     return Ok(ControlFlow::Break(()));
                 }
                 merged_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
-                if (value.is_some() || !self.is_oldest) && !self.dropped_ranges.contains_key(key) {
+                let may_supersede_row = || self.older_runs.iter().rev().any(|run| run.may_contain_key(key));
+                if (value.is_some() || may_supersede_row()) && !self.dropped_ranges.contains_key(key) {
                     writer.add_row(key, value)?;
                 }
                 Ok(ControlFlow::Continue(()))
@@ -224,8 +227,10 @@ mod tests {
             committed_bytes += byte_count;
             sizes.insert(0, RunSize { byte_count, ..RunSize::default() });
             max_run_count = max_run_count.max(sizes.len());
-            while let Some(input_count) =
-                is_full_merge_due(&sizes).then_some(sizes.len()).or_else(|| select_newest_runs(&sizes))
+            while let Some((base, newer)) = sizes.split_last()
+                && let Some(input_count) = is_full_merge_due(newer, *base)
+                    .then_some(sizes.len())
+                    .or_else(|| select_newest_runs(newer))
             {
                 let byte_count = sizes.drain(..input_count).map(|size| size.byte_count).sum();
                 merged_bytes += byte_count;

@@ -27,7 +27,7 @@ const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest<T = Arc<TableFile>> {
-    /// Newest first.
+    /// Newest first. Imported rows supersede none, so their runs come last.
     pub runs: Vec<Arc<Run<T>>>,
     pub next_run_id: u64,
     /// All runs must be merged as soon as no merge is pending.
@@ -58,6 +58,27 @@ impl<T> Manifest<T> {
 }
 
 impl Manifest {
+    /// Returns the index of the run with the lowest ID. It and the imported runs after it are the *base*: they hold
+    /// most rows, and only a merge of all runs rewrites them.
+    pub fn get_base_index(&self) -> usize {
+        (0..self.runs.len()).min_by_key(|&index| self.runs[index].id).unwrap_or(0)
+    }
+
+    /// Adds `tables`, whose keys no run has, to the last run if possible, or else as a new last run.
+    pub fn add_imported_tables(&mut self, tables: &[Arc<TableFile>], claimed_run_ids: &BTreeSet<u64>) {
+        if tables.is_empty() {
+            return;
+        }
+        if let Some(last_run) = self.runs.last_mut().filter(|run| !claimed_run_ids.contains(&run.id))
+            && let Some(run) = last_run.add_disjoint_tables(tables)
+        {
+            *last_run = Arc::new(run);
+        } else {
+            let run = Run { id: self.allocate_run_id(), tables: Vec::new(), merge: None };
+            self.runs.push(Arc::new(run.add_disjoint_tables(tables).expect("imports do not overlap")));
+        }
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.list_tables().map(|file| file.get_byte_count()).sum()
     }

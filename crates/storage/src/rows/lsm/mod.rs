@@ -1,9 +1,11 @@
 //! [`RowStore`] as a log-structured merge tree.
 //!
-//! Each commit becomes a run of sorted table files, so there is no memtable and no journal to replay.
+//! Each commit becomes a run of sorted table files, so there is no memtable and no journal to replay. The tables of
+//! an import join the oldest rows directly.
 
 mod compaction;
 mod dropped;
+mod import;
 mod manifest;
 mod merge;
 mod run;
@@ -22,11 +24,13 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use self::compaction::{Step, StepLimits, compute_merge_reserve, plan_step};
+use self::import::LsmImport;
 use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifest};
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
 use self::table::{Compression, TableDirectory, TableFile, read_tables};
-use super::{RowChange, RowSnapshot, RowStore, RowUsage, assert_valid_keys};
+pub(super) use self::table::{EncodedRow, encode_row, get_shared_length};
+use super::{RowChange, RowImport, RowSnapshot, RowStore, RowUsage, assert_valid_keys, downcast_import};
 use crate::descriptors::retry_descriptor_shortage;
 use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
 
@@ -60,7 +64,9 @@ impl Default for LsmConfig {
 /// The production row store.
 pub struct LsmRowStore {
     directory: PathBuf,
-    tables: TableDirectory,
+    tables: Arc<TableDirectory>,
+    /// The size of the finished tables of the uncommitted imports.
+    import_bytes: Arc<AtomicU64>,
     max_table_bytes: u64,
     measure_available_bytes: SpaceMeter,
     /// The last result of `measure_available_bytes`.
@@ -101,7 +107,8 @@ impl LsmRowStore {
             available_bytes: measure_available_bytes(&directory)?.into(),
             measure_available_bytes: Box::new(measure_available_bytes),
             directory,
-            tables,
+            tables: Arc::new(tables),
+            import_bytes: Arc::default(),
             max_table_bytes: config.table_bytes,
             state: Mutex::new(State { manifest, claimed_run_ids: BTreeSet::new() }),
             latest_snapshot: Mutex::new(Arc::new(snapshot)),
@@ -159,11 +166,15 @@ impl LsmRowStore {
     }
 
     /// Applies `change` durably, and then makes it visible. Unless it `changes_rows`, the latest snapshot adopts
-    /// it too, and so retains no replaced table.
-    fn update_manifest(&self, changes_rows: bool, change: impl FnOnce(&mut Manifest)) -> io::Result<()> {
+    /// it too, and so retains no replaced table. `change` also gets the IDs of the claimed runs.
+    fn update_manifest(
+        &self,
+        changes_rows: bool,
+        change: impl FnOnce(&mut Manifest, &BTreeSet<u64>),
+    ) -> io::Result<()> {
         let mut state = self.state.lock();
         let mut manifest = state.manifest.clone();
-        change(&mut manifest);
+        change(&mut manifest, &state.claimed_run_ids);
         manifest.dropped_ranges.remove_empty_ranges(&manifest.runs);
         write_manifest(&self.directory, &manifest)?;
         let (latest, visible_manifest) = (self.latest_snapshot.lock().clone(), Arc::new(manifest.clone()));
@@ -211,7 +222,7 @@ impl LsmRowStore {
 
     fn commit_step(&self, step: &Step) -> io::Result<()> {
         let next_run = Arc::new(self.read_tables(|| step.write_output(&self.tables))?);
-        let result = self.update_manifest(false, |manifest| {
+        let result = self.update_manifest(false, |manifest, _| {
             let index = manifest.runs.iter().position(|run| run.id == step.run.id);
             let index = index.expect("a claimed run is never the input of a merge");
             let is_empty = next_run.list_tables().next().is_none();
@@ -240,9 +251,13 @@ fn measure_available_bytes(directory: &Path) -> io::Result<u64> {
 }
 
 impl RowStore for LsmRowStore {
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        mut imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()> {
         assert_valid_keys(&changes);
-        if changes.is_empty() {
+        if changes.is_empty() && imports.is_empty() {
             return Ok(());
         }
         let table_bytes = self.get_table_bytes();
@@ -254,12 +269,21 @@ impl RowStore for LsmRowStore {
                 break;
             }
         }
+        let imported_tables: Vec<_> =
+            imports.iter_mut().map(downcast_import).flat_map(LsmImport::take_tables).collect();
         retry_while_disk_is_full(|| {
-            self.update_manifest(true, |manifest| {
-                let id = manifest.allocate_run_id();
-                manifest.runs.insert(0, Arc::new(Run { id, tables: tables.clone(), merge: None }));
+            self.update_manifest(true, |manifest, claimed_run_ids| {
+                manifest.add_imported_tables(&imported_tables, claimed_run_ids);
+                if !tables.is_empty() {
+                    let id = manifest.allocate_run_id();
+                    manifest.runs.insert(0, Arc::new(Run { id, tables: tables.clone(), merge: None }));
+                }
             })
         })
+    }
+
+    fn start_import(&self) -> Box<dyn RowImport> {
+        Box::new(LsmImport::new(self.tables.clone(), self.get_table_bytes(), self.import_bytes.clone()))
     }
 
     fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
@@ -271,7 +295,7 @@ impl RowStore for LsmRowStore {
             return Ok(());
         }
         retry_while_disk_is_full(|| {
-            self.update_manifest(true, |manifest| {
+            self.update_manifest(true, |manifest, _| {
                 for &range in &occupied_ranges {
                     manifest.dropped_ranges.add_range(range.clone(), self.tables.allocate_id());
                 }
@@ -283,7 +307,7 @@ impl RowStore for LsmRowStore {
         let manifest = self.get_visible_manifest();
         let dropped_bytes: u64 = manifest.list_tables().map(|file| file.get_dropped_bytes()).sum();
         RowUsage {
-            live_bytes: manifest.get_byte_count() - dropped_bytes,
+            live_bytes: manifest.get_byte_count() - dropped_bytes + self.import_bytes.load(Ordering::Relaxed),
             reclaimable_bytes: dropped_bytes + self.tables.get_obsolete_bytes(),
             merge_reserve_bytes: compute_merge_reserve(&manifest, self.get_table_bytes()),
         }
@@ -309,7 +333,7 @@ impl RowStore for LsmRowStore {
 
     fn request_erasure(&self) -> io::Result<()> {
         retry_while_disk_is_full(|| {
-            self.update_manifest(false, |manifest| manifest.is_erasure_requested = true)
+            self.update_manifest(false, |manifest, _| manifest.is_erasure_requested = true)
         })
     }
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::table::TableFile;
+use super::table::{TableFile, skip_tables_before};
 
 /// Rows in ascending, disjoint tables. The manifest stores table IDs as `T`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run<T = Arc<TableFile>> {
-    /// Unique within a store.
+    /// Unique within a store, and above the IDs of all runs that existed before this one.
     pub id: u64,
     pub tables: Vec<T>,
     /// If present, `tables` has only the rows before `next_key`.
@@ -54,6 +54,21 @@ impl<T> Run<T> {
 }
 
 impl Run {
+    /// Returns false only if the run has no row or tombstone of `key`. Never reads a file.
+    pub fn may_contain_key(&self, key: &[u8]) -> bool {
+        self.list_sources().any(|(tables, _)| {
+            skip_tables_before(tables, key).first().is_some_and(|file| file.get_first_key() <= key)
+        })
+    }
+
+    /// Returns this run with `tables` added, unless it is being merged or two of all tables overlap.
+    pub fn add_disjoint_tables(&self, tables: &[Arc<TableFile>]) -> Option<Self> {
+        let mut tables = [&self.tables, tables].concat();
+        tables.sort_by(|left, right| left.get_first_key().cmp(right.get_first_key()));
+        let is_disjoint = tables.is_sorted_by(|left, right| left.get_last_key() < right.get_first_key());
+        (is_disjoint && self.merge.is_none()).then_some(Self { id: self.id, tables, merge: None })
+    }
+
     /// Returns this run with the result of `replace` in place of each table.
     pub fn replace_tables(&self, replace: impl Fn(&Arc<TableFile>) -> Option<Arc<TableFile>>) -> Self {
         let replace_all = |tables: &Vec<_>| tables.iter().filter_map(&replace).collect::<Vec<_>>();

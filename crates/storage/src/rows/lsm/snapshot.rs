@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::manifest::Manifest;
 use super::merge::merge_rows;
 use super::table::{Cursor, KeyHash, ReadMode, read_tables, skip_tables_before};
-use crate::RowSnapshot;
+use crate::{ExportQuery, RowExport, RowSnapshot};
 
 pub struct LsmSnapshot {
     /// Keeps its files on disk. Compaction changes no row, so it replaces this in the latest snapshot.
@@ -58,23 +58,36 @@ fn find_value(manifest: &Manifest, key: &[u8], mode: ReadMode) -> io::Result<Opt
     Ok(None)
 }
 
+/// Calls `visit` with the rows of `range` until it breaks.
+fn visit_rows(
+    manifest: &Manifest,
+    range: Range<&[u8]>,
+    mode: ReadMode,
+    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) -> io::Result<()> {
+    let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
+    let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
+    let cursors = (sources.filter(|(_, start_key)| *start_key < range.end))
+        .map(|(tables, start_key)| Cursor::new(tables, start_key, Some(range.end)).with_mode(mode));
+    merge_rows(cursors, |key, value| {
+        let value = value.filter(|_| !manifest.dropped_ranges.contains_key(key));
+        Ok(value.map_or(ControlFlow::Continue(()), |value| visit(key, value)))
+    })
+}
+
 fn scan_rows(
     manifest: &Manifest,
     range: Range<&[u8]>,
     limit: usize,
     mode: ReadMode,
 ) -> io::Result<Vec<(Bytes, Bytes)>> {
-    let sources = manifest.runs.iter().flat_map(|run| run.list_sources());
-    let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
-    let cursors = (sources.filter(|(_, start_key)| *start_key < range.end && limit > 0))
-        .map(|(tables, start_key)| Cursor::new(tables, start_key, Some(range.end)).with_mode(mode));
     let mut rows = Vec::new();
-    merge_rows(cursors, |key, value| {
-        if let Some(value) = value.filter(|_| !manifest.dropped_ranges.contains_key(key)) {
+    if limit > 0 {
+        visit_rows(manifest, range, mode, |key, value| {
             rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-        }
-        Ok(if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-    })?;
+            if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+    }
     Ok(rows)
 }
 
@@ -96,5 +109,16 @@ impl RowSnapshot for LsmSnapshot {
 
     fn try_scan(&self, range: Range<&[u8]>, limit: usize) -> Option<Vec<(Bytes, Bytes)>> {
         scan_rows(&self.manifest.read(), range, limit, ReadMode::NonBlocking).ok()
+    }
+
+    fn export_rows(&self, query: ExportQuery) -> io::Result<RowExport> {
+        let manifest = self.manifest.read().clone();
+        self.run_read(|| {
+            let mut export = RowExport::default();
+            visit_rows(&manifest, query.start_key..query.end_key, ReadMode::Blocking, |key, value| {
+                export.add_row(&query, key, value)
+            })?;
+            Ok(export)
+        })
     }
 }

@@ -12,6 +12,7 @@ use tailwater_types::codec::{self, compute_checksum};
 
 use super::cache::SlotCache;
 use super::{Compression, MAGIC, Page, TableFile, TableId, TableMetadata, TableWriter, convert_error};
+use crate::descriptors::retry_descriptor_shortage;
 use crate::full_disk::retry_while_disk_is_full;
 use crate::rows::lsm::upgrade::copy_earlier_table;
 
@@ -79,11 +80,13 @@ impl TableDirectory {
 
     fn convert_table(&self, path: &Path, id: TableId) -> io::Result<()> {
         // If it remains, the next start removes it.
-        let new_path = path.with_extension("new");
-        write_file(&new_path, id, Compression::WhereEffective, |writer| {
-            copy_earlier_table(path, id, writer)
-        })?;
-        fs::rename(new_path, path)?;
+        let mut table = UnfinishedTable::create(path.with_extension("new"), id, Compression::WhereEffective)?;
+        copy_earlier_table(path, id, &mut table.writer)?;
+        if !table.writer.finish()? {
+            return Err(build_format_error("it has no row"));
+        }
+        fs::rename(&table.path.0, path)?;
+        table.path.keep_file();
         tracing::info!(id, "converted a table of the row store to the current format");
         File::open(&self.path)?.sync_all()
     }
@@ -95,26 +98,57 @@ impl TableDirectory {
         compression: Compression,
         add_rows: impl FnOnce(&mut TableWriter) -> io::Result<()>,
     ) -> io::Result<Option<Arc<TableFile>>> {
-        let path = self.path.join(id.to_string());
-        let open_table = || File::open(&self.path)?.sync_all().and_then(|()| self.open_table(id));
-        let table = write_file(&path, id, compression, add_rows)?.then(open_table).transpose();
-        table.inspect_err(|_| _ = fs::remove_file(&path))
+        let mut table = self.create_table(id, compression)?;
+        add_rows(&mut table.writer)?;
+        self.finish_table(table)
+    }
+
+    pub fn create_table(&self, id: TableId, compression: Compression) -> io::Result<UnfinishedTable> {
+        UnfinishedTable::create(self.path.join(id.to_string()), id, compression)
+    }
+
+    /// Syncs and opens `table`. Returns `None`, and removes its file, if it has no row.
+    pub fn finish_table(&self, table: UnfinishedTable) -> io::Result<Option<Arc<TableFile>>> {
+        if !table.writer.finish()? {
+            return Ok(None);
+        }
+        retry_descriptor_shortage(|| File::open(&self.path))?.sync_all()?;
+        let file = retry_descriptor_shortage(|| self.open_table(table.id))?;
+        table.path.keep_file();
+        Ok(Some(file))
     }
 }
 
-/// Returns whether the table has rows. Only then does the file remain.
-fn write_file(
-    path: &Path,
+/// A table that is being written. Dropping it removes its file.
+pub struct UnfinishedTable {
+    pub writer: TableWriter,
     id: TableId,
-    compression: Compression,
-    add_rows: impl FnOnce(&mut TableWriter) -> io::Result<()>,
-) -> io::Result<bool> {
-    let mut writer = TableWriter::new(File::create(path)?, id, compression);
-    let result = add_rows(&mut writer).and_then(|()| writer.finish());
-    if !matches!(result, Ok(true)) {
-        fs::remove_file(path).ok();
+    path: TemporaryPath,
+}
+
+impl UnfinishedTable {
+    fn create(path: PathBuf, id: TableId, compression: Compression) -> io::Result<Self> {
+        let writer = TableWriter::new(File::create(&path)?, id, compression);
+        Ok(Self { writer, id, path: TemporaryPath(path, true) })
     }
-    result
+}
+
+/// A path, and whether its file is removed with this value.
+struct TemporaryPath(PathBuf, bool);
+
+impl TemporaryPath {
+    fn keep_file(mut self) {
+        self.1 = false;
+    }
+}
+
+impl Drop for TemporaryPath {
+    fn drop(&mut self) {
+        if self.1 {
+            // If this fails, the next start removes the file.
+            fs::remove_file(&self.0).ok();
+        }
+    }
 }
 
 /// Returns a table's metadata and size, or `None` if the file does not end with [`MAGIC`].

@@ -24,10 +24,11 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::cpu_cache::prefetch_value;
 
+pub use self::block::{EncodedRow, encode_row, get_shared_length};
 use self::block::{decompress_rows, find_row};
 use self::cache::{Slots, Weight};
 pub use self::cursor::Cursor;
-pub use self::directory::TableDirectory;
+pub use self::directory::{TableDirectory, UnfinishedTable};
 pub use self::filter::KeyHash;
 use self::filter::{BUCKET_BYTES, FILTER_PAGE_BYTES};
 use self::index::{BlockHandle, Index};
