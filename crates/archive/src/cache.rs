@@ -121,6 +121,11 @@ impl TableCache {
         self.state.lock().tables.contains_key(&id)
     }
 
+    /// Returns the disk space that a table of `byte_count` bytes takes.
+    pub fn get_allocated_bytes(byte_count: u64) -> u64 {
+        byte_count.next_multiple_of(ALLOCATION_BYTES)
+    }
+
     /// Returns whether a table of `byte_count` bytes fits beside the others or, if `may_evict`, without them.
     pub fn has_space_for(&self, byte_count: u64, may_evict: bool) -> bool {
         let state = self.state.lock();

@@ -36,12 +36,13 @@ pub struct Merger {
     /// Oldest first.
     runs: Vec<RunCursor>,
     start: Bytes,
+    last_run_index: usize,
 }
 
 impl Merger {
     /// Merges the names at or after `start`. A run with a higher index is newer.
     pub fn new(run_count: usize, start: Bytes) -> Self {
-        Self { runs: (0..run_count).map(|_| RunCursor::default()).collect(), start }
+        Self { runs: (0..run_count).map(|_| RunCursor::default()).collect(), start, last_run_index: 0 }
     }
 
     /// Continues a run with its next block, or ends it.
@@ -58,6 +59,11 @@ impl Merger {
         Ok(())
     }
 
+    /// Returns the run of the last [`MergeStep::Record`].
+    pub fn get_last_run_index(&self) -> usize {
+        self.last_run_index
+    }
+
     /// Returns the next record, or what precedes it.
     pub fn take_step(&mut self) -> MergeStep {
         let needs_block =
@@ -67,10 +73,13 @@ impl Merger {
             return MergeStep::NeedsBlocks(run_indexes);
         }
         // The first of equal minimums wins, and that is the newest.
-        let records = self.runs.iter().rev().filter_map(RunCursor::get_record);
-        let Some(record) = records.min_by_key(|record| &record.name).cloned() else {
+        let records =
+            self.runs.iter().enumerate().rev().filter_map(|(index, run)| Some((index, run.get_record()?)));
+        let Some((run_index, record)) = records.min_by_key(|(_, record)| &record.name) else {
             return MergeStep::Finished;
         };
+        let record = record.clone();
+        self.last_run_index = run_index;
         for run in &mut self.runs {
             run.record_index += usize::from(run.get_record().is_some_and(|other| other.name == record.name));
         }

@@ -198,6 +198,8 @@ pub(crate) enum ControlRequest {
     ScrubReplicas { cluster_id: ClusterId, node: NodeId, progress: crate::repair::RecoveryScrub },
     /// Answered after a second with an `Option<LoadSample>`, which only a node of that cluster fills.
     SampleLoad(ClusterId),
+    /// Answered with an `Option<bool>`, which only a running node of that cluster fills: whether it caches that table.
+    FindCachedTable { cluster_id: ClusterId, group: GroupId, key: tailwater_types::ObjectKey },
 }
 
 impl ControlRequest {

@@ -59,6 +59,9 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::FindCachedTable { cluster_id, group, key } => codec::encode(
+                &find_running(cluster_id).map(|running| running.shared.tiering.has_cached_table(group, key)),
+            ),
             ControlRequest::RepairObjects { cluster_id, group, objects } => {
                 if let Some(running) = find_running(cluster_id) {
                     running.shared.tiering.queue_delegated_repairs(group, &objects);

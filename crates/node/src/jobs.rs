@@ -182,8 +182,12 @@ impl ReadJob {
                 (group, JobResult::Receipt(ticket, check_read_result(monitor, group, result)?))
             }
             Self::LookUpArchive(ticket) => {
-                let (group, result) =
-                    (ticket.group, reader.look_up_name(ticket.group, &ticket.name, ticket.min_version).await);
+                let (group, result) = (
+                    ticket.group,
+                    reader
+                        .look_up_name(ticket.group, &ticket.name, ticket.min_version, ticket.client_id)
+                        .await,
+                );
                 (group, JobResult::Lookup(ticket, check_read_result(monitor, group, result)?))
             }
             Self::QueryArchive(group, view, query, ticket) => {

@@ -48,6 +48,27 @@ impl ManifestCheck<'_> {
         Ok(results.into_iter().flatten().collect())
     }
 
+    /// Calls [`TieringContext::accept_lost_tables`] for each of `groups`, also if that fails for some.
+    pub async fn accept_lost_tables(&self, groups: Vec<(GroupId, Vec<NodeId>)>) -> Result<(), String> {
+        let requests: Vec<_> = groups
+            .iter()
+            .map(|(group, nodes)| retry_with_limit(|| self.accept_group_loss(*group, nodes)))
+            .collect();
+        let results: Vec<_> = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_GROUPS).collect().await;
+        results.into_iter().collect()
+    }
+
+    async fn accept_group_loss(&self, group: GroupId, nodes: &[NodeId]) -> Result<(), String> {
+        // The first page has the tables, and a replica that lags behind can have others.
+        let requests: Vec<_> = nodes.iter().map(|&node| self.fetch_page(node, group, SegmentId(0))).collect();
+        let pages: Vec<_> = join_all(requests).await.into_iter().flatten().collect();
+        if pages.is_empty() {
+            return Err(format!("no replica of group {group} returned its manifest"));
+        }
+        let objects: Vec<_> = pages.into_iter().flat_map(|page| page.objects).collect();
+        self.tiering.accept_lost_tables(group, &objects).await.map_err(|error| error.to_string())
+    }
+
     /// Returns a group whose replica on the given node has not finished its restore.
     pub async fn find_unrestored_replica(
         &self,

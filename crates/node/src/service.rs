@@ -115,6 +115,7 @@ fn create_tiering_context(
         local_read_bytes: budgets.stored_read_bytes / 4,
         cold_read_bytes: budgets.stored_read_bytes / 4 * 3,
         worker_count: node.config.worker_count,
+        archive: node.config.tuning.tiering.archive.limit_entry_memory(budgets.unsaved_bytes),
         restore_source: descriptor.restore_source,
         seed: node.generate_random_number(),
         ..node.config.tuning.tiering.clone()

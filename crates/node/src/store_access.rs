@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{ObjectRange, get_transfer_timeout};
-use tailwater_types::{GroupId, ObjectDescriptor};
+use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
@@ -186,6 +186,16 @@ impl StoreMonitor {
         let request =
             ControlRequest::FindObject { cluster_id: self.cluster.descriptor.cluster_id, group, object };
         self.call_other_voters(group, &request).await
+    }
+
+    /// Returns the answer of each other voter of `group` to [`ControlRequest::FindCachedTable`].
+    pub(crate) async fn find_cached_table_on_peers(
+        &self,
+        group: GroupId,
+        key: ObjectKey,
+    ) -> Vec<Option<bool>> {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        self.call_other_voters(group, &ControlRequest::FindCachedTable { cluster_id, group, key }).await
     }
 
     /// Sends [`ControlRequest::RepairObjects`] to the other voters of `group`.

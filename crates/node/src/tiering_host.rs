@@ -10,7 +10,7 @@ use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{
     BranchId, GroupEpochs, LedGroup, Ownership, ProposalResult, RequestError, TieringHost, WriteAccess,
 };
-use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
 use crate::cluster::{BucketOwnership, OwnershipService};
@@ -164,6 +164,10 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     async fn find_object_on_peers(&self, group: GroupId, object: ObjectDescriptor) -> Vec<Option<bool>> {
         self.store_monitor.find_object_on_peers(group, object).await
+    }
+
+    async fn find_cached_table_on_peers(&self, group: GroupId, key: ObjectKey) -> Vec<Option<bool>> {
+        self.store_monitor.find_cached_table_on_peers(group, key).await
     }
 
     fn get_time(&self) -> QuorumTime {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tailwater_streams::Command;
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveVersion};
 use tailwater_types::limits::SMALL_BODY_BYTES;
-use tailwater_types::{GroupId, LogIndex, Reply, StreamName, Term, Unavailability};
+use tailwater_types::{ClientId, GroupId, LogIndex, Reply, StreamName, Term, Unavailability};
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
@@ -39,6 +39,13 @@ impl LookupRequest {
             Self::Read(read) => read.requester,
             Self::Query(query) => query.requester,
             Self::Write(write) => write.requester,
+        }
+    }
+
+    fn get_client_id(&self) -> ClientId {
+        match self {
+            Self::Read(read) => read.request_context.client_id,
+            Self::Query(_) | Self::Write(_) => ClientId::default(),
         }
     }
 
@@ -74,6 +81,8 @@ pub struct LookupTicket {
     pub name: StreamName,
     /// A checkpoint that has not reached this version is useless.
     pub min_version: ArchiveVersion,
+    /// That of the first request. Writes and queries carry none, so they take their turns together.
+    pub client_id: ClientId,
 }
 
 impl Group {
@@ -104,6 +113,7 @@ impl Group {
                 group: self.id,
                 name: name.clone(),
                 min_version,
+                client_id: request.get_client_id(),
             }));
         }
         lookup.requests.push((self.get_led_term(), request));

@@ -16,6 +16,9 @@ const UNAPPLIED_BUDGET_DIVISOR: usize = 8;
 const MIN_UNAPPLIED_BUDGET_BYTES: usize = 1 << 20;
 const BULK_PROPOSAL_BUDGET_DIVISOR: usize = 4;
 const MIN_BULK_PROPOSAL_LIMIT_BYTES: usize = 4 << 20;
+const ARCHIVE_LISTING_BUDGET_DIVISOR: usize = 4;
+/// One page asks all groups of a shard at once, each for a few names.
+const MIN_ARCHIVE_LISTING_BUDGET_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryPressure {
@@ -37,6 +40,8 @@ pub(crate) struct MemoryPressure {
     stored_read_bytes: usize,
     /// The part of `stored_read_bytes` that receipt lookups hold.
     receipt_lookup_bytes: usize,
+    /// Memory of the listings that may wait for the object store. Other queries must not wait for those.
+    archive_listing_bytes: usize,
 }
 
 impl MemoryPressure {
@@ -103,6 +108,27 @@ impl Context {
             self.memory.receipt_lookup_bytes += byte_count;
         }
         is_admitted
+    }
+
+    /// `reads_archive` selects the budget of the listings that may wait for the object store.
+    pub(crate) fn reserve_query_bytes(&mut self, byte_count: usize, reads_archive: bool) -> bool {
+        if !reads_archive {
+            return self.reserve_read_bytes(byte_count);
+        }
+        let budget_bytes = self.config.read_budget_bytes / ARCHIVE_LISTING_BUDGET_DIVISOR;
+        let is_admitted =
+            self.memory.archive_listing_bytes < budget_bytes.max(MIN_ARCHIVE_LISTING_BUDGET_BYTES);
+        if is_admitted {
+            self.memory.archive_listing_bytes += byte_count;
+        }
+        is_admitted
+    }
+
+    pub(crate) fn release_query_bytes(&mut self, byte_count: usize, reads_archive: bool) {
+        match reads_archive {
+            true => self.memory.archive_listing_bytes -= byte_count,
+            false => self.release_read_bytes(byte_count),
+        }
     }
 
     pub(crate) fn release_receipt_bytes(&mut self, byte_count: usize) {

@@ -39,6 +39,7 @@ pub struct QueryTicket {
     led_term: Option<Term>,
     requester: Requester,
     reserved_bytes: usize,
+    reads_archive: bool,
 }
 
 impl Group {
@@ -104,10 +105,18 @@ impl Group {
                 self.wait_for_lookup(name, LookupRequest::Query(pending.clone()), context)
             }
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
-            QueryPlan::Stored(query) if is_exempt || context.reserve_read_bytes(reserved_bytes) => {
-                let ticket =
-                    QueryTicket { group: self.id, led_term: self.get_led_term(), requester, reserved_bytes };
-                if query.needs_archive(None) {
+            QueryPlan::Stored(query)
+                if is_exempt || context.reserve_query_bytes(reserved_bytes, query.needs_archive(None)) =>
+            {
+                let reads_archive = query.needs_archive(None);
+                let ticket = QueryTicket {
+                    group: self.id,
+                    led_term: self.get_led_term(),
+                    requester,
+                    reserved_bytes,
+                    reads_archive,
+                };
+                if reads_archive {
                     // A second attempt would only repeat the requests to the object store.
                     context.stored_requests.begin_job(requester, self.id, context.now);
                 }
@@ -130,7 +139,7 @@ impl Shard {
     /// Completes a [`Job::RunQuery`]. `answer` is absent if the rows could not be read.
     pub fn complete_query(&mut self, ticket: QueryTicket, answer: Option<Answer>) {
         let context = &mut self.context;
-        context.release_read_bytes(ticket.reserved_bytes);
+        context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
         context.stored_requests.end_job(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = match answer {
@@ -151,7 +160,7 @@ impl Shard {
 
     /// Completes a [`Job::RunQuery`] that could not read the row archive.
     pub fn fail_query(&mut self, ticket: QueryTicket, failure: StoredReadFailure) {
-        self.context.release_read_bytes(ticket.reserved_bytes);
+        self.context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
         self.context.stored_requests.end_job(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = group.build_lookup_failure_reply(failure, &mut self.context);

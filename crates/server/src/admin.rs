@@ -209,7 +209,7 @@ async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
         BucketClaimError::Superseded => (409, "cluster_superseded"),
         BucketClaimError::BucketInUse | BucketClaimError::StillRestricted(_) => (409, "bucket_in_use"),
         BucketClaimError::MissingObjects { .. } => (409, "missing_objects"),
-        BucketClaimError::Unchecked(_) => (503, "storage_unavailable"),
+        BucketClaimError::Unchecked(_) | BucketClaimError::LossUnrecorded(_) => (503, "storage_unavailable"),
         BucketClaimError::Unavailable => (503, "metadata_unavailable"),
         BucketClaimError::OutcomeUnknown => (504, "outcome_unknown"),
     };

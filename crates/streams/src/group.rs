@@ -253,11 +253,7 @@ impl Group {
                 self.get_manifest().complete_deletions(*first_index, keys)
             }
             Command::PurgeRows { keys } => self.purge_rows(cache, keys),
-            Command::RestoreRun(restored) => {
-                return self.maintain_stream(cache, &restored.run.name, record.time, |change, row| {
-                    change.restore_run(row, restored)
-                });
-            }
+            Command::RestoreRun(restored) => return self.restore_run(cache, restored, None, record.time),
             Command::RestoreObject { object, run_count } => {
                 self.get_manifest().restore_object(object, *run_count, position.term)
             }

@@ -1,4 +1,4 @@
-//! Uploads a missing object for a leader that lacks its segments, for example after a snapshot.
+//! Uploads a missing object for a leader that lacks its segments, for example after a snapshot, or has not cached the table.
 //!
 //! The bytes must equal the committed ones, so such an upload is as safe as a late PUT of the first uploader.
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{Instant, sleep};
 
-use crate::missing_objects::{read_manifest, repeat_upload, reproduce_object};
+use crate::missing_objects::{find_referenced_object, repeat_upload, reproduce_object};
 use crate::{TieringContext, TieringHost, WriteAccess};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ async fn try_repair(
     object: ObjectDescriptor,
 ) -> bool {
     let Some(is_found) = context.find_object(group, object).await else { return false };
-    if is_found || read_manifest(context, group, object.first_segment, 1).await != [object] {
+    if is_found || find_referenced_object(context, group, object).await.is_none() {
         return true;
     }
     let Some(bytes) = reproduce_object(context, group, object).await else { return true };

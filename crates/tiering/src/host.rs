@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, GroupTime, TieringStatus};
-use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term};
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, QuorumTime, Term};
 
 use crate::{BranchId, GroupEpochs, RequestError};
 
@@ -97,6 +97,15 @@ pub trait TieringHost {
         &self,
         _group: GroupId,
         _object: ObjectDescriptor,
+    ) -> impl Future<Output = Vec<Option<bool>>> {
+        async { Vec::new() }
+    }
+
+    /// Returns the result of [`crate::TieringContext::has_cached_table`] on each other voter of `group` that answers.
+    fn find_cached_table_on_peers(
+        &self,
+        _group: GroupId,
+        _key: ObjectKey,
     ) -> impl Future<Output = Vec<Option<bool>>> {
         async { Vec::new() }
     }

@@ -1,4 +1,4 @@
-//! Uploads a committed object again if the bucket lacks it and the leader still has its segments. Reports the others.
+//! Uploads a committed object again if the bucket lacks it and the leader still has its segments or, of a table, a cached copy. Reports the others.
 //! The maintenance replaces one that its segments do not reproduce, such as a merge, or whose key may not be used.
 //!
 //! Candidates come from cold reads, from any voter's confirmations, and from a sample of the newest objects in each run and
@@ -120,7 +120,7 @@ impl TieringContext {
     }
 
     /// Returns the objects of `manifest` that a listing of the bucket lacks.
-    async fn list_unlisted_objects(
+    pub(crate) async fn list_unlisted_objects(
         &self,
         group: GroupId,
         manifest: &[ObjectDescriptor],
@@ -246,7 +246,8 @@ async fn sample_object(
     led_group: &LedGroup,
     follows_rollback: bool,
 ) -> Result<Option<ObjectDescriptor>, RequestError> {
-    let manifest = read_manifest(context, led_group.group, SegmentId(0), usize::MAX).await;
+    let mut manifest = read_table_objects(context, led_group.group).await;
+    manifest.extend(read_manifest(context, led_group.group, SegmentId(0), usize::MAX).await);
     if follows_rollback {
         return Ok(retry_with_limit(|| context.list_unlisted_objects(led_group.group, &manifest))
             .await?
@@ -260,7 +261,8 @@ async fn scan_later_objects(context: &TieringContext, group: GroupId) {
     let view = context.replicas.open_view(group);
     let first_missing = context.replicas.list_missing_segments(&view).into_iter().next();
     let segments = first_missing.unwrap_or_else(|| context.replicas.get_unchecked_segments(&view));
-    let manifest = read_manifest(context, group, segments.start, usize::MAX).await;
+    let mut manifest = read_manifest(context, group, segments.start, usize::MAX).await;
+    manifest.extend(read_table_objects(context, group).await);
     for object in context.list_unlisted_objects(group, &manifest).await.unwrap_or_default() {
         context.missing_objects.add_candidate(group, object);
     }
@@ -276,6 +278,28 @@ pub(crate) async fn read_manifest(
     let result =
         context.executor.run(Priority::Background, move || list_objects(&view, first_segment, limit)).await;
     result.inspect_err(|_| context.metrics.local_read_failures.add(1)).unwrap_or_default()
+}
+
+async fn read_table_objects(context: &TieringContext, group: GroupId) -> Vec<ObjectDescriptor> {
+    context.read_live_tables(group).await.into_iter().map(TableDescriptor::describe_object).collect()
+}
+
+/// Returns `object` and the next one of its kind, or `None` unless the last checkpoint refers to `object`.
+pub(crate) async fn find_referenced_object(
+    context: &TieringContext,
+    group: GroupId,
+    object: ObjectDescriptor,
+) -> Option<Vec<ObjectDescriptor>> {
+    let objects = match TableDescriptor::from_object(object) {
+        Some(_) => read_table_objects(context, group)
+            .await
+            .into_iter()
+            .skip_while(|&table| table != object)
+            .take(2)
+            .collect(),
+        None => read_manifest(context, group, object.first_segment, 2).await,
+    };
+    (objects.first() == Some(&object)).then_some(objects)
 }
 
 /// Returns the next state, or `None` if `object` is not known to be missing.
@@ -301,8 +325,7 @@ async fn repair_object(
     {
         return Some(state);
     }
-    let manifest = read_manifest(context, group, object.first_segment, 2).await;
-    manifest.first().filter(|&&first| first == object)?;
+    let manifest = find_referenced_object(context, group, object).await?;
     let path = format_object_path(context.bucket.cluster_id, group, object.key);
     if state == ObjectState::Candidate {
         tracing::error!(%path, "the bucket lacks a committed object");
@@ -325,12 +348,15 @@ async fn repair_object(
     repeat_upload(host, context, group, object.key, bytes).await.is_err().then_some(ObjectState::Missing)
 }
 
-/// Returns the bytes of `object`, if its local segments reproduce them.
+/// Returns the bytes of `object`, if its local segments reproduce them, or it is a cached table.
 pub(crate) async fn reproduce_object(
     context: &Arc<TieringContext>,
     group: GroupId,
     object: ObjectDescriptor,
 ) -> Option<Bytes> {
+    if let Some(table) = TableDescriptor::from_object(object) {
+        return context.read_cached_table(group, table).await;
+    }
     let task_context = context.clone();
     let task = move || rebuild_object(&task_context, group, object);
     let (identity, segment) = context.executor.run(Priority::Background, task).await.ok()??;

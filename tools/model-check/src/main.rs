@@ -226,6 +226,7 @@ fn list_archive_models() -> Vec<(&'static str, ArchiveModel)> {
         ("archive/forks", create_model(&[Fork, Fence, Expiry], 3, 3, 2)),
         ("archive/recovery", create_model(&[Patch, Fork, Recovery], 3, 3, 2)),
         ("archive/recovery-expiry", create_model(&[Expiry, Recovery], 2, 2, 2)),
+        ("archive/loss", create_model(&[Append, Patch, Loss], 3, 4, 2)),
     ]
 }
 

@@ -69,3 +69,9 @@ fn require_lookup_epoch_for_forced_recovery() {
     let model = ArchiveModel { features: vec![Append, Recovery], ..create_model(Recovery, 2, 2) };
     check_rules(&model, &[(LookupEpoch, "resolution")]);
 }
+
+#[test]
+fn require_rules_for_lost_tables() {
+    let model = ArchiveModel { features: vec![Append, Loss], ..create_model(Loss, 2, 3) };
+    check_rules(&model, &[(LossHidesOlderRecords, "erasure"), (LossInvalidatesLookups, "resolution")]);
+}

@@ -86,7 +86,7 @@ fn keep_promises_for_archived_streams() {
         0..24,
         &[&paths[..], &["old sequence number retried", "stream expired"]].concat(),
     );
-    for scenario in ["archive", "archive-metadata", "archive-restore", "archive-recovery"] {
+    for scenario in ["archive", "archive-forks", "archive-metadata", "archive-restore", "archive-recovery"] {
         assert_seeds_reach(scenario, 0..12, &paths);
     }
     assert_seeds_reach("archive-retention", 0..12, &["archived_streams", "expired_streams"]);
@@ -102,8 +102,39 @@ fn refuse_only_uncached_archived_streams_in_an_outage() {
 }
 
 #[test]
-fn replace_lost_tables_from_the_cache() {
-    assert_seeds_reach("archive-lost-tables", 0..4, &["missing_objects", "table cached"]);
+fn replace_lost_tables_from_any_cache() {
+    let paths = [
+        "missing_objects",
+        "table cached",
+        "table repaired by the leader",
+        "table repaired by a follower",
+        "loss accepted while the only copy is unreachable",
+    ];
+    assert_seeds_reach("archive-cached-tables", 0..40, &paths);
+}
+
+#[test]
+fn refuse_streams_of_lost_tables_until_their_loss_is_accepted() {
+    assert_seeds_reach("archive-lost-tables", 0..16, &["stream kept beside a lost table"]);
+}
+
+#[test]
+fn recover_from_survivor_that_lacks_a_merge() {
+    assert_seeds_reach(
+        "archive-outdated-survivor",
+        0..24,
+        &["deleted tables reported", "replaced tables recovered"],
+    );
+}
+
+#[test]
+fn expire_archived_streams_punctually() {
+    assert_seeds_pass("archive-expiry", 0..4);
+}
+
+#[test]
+fn restore_with_few_local_rows() {
+    assert_seeds_pass("archive-bounded-restore", 0..4);
 }
 
 #[test]

@@ -24,8 +24,14 @@ impl BucketCensus {
                 census.excess_keys.extend((!directories.insert(directory)).then(|| key.to_owned()));
             } else {
                 // A start, a clean stop or an operator's command writes each of these once.
-                let is_permanent =
-                    is_below(&["claims", "cluster-versions", "recoveries", "runs", "unconfirmed"]);
+                let is_permanent = is_below(&[
+                    "claims",
+                    "cluster-versions",
+                    "lost-tables",
+                    "recoveries",
+                    "runs",
+                    "unconfirmed",
+                ]);
                 let has_fixed_name = ["cluster.json", "probe", "accepted-loss"].contains(&name);
                 census.segment_object_count += usize::from(!is_permanent && !has_fixed_name);
             }

@@ -11,6 +11,7 @@ use super::{ArchiveLookup, ArchiveRunId, ArchiveState, DueTimes};
 use crate::changes::RowWrites;
 use crate::header::GroupHeader;
 use crate::keys;
+use crate::restore::RestoredRun;
 
 /// A committed run.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +34,11 @@ pub struct TableDescriptor {
 }
 
 impl TableDescriptor {
+    /// Reverses [`Self::describe_object`]. Returns `None` for an object with segments.
+    pub fn from_object(object: ObjectDescriptor) -> Option<Self> {
+        (object.footer_byte_count == 0).then_some(Self { key: object.key, byte_count: object.byte_count })
+    }
+
     /// Returns the table as an object without segments or a footer, for checks of its existence.
     pub fn describe_object(self) -> ObjectDescriptor {
         let (Self { key, byte_count }, segment) = (self, SegmentId(0));
@@ -113,6 +119,10 @@ pub enum ArchiveCommand {
         /// Whether the run has no other rows.
         is_complete: bool,
     },
+    /// Replaces all runs with the open one, which lacks the streams of lost tables. Their names become free.
+    CommitRunAfterLoss(ArchiveRun),
+    /// A [`crate::Command::RestoreRun`] for a name that had no local row. An archived stream is revived first.
+    RestoreRun(Box<RestoredRun>, ArchiveLookup),
 }
 
 /// The group state that the commands on runs change. Each method returns whether its command is accepted.
@@ -178,8 +188,20 @@ impl RunEditor<'_> {
             let (marker_count, start_time) = archive.last_run_start;
             archive.merged_marker_count = marker_count;
             archive.unmerged_since = (marker_count < archive.marker_count).then_some(start_time);
+            let lost_count = archive.archived_count.saturating_sub(run.record_count);
+            archive.archived_count -= lost_count;
+            self.header.stream_count -= lost_count;
         }
         true
+    }
+
+    pub fn commit_run_after_loss(&mut self, run: ArchiveRun, time: UnixMillis) -> bool {
+        let is_accepted = self.commit_run(run, self.header.get_archive_runs().len() as u32, time);
+        if let Some(archive) = self.header.archive.as_mut().filter(|_| is_accepted) {
+            // An earlier lookup could revive a stream that clients have seen to be absent.
+            archive.min_lookup_run_id = run.run_id;
+        }
+        is_accepted
     }
 
     pub fn set_due_times(&mut self, eviction_count: u64, due_times: DueTimes) -> bool {

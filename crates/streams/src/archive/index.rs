@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use tailwater_types::{ObjectKey, StreamId, UnixMillis};
+use tailwater_types::{ObjectKey, StreamId, StreamName, UnixMillis};
 
 use super::{ArchiveRunId, IndexPageRow, TableDescriptor};
 use crate::header::GroupHeader;
@@ -88,6 +88,11 @@ pub fn list_dead_runs(rows: &(impl RowSource + ?Sized)) -> io::Result<Vec<DeadRu
         Ok(DeadRun { run_id, time: decode_value(value)? })
     };
     rows.scan(&prefix..&prefix.build_upper_bound(), usize::MAX)?.iter().map(decode_row).collect()
+}
+
+/// Returns whether `name` has a stream row, which takes precedence over its records.
+pub fn has_local_row(rows: &(impl RowSource + ?Sized), name: &StreamName) -> io::Result<bool> {
+    Ok(rows.get(&keys::build_stream_key(name))?.is_some())
 }
 
 /// Returns whether the records of `stream_id` are those of a deleted stream.

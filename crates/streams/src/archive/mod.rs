@@ -13,8 +13,8 @@ mod state;
 
 pub use command::{ArchiveCommand, ArchiveRun, Eviction, IndexPageRow, TableDescriptor};
 pub use index::{
-    DeadRun, find_index_page, has_deletion_marker, list_dead_runs, list_live_tables, list_merged_markers,
-    list_page_keys, list_tables,
+    DeadRun, find_index_page, has_deletion_marker, has_local_row, list_dead_runs, list_live_tables,
+    list_merged_markers, list_page_keys, list_tables,
 };
 pub use listing::ArchiveListing;
 pub use record::{ArchivedStream, SelectionPolicy, select_idle_streams};

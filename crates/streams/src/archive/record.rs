@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{Expiry, Query, StreamId, StreamName, StreamOffset, UnixMillis};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{ArchiveLookup, DueTimes, Eviction, has_deletion_marker};
+use super::{ArchiveLookup, DueTimes, Eviction, has_deletion_marker, has_local_row};
 use crate::expiry::SUSPECT_INDEX_TIME;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
@@ -97,8 +97,7 @@ impl ArchivedStream {
 
     /// Returns whether the stream has neither a local row nor a deletion marker in `rows`.
     pub fn is_current(&self, rows: &(impl RowSource + ?Sized)) -> io::Result<bool> {
-        Ok(rows.get(&keys::build_stream_key(&self.name))?.is_none()
-            && !has_deletion_marker(rows, self.get_stream_id())?)
+        Ok(!has_local_row(rows, &self.name)? && !has_deletion_marker(rows, self.get_stream_id())?)
     }
 
     /// Returns the stream's name.

@@ -91,7 +91,8 @@ pub struct ArchiveState {
     pub min_lookup_run_id: ArchiveRunId,
     /// Only streams up to this ID can have a record, and each of them gets a marker when it is deleted.
     pub max_stream_id: StreamId,
-    /// The number of streams without local rows. They are part of [`GroupHeader::stream_count`].
+    /// The number of streams without local rows. They are part of [`GroupHeader::stream_count`]. After the loss of a
+    /// table it is an upper bound, which each merge of all runs lowers to the number of its records.
     pub archived_count: u64,
     /// Counts the evictions.
     pub eviction_count: u64,
@@ -123,6 +124,11 @@ impl GroupHeader {
     /// Returns the committed runs that have records, oldest first.
     pub fn get_archive_runs(&self) -> &[ArchiveRun] {
         self.archive.as_ref().map_or(&[], |archive| &archive.runs)
+    }
+
+    /// Returns the number of streams that have local rows.
+    pub fn count_local_streams(&self) -> u64 {
+        self.stream_count - self.archive.as_ref().map_or(0, |archive| archive.archived_count)
     }
 
     /// Returns the oldest version of a valid lookup, or `None` if every stream has local rows.

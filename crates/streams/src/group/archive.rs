@@ -10,9 +10,10 @@ use crate::archive::{
     build_marker_key, is_evictable,
 };
 use crate::cache::{Row, RowCache, RowMiss, Slot};
-use crate::command::Command;
+use crate::command::{Applied, Command};
 use crate::keys;
 use crate::read::{ReadPlan, plan_stream_read};
+use crate::restore::RestoredRun;
 use crate::rows::{StreamRow, decode_value};
 use crate::time::GroupTime;
 
@@ -143,8 +144,30 @@ impl Group {
         match command {
             ArchiveCommand::Evict(_, evictions) => _ = self.find_eviction_slots(cache, evictions),
             ArchiveCommand::Revive(name, _) => _ = self.find_stream_slot(cache, name),
+            ArchiveCommand::RestoreRun(restored, _) => _ = self.find_stream_slot(cache, &restored.run.name),
             _ => {}
         }
+    }
+
+    /// Rejects `restored` if its name may be archived, and `lookup` cannot tell.
+    pub(super) fn restore_run(
+        &mut self,
+        cache: &mut RowCache,
+        restored: &RestoredRun,
+        lookup: Option<&ArchiveLookup>,
+        time: GroupTime,
+    ) -> Result<Applied<bool>, RowMiss> {
+        let (name, slot) = (&restored.run.name, self.find_stream_slot(cache, &restored.run.name));
+        cache.require_loaded(&[Some(slot)])?;
+        if self.may_be_archived(cache.get_row(slot)) {
+            match self.resolve_name(cache, name, lookup, &[Some(slot)])? {
+                Resolution::Absent => {}
+                Resolution::Archived(archived) => self.revive_stream(cache, slot, *archived, time),
+                Resolution::Unknown => return Ok(Applied { result: false, event: None }),
+            }
+        }
+        let slots = CommandSlots { stream: slot, producer: None, sessions: None };
+        Ok(self.change_stream(cache, &slots, name, time, |change, row, _| change.restore_run(row, restored)))
     }
 
     /// Returns whether `command` is accepted.
@@ -163,6 +186,7 @@ impl Group {
             ArchiveCommand::CommitRun { run, replaced_count } => {
                 editor.commit_run(*run, *replaced_count, time.wall.earliest)
             }
+            ArchiveCommand::CommitRunAfterLoss(run) => editor.commit_run_after_loss(*run, time.wall.earliest),
             ArchiveCommand::SetDueTimes { eviction_count, due_times } => {
                 editor.set_due_times(*eviction_count, *due_times)
             }
@@ -172,6 +196,9 @@ impl Group {
             }
             ArchiveCommand::Evict(run_id, evictions) => self.evict_streams(cache, *run_id, evictions)?,
             ArchiveCommand::Revive(name, lookup) => self.revive_if_archived(cache, name, lookup, time)?,
+            ArchiveCommand::RestoreRun(restored, lookup) => {
+                self.restore_run(cache, restored, Some(lookup), time)?.result
+            }
             ArchiveCommand::PurgeMarkers(stream_ids) => self.purge_markers(cache, stream_ids),
         })
     }

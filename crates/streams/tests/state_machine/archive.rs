@@ -51,6 +51,20 @@ fn compare_rows_and_runs(left: &Replica, right: &Replica) {
     left.keys().chain(right.keys()).for_each(|key| assert_eq!(left.get(key), right.get(key), "{key:?}"));
 }
 
+/// Returns the records of all streams in the checkpoint that can be archived.
+fn select_all_streams(replica: &Replica) -> Vec<(StreamName, Bytes)> {
+    let min_due_times =
+        DueTimes { retention: UnixMillis::ZERO, idle: UnixMillis::ZERO, deadline: UnixMillis::ZERO };
+    let policy = SelectionPolicy {
+        max_last_use_time: UnixMillis::MAX,
+        min_due_times,
+        max_record_bytes: 2000,
+        is_preview: false,
+    };
+    let header = replica.saved.header.as_ref().unwrap();
+    select_idle_streams(&replica.saved.rows, header, &policy, None, usize::MAX).unwrap().0
+}
+
 fn build_fork() -> Incarnation {
     Incarnation { name: parse_name("fork"), stream_id: StreamId(1 << 40) }
 }
@@ -409,7 +423,7 @@ impl Simulation<'_> {
     }
 
     /// Plans the content of the checkpoint's open run: idle streams, or a merge.
-    fn plan_run(&mut self, header: &GroupHeader, archive: &ArchiveState) -> ArchiveCommand {
+    fn plan_run(&mut self, archive: &ArchiveState) -> ArchiveCommand {
         let replaced_count =
             if self.random.random_bool(0.3) { self.random.random_range(0..=archive.runs.len()) } else { 0 };
         let mut records = self.merge_saved_runs(replaced_count);
@@ -418,17 +432,7 @@ impl Simulation<'_> {
             ArchivedStream::decode(name.clone(), record).unwrap().is_current(rows).unwrap()
         });
         if replaced_count == 0 {
-            let min_due_times =
-                DueTimes { retention: UnixMillis::ZERO, idle: UnixMillis::ZERO, deadline: UnixMillis::ZERO };
-            let policy = SelectionPolicy {
-                max_last_use_time: UnixMillis::MAX,
-                min_due_times,
-                max_record_bytes: 2000,
-                is_preview: false,
-            };
-            records.extend(
-                select_idle_streams(&self.replica.saved.rows, header, &policy, None, usize::MAX).unwrap().0,
-            );
+            records.extend(select_all_streams(&self.replica));
         }
         let run =
             ArchiveRun { run_id: archive.last_run_id, record_count: records.len() as u64, byte_count: 1 };
@@ -440,7 +444,7 @@ impl Simulation<'_> {
         let header = self.get_saved_header();
         let (archive, rows) = (header.archive.clone().unwrap_or_default(), &self.replica.saved.rows);
         if archive.last_run_id > 0 && !self.bucket.contains_key(&archive.last_run_id) {
-            return self.plan_run(&header, &archive);
+            return self.plan_run(&archive);
         }
         let decode = |(name, record): (StreamName, Bytes)| ArchivedStream::decode(name, &record).unwrap();
         match self.random.random_range(0..10) {
@@ -672,4 +676,78 @@ fn keep_tables_referenced_until_their_dead_run_is_released() {
     assert_eq!((rows.0.len(), list_tables(rows, 3).unwrap()), (3, vec![build_table(3)]));
     assert_eq!(list_referenced_keys(rows).unwrap(), [build_table(3).key]);
     assert_eq!([b"m", b"n"].map(|start| find_index_page(rows, 3, start).unwrap().is_some()), [true, false]);
+}
+
+fn build_restored_run(name: &str, stream_id: u64, segment: u64, run_index: u64) -> Box<RestoredRun> {
+    let descriptor = StreamDescriptor {
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        lifecycle: Lifecycle { last_append_time: UnixMillis(1000), ..Lifecycle::default() },
+        is_deleted: false,
+        attributes: None,
+    };
+    let (name, stream_id, range) =
+        (parse_name(name), StreamId(stream_id), StreamOffset(segment)..StreamOffset(segment + 1));
+    let run = RunSummary { stream_id, name, range, receipts: Vec::new(), descriptor: descriptor.encode() };
+    Box::new(RestoredRun { segment_id: SegmentId(segment), run_index, run })
+}
+
+/// Restores one byte of the streams `a` and `b`, and archives them. Returns a lookup of each.
+fn restore_and_archive_streams(replica: &mut Replica) -> Vec<ArchiveLookup> {
+    replica.execute_command(Command::ActivateVersion(ClusterVersion::ROW_ARCHIVE));
+    replica.execute_command(Command::RestoreRun(build_restored_run("a", 1, 0, 0)));
+    replica.execute_command(Command::RestoreRun(build_restored_run("b", 2, 0, 1)));
+    let table = TableDescriptor { key: ObjectKey { epoch: 0, term: TERM, attempt: 1 }, byte_count: 9 };
+    replica.execute_command(Command::RestoreObject { object: table.describe_object(), run_count: 2 });
+    assert!(execute_archive_command(replica, ArchiveCommand::BeginRun(1)));
+    replica.write_checkpoint();
+    let (records, run) =
+        (select_all_streams(replica), ArchiveRun { run_id: 1, record_count: 2, byte_count: 9 });
+    let build_eviction =
+        |(name, record): (_, Bytes)| ArchivedStream::decode(name, &record).unwrap().into_eviction();
+    let evictions = records.iter().cloned().map(build_eviction).collect();
+    assert!(execute_archive_command(replica, ArchiveCommand::CommitRun { run, replaced_count: 0 }));
+    assert!(execute_archive_command(replica, ArchiveCommand::Evict(1, evictions)));
+    let header = replica.machines.get_header(GROUP);
+    assert_eq!((header.stream_count, header.count_local_streams()), (2, 0));
+    let version = header.get_archive_version();
+    records.into_iter().map(|(_, record)| ArchiveLookup { version, record: Some(record) }).collect()
+}
+
+#[test]
+fn continue_archived_stream_in_restore_only_after_valid_lookup() {
+    let mut replica = Replica::new(0);
+    let (lookup, run) =
+        (restore_and_archive_streams(&mut replica).remove(0), build_restored_run("a", 1, 1, 0));
+    let result = replica.execute_command(Command::RestoreRun(run.clone()));
+    assert_eq!(result, ApplyResult::Maintenance { is_accepted: false });
+    let outdated_lookup = ArchiveLookup { version: ArchiveVersion::default(), record: None };
+    assert!(!execute_archive_command(&mut replica, ArchiveCommand::RestoreRun(run.clone(), outdated_lookup)));
+    assert!(execute_archive_command(&mut replica, ArchiveCommand::RestoreRun(run, lookup)));
+    replica.write_checkpoint();
+    let range = StreamOffset(0)..StreamOffset(2);
+    let parts = locate_range(&replica.saved.rows, &parse_name("a"), StreamId(1), range).unwrap().unwrap();
+    assert_eq!(parts.iter().map(|(segment_id, _)| segment_id.0).collect::<Vec<_>>(), [0, 1]);
+    assert_eq!(replica.machines.get_header(GROUP).stream_count, 2);
+}
+
+#[test]
+fn revive_no_stream_after_its_loss() {
+    let mut replica = Replica::new(0);
+    let lookups = restore_and_archive_streams(&mut replica);
+    let commit = ArchiveCommand::CommitRunAfterLoss(ArchiveRun { run_id: 2, record_count: 1, byte_count: 9 });
+    assert!(!execute_archive_command(&mut replica, commit.clone()));
+    assert!(execute_archive_command(&mut replica, ArchiveCommand::BeginRun(2)));
+    assert!(execute_archive_command(&mut replica, commit));
+    let header = replica.machines.get_header(GROUP).clone();
+    assert_eq!(
+        (header.stream_count, header.count_local_streams(), header.get_archive_runs().len()),
+        (1, 0, 1)
+    );
+    assert!(!execute_archive_command(
+        &mut replica,
+        ArchiveCommand::Revive(parse_name("a"), lookups[0].clone())
+    ));
+    let lookup = ArchiveLookup { version: header.get_archive_version(), ..lookups[1].clone() };
+    assert!(execute_archive_command(&mut replica, ArchiveCommand::Revive(parse_name("b"), lookup)));
 }

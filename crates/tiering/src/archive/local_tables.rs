@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tailwater_archive::{TableCache, TableId};
 use tailwater_replica_store::GroupView;
@@ -21,10 +22,13 @@ use crate::bucket::get_transfer_timeout;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The cache takes at most the disk's spare space divided by this, so that growing files never wait for it to shrink.
 const SPARE_SPACE_DIVISOR: u64 = 2;
+/// Small tables are downloaded together, because each takes a round trip.
+const MAX_CONCURRENT_DOWNLOADS: usize = 16;
+const MAX_BATCH_BYTES: u64 = 1 << 20;
 
 /// The table cache, and what its budget follows.
 pub(crate) struct LocalTables {
-    cache: TableCache,
+    pub(super) cache: TableCache,
     /// The space that the disk would have beyond its reserves without the cache, once it is measured.
     spare_bytes: Mutex<Option<u64>>,
 }
@@ -62,7 +66,7 @@ impl TieringContext {
         .await
     }
 
-    async fn run_on_cache<T: Send + 'static>(
+    pub(super) async fn run_on_cache<T: Send + 'static>(
         self: &Arc<Self>,
         priority: Priority,
         task: impl FnOnce(&TableCache) -> T + Send + 'static,
@@ -153,7 +157,7 @@ async fn remove_replaced_tables(context: &Arc<TieringContext>, groups: &BTreeMap
     context.run_on_cache(Priority::Background, remove_tables).await;
 }
 
-/// Returns after [`CHECK_INTERVAL`] and one more download, so that replaced tables do not wait for a long one.
+/// Returns after [`CHECK_INTERVAL`] and one more batch, so that replaced tables do not wait for a long download.
 async fn download_tables(
     context: &Arc<TieringContext>,
     cache: &TableCache,
@@ -161,30 +165,43 @@ async fn download_tables(
     round_index: usize,
 ) {
     let deadline = Instant::now() + CHECK_INTERVAL;
-    // Each group's newest tables come first. A rotation keeps a table that cannot be fetched from blocking the others.
+    // Each group's newest tables come first. A rotation keeps tables that cannot be fetched from blocking other groups.
     let first_index = round_index % groups.len().max(1);
     let mut groups: Vec<_> = groups.iter_mut().collect();
     groups.rotate_left(first_index);
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
     for (&group, state) in groups {
         let preferred_count = std::mem::take(&mut state.preferred_count);
-        for (index, &TableDescriptor { key, byte_count }) in state.tables.iter().enumerate() {
-            if cache.has_table((group, key)) || !cache.has_space_for(byte_count, index < preferred_count) {
+        for (index, &table) in state.tables.iter().enumerate() {
+            let allocated_bytes = TableCache::get_allocated_bytes(table.byte_count);
+            if cache.has_table((group, table.key))
+                || !cache.has_space_for(batch_bytes + allocated_bytes, index < preferred_count)
+            {
                 continue;
             }
-            context.pacing.rewrites.wait_for_turn(byte_count).await;
-            context.metrics.archive_gets.add(1);
-            let result =
-                context.bucket.get_range(group, key, 0..byte_count, get_transfer_timeout(byte_count)).await;
-            let Ok(bytes) = result else { break };
-            context
-                .run_on_cache(Priority::Background, move |cache| cache.insert_table((group, key), &bytes))
-                .await;
-            if Instant::now() >= deadline {
-                return;
+            batch.push(download_table(context, group, table));
+            batch_bytes += allocated_bytes;
+            if batch.len() == MAX_CONCURRENT_DOWNLOADS || batch_bytes >= MAX_BATCH_BYTES {
+                batch_bytes = 0;
+                let results = join_all(batch.drain(..)).await;
+                if Instant::now() >= deadline {
+                    return;
+                } else if !results.contains(&true) {
+                    break;
+                }
             }
         }
-        if Instant::now() >= deadline {
-            return;
-        }
     }
+    join_all(batch).await;
+}
+
+/// Returns whether the bucket has answered with the table.
+async fn download_table(context: &Arc<TieringContext>, group: GroupId, table: TableDescriptor) -> bool {
+    let TableDescriptor { key, byte_count } = table;
+    context.pacing.rewrites.wait_for_turn(byte_count).await;
+    context.metrics.archive_gets.add(1);
+    let result = context.bucket.get_range(group, key, 0..byte_count, get_transfer_timeout(byte_count)).await;
+    let Ok(bytes) = result else { return false };
+    context.run_on_cache(Priority::Background, move |cache| cache.insert_table((group, key), &bytes)).await;
+    true
 }

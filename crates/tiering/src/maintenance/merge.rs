@@ -81,9 +81,12 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         let rewrites = stream::iter(merges).map(async |indexes| {
             let inputs = &objects[indexes];
             let prepare_merge = async {
-                timeout_at(deadline, task.wait_for_merge_rate(inputs))
-                    .await
-                    .map_err(|_| MaintenanceError::DeletionSuspended)?;
+                timeout_at(
+                    deadline,
+                    task.wait_for_merge_rate(inputs.iter().map(|input| input.byte_count).sum()),
+                )
+                .await
+                .map_err(|_| MaintenanceError::DeletionSuspended)?;
                 let _permit = task.limits.rewrites.acquire_slot().await;
                 if task.context.is_disk_full.load(Ordering::Relaxed) {
                     return Err(MaintenanceError::DeletionSuspended);
@@ -110,10 +113,9 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Reserves nothing until it returns, so it can be cancelled.
-    async fn wait_for_merge_rate(&self, inputs: &[ObjectDescriptor]) {
+    pub(super) async fn wait_for_merge_rate(&self, input_bytes: u64) {
         let _turn = self.limits.merge_turns.acquire_slot().await;
         self.limits.bandwidth.wait_for_bytes(0).await;
-        let input_bytes = inputs.iter().map(|input| input.byte_count).sum();
         self.context.pacing.rewrites.wait_for_turn(input_bytes).await;
         self.limits.bandwidth.add_bytes(input_bytes);
     }

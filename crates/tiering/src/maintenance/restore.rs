@@ -18,6 +18,7 @@ use tailwater_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::archive::RestoreArchiver;
 use super::merge::WRITER_OPTIONS;
 use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
@@ -102,11 +103,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let stored_objects: Vec<_> =
             plan.objects.iter().map(|object| *plan.substitutes.get(&object.key).unwrap_or(object)).collect();
         let (mut restored_ranges, mut end) = (Vec::new(), next_segment);
+        let mut archiver = RestoreArchiver::new(self);
         for (index, &object) in plan.objects.iter().enumerate() {
             let substitute =
                 plan.substitutes.get(&object.key).map(|&stored| (stored, &stored_objects[index + 1..]));
             let first_run_index = std::mem::take(&mut next_run_index);
             if self.restore_object(bucket, object, substitute, first_run_index, end).await? {
+                archiver.limit_local_rows().await?;
                 restored_ranges.push(get_segments(&object));
                 end = get_segments(&object).end;
             }
@@ -245,14 +248,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 self.align_start(run, *first_separator, restored_end).await?;
             }
             let run_indexes = next_run_index..next_run_index + runs.len() as u64;
-            let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, (run, _))| {
-                let run = RestoredRun {
-                    segment_id: object.last_segment,
-                    run_index,
-                    run: self.restart_retention(run),
-                };
-                self.commit_command(Command::RestoreRun(Box::new(run)))
+            let runs = run_indexes.clone().zip(runs).map(|(run_index, (run, _))| RestoredRun {
+                segment_id: object.last_segment,
+                run_index,
+                run: self.restart_retention(run),
             });
+            let commands = self.build_restore_commands(runs).await?;
+            let mut proposals = commands.into_iter().map(|command| self.commit_command(command));
             // If the log is ahead of `first_run_index`, it would accept a later run without the earlier ones.
             if next_run_index == first_run_index {
                 try_join_all(proposals.next()).await?;

@@ -4,12 +4,10 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tailwater_replica_store::GroupView;
 use tailwater_streams::StoredQuery;
-use tailwater_streams::archive::{
-    ArchiveLookup, ArchiveVersion, ArchivedStream, has_deletion_marker, list_live_tables,
-};
+use tailwater_streams::archive::{ArchiveLookup, ArchiveVersion, list_live_tables};
 use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{Answer, ClientId, GroupId, Priority, RequestClass, RequestContext, StreamName};
 use tokio::time::Instant;
@@ -25,6 +23,8 @@ const MIN_LISTING_READ_AHEAD_BYTES: u64 = 16 << 10;
 const MAX_LISTING_READ_AHEAD_BYTES: u64 = 128 << 10;
 /// A page by name starts no request after this long, and is shorter instead.
 const MAX_LISTING_DURATION: Duration = Duration::from_secs(1);
+/// Queries carry no client. All listings together get the turns of one, so they cannot delay the lookups of writes.
+const LISTING_CLIENT_ID: ClientId = ClientId(1);
 
 impl StoredReader {
     /// Returns the newest record of `name` in the last checkpoint, which must have reached `min_version`.
@@ -33,9 +33,10 @@ impl StoredReader {
         group: GroupId,
         name: &StreamName,
         min_version: ArchiveVersion,
+        client_id: ClientId,
     ) -> Result<ArchiveLookup, StoredReadError> {
         let view = self.context.replicas.open_view(group);
-        self.look_up_in_view(group, view, name, min_version)
+        self.look_up_in_view(group, view, name, min_version, client_id)
             .await
             .inspect_err(|&error| self.count_failure(error))
     }
@@ -46,29 +47,24 @@ impl StoredReader {
         view: GroupView,
         name: &StreamName,
         min_version: ArchiveVersion,
+        client_id: ClientId,
     ) -> Result<ArchiveLookup, StoredReadError> {
         let header = view.get_header().filter(|header| header.get_archive_version().has_reached(min_version));
         let header = header.ok_or(StoredReadError::Replan)?;
         let version = header.get_archive_version();
-        let run_ids: Vec<_> = header.get_archive_runs().iter().rev().map(|run| run.run_id).collect();
         let (task_view, task_name) = (view.clone(), name.clone());
-        let probe_filters = move || {
-            let find_chunk =
-                |run_id| Chunk::find_for_name(&task_view, run_id, task_name.as_str().as_bytes()).transpose();
-            run_ids.into_iter().filter_map(find_chunk).collect::<io::Result<Vec<_>>>()
-        };
         self.context.metrics.archive_lookups.add(1);
-        for chunk in self.run_archive_task(group, probe_filters).await? {
-            let (bytes, view, name) = (self.read_chunk(group, &chunk).await?, view.clone(), name.clone());
-            let find_record = move || {
-                let Some(record) = chunk.find_record(&bytes, name.as_str().as_bytes())? else {
-                    return Ok(None);
-                };
-                let stream_id = ArchivedStream::decode(name, &record)?.get_stream_id();
-                // A deleted stream's rows must not enter the log again.
-                Ok(Some((!has_deletion_marker(&view, stream_id)?).then_some(record)))
+        for chunk in
+            self.run_archive_task(group, move || Chunk::list_for_name(&task_view, &task_name)).await?
+        {
+            let bytes = match self.cold.find_cached_block(group, chunk.table.key, chunk.get_first_block()) {
+                Some(bytes) => bytes,
+                None => self.read_chunks(group, &[&chunk], client_id).await?.remove(0),
             };
-            if let Some(record) = self.run_archive_task(group, find_record).await? {
+            let (view, name) = (view.clone(), name.clone());
+            if let Some(record) =
+                self.run_archive_task(group, move || chunk.resolve_name(&view, &bytes, name)).await?
+            {
                 return Ok(ArchiveLookup { version, record });
             }
         }
@@ -94,7 +90,7 @@ impl StoredReader {
         };
         let lookup = match known_lookup.filter(|lookup| lookup.version.has_reached(min_version)) {
             Some(lookup) => lookup.clone(),
-            None => self.look_up_in_view(group, view, name, min_version).await?,
+            None => self.look_up_in_view(group, view, name, min_version, ClientId::default()).await?,
         };
         let name = name.clone();
         self.read_local(group, move |local| task(local.with_lookup(&name, &lookup)?)).await
@@ -113,12 +109,12 @@ impl StoredReader {
             .clamp(MIN_LISTING_READ_AHEAD_BYTES, MAX_LISTING_READ_AHEAD_BYTES);
         let deadline = Instant::now() + MAX_LISTING_DURATION;
         let mut scan =
-            RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes);
+            RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes, 1);
         loop {
-            let view = listing_view.clone();
+            let (view, cold) = (listing_view.clone(), self.cold.clone());
             let continue_scan = move || {
                 let chunks = loop {
-                    match scan.take_step(&view)? {
+                    match scan.take_step(&view, &|key, block| cold.find_cached_block(group, key, block))? {
                         ScanStep::Record(name, record)
                             if query.add_archived_stream(&view, name.clone(), &record)? => {}
                         ScanStep::Record(..) | ScanStep::Finished => break Vec::new(),
@@ -133,28 +129,45 @@ impl StoredReader {
                 let execute = move || query.execute(&listing_view, |_| true);
                 return self.run_archive_task(group, execute).await;
             }
-            let contents =
-                try_join_all(chunks.iter().map(|(_, chunk)| self.read_chunk(group, chunk))).await?;
+            let needed_chunks: Vec<_> = chunks.iter().map(|(_, chunk)| chunk).collect();
+            let contents = self.read_chunks(group, &needed_chunks, LISTING_CLIENT_ID).await?;
             for ((run_index, chunk), bytes) in chunks.iter().zip(&contents) {
                 scan.add_chunk(*run_index, chunk, bytes);
             }
         }
     }
 
-    /// Returns the verified bytes of `chunk`.
-    async fn read_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Bytes, StoredReadError> {
-        if let Some(bytes) = self.cold.find_cached_chunk(group, chunk) {
-            return Ok(bytes);
-        } else if let Some(bytes) = self.context.read_local_chunk(group, chunk, Priority::Foreground).await {
-            return Ok(bytes);
-        }
-        let (range, request) =
-            (chunk.get_byte_range(), RequestContext::new(ClientId::default(), RequestClass::InitialRead));
-        let memory_bytes = (range.end - range.start) as usize + STORED_READ_OVERHEAD_BYTES;
-        let _permit = self
-            .admit_cold_read(request, memory_bytes, 0, || ())
-            .await
-            .ok_or(StoredReadError::ColdReadsOverloaded)?;
+    /// Returns the verified bytes of each of `chunks`. Those that are not on the disk share one turn and one round trip.
+    async fn read_chunks(
+        &self,
+        group: GroupId,
+        chunks: &[&Chunk],
+        client_id: ClientId,
+    ) -> Result<Vec<Bytes>, StoredReadError> {
+        let local_reads =
+            chunks.iter().map(|chunk| self.context.read_local_chunk(group, chunk, Priority::Foreground));
+        let contents = join_all(local_reads).await;
+        let missing_chunks = chunks.iter().zip(&contents).filter(|(_, bytes)| bytes.is_none());
+        let byte_count: u64 = missing_chunks.map(|(chunk, _)| chunk.get_byte_count()).sum();
+        let _permit = if byte_count > 0 {
+            let request = RequestContext::new(client_id, RequestClass::InitialRead);
+            let waiter =
+                self.table_reads.add_waiter(request, byte_count as usize + STORED_READ_OVERHEAD_BYTES);
+            let waiter = waiter.ok_or(StoredReadError::ColdReadsOverloaded)?;
+            Some(waiter.wait_for_permit().await.ok_or(StoredReadError::ColdReadsOverloaded)?)
+        } else {
+            None
+        };
+        try_join_all(chunks.iter().zip(contents).map(|(chunk, bytes)| async move {
+            match bytes {
+                Some(bytes) => Ok(bytes),
+                None => self.fetch_chunk(group, chunk).await,
+            }
+        }))
+        .await
+    }
+
+    async fn fetch_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Bytes, StoredReadError> {
         self.context.metrics.archive_gets.add(1);
         if let Some(bytes) = self.cold.fetch_chunk(group, chunk).await? {
             return Ok(bytes);
@@ -164,9 +177,7 @@ impl StoredReader {
         if !self.run_archive_task(group, is_table_live).await? {
             return Err(StoredReadError::Replan);
         }
-        if self.context.take_warning_permit() {
-            tracing::error!(%group, ?table, "a table of the row archive is not in the object store");
-        }
+        self.context.missing_objects.add_candidate(group, table.describe_object());
         Err(StoredReadError::Unavailable)
     }
 

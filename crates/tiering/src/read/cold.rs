@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
+use tailwater_archive::BlockEntry;
 use tailwater_budget::{Budget, Reservation};
 use tailwater_segment::{BlockSpan, Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
@@ -238,22 +239,25 @@ impl ColdReader {
         }
     }
 
-    /// Returns the verified bytes of a chunk of a table, if they are in memory.
-    pub fn find_cached_chunk(&self, group: GroupId, chunk: &Chunk) -> Option<Bytes> {
-        let bytes = self.blocks.lock().get((group, chunk.table.key, chunk.get_byte_range().start))?;
-        chunk.verify_bytes(bytes).ok().inspect(|_| self.context.metrics.block_cache_hits.add(1))
+    /// Returns the verified bytes of a block of the table `key`, if they are in memory.
+    pub fn find_cached_block(&self, group: GroupId, key: ObjectKey, block: &BlockEntry) -> Option<Bytes> {
+        let bytes = self.blocks.lock().get((group, key, block.get_byte_range().start));
+        bytes.inspect(|_| self.context.metrics.block_cache_hits.add(1))
     }
 
     /// Fetches, verifies and caches a chunk of a table. Returns `None` if the bucket lacks the table.
     pub async fn fetch_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Option<Bytes>, StoredReadError> {
-        let (range, chunk) =
-            (ObjectRange { group, key: chunk.table.key, byte_range: chunk.get_byte_range() }, chunk.clone());
-        let fetch = self.fetch_existing(&range, move |bytes| chunk.verify_bytes(bytes));
+        let (key, task_chunk) = (chunk.table.key, chunk.clone());
+        let range = ObjectRange { group, key, byte_range: chunk.get_byte_range() };
+        let fetch = self.fetch_existing(&range, move |bytes| task_chunk.verify_bytes(bytes));
         let bytes = timeout(self.context.config.cold_read_timeout, fetch)
             .await
             .unwrap_or(Err(StoredReadError::Unavailable))?;
-        let key = (group, range.key, range.byte_range.start);
-        Ok(bytes.inspect(|bytes| self.blocks.lock().insert(key, Bytes::copy_from_slice(bytes), bytes.len())))
+        for (block, bytes) in bytes.iter().flat_map(|bytes| chunk.split_bytes(bytes)) {
+            let id = (group, key, block.get_byte_range().start);
+            self.blocks.lock().insert(id, Bytes::copy_from_slice(&bytes), bytes.len());
+        }
+        Ok(bytes)
     }
 
     /// Like [`Self::fetch_existing`] for an object of the manifest.

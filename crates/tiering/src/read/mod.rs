@@ -43,6 +43,11 @@ const MAX_LOCAL_SEARCH_COUNT: usize = 3;
 /// The reads that may be in the thread pool at a time, for each worker.
 const MAX_LOCAL_READS_PER_WORKER: usize = 64;
 
+/// Reads of the row archive's tables hold the memory of cold reads divided by this.
+const TABLE_READ_BUDGET_DIVISOR: usize = 4;
+/// One page of a listing asks many groups of a node at once.
+const MIN_TABLE_READ_BYTES: usize = 2 << 20;
+
 // Both queues of cold reads together leave half of a shard's stored reads to local ones.
 const _: () = assert!(2 * MAX_WAITER_COUNT <= MAX_STORED_READ_COUNT / 2);
 
@@ -80,6 +85,8 @@ pub struct StoredReader {
     local_reads: Arc<ReadQueue>,
     small_cold_reads: Arc<ReadQueue>,
     scans: Arc<ReadQueue>,
+    /// An append to an archived stream waits here, so it must not share a queue with reads of history.
+    table_reads: Arc<ReadQueue>,
     /// The local bytes of the pages that wait in those two queues.
     plan_memory: Budget,
     prefetcher: Arc<Prefetcher>,
@@ -102,6 +109,11 @@ impl StoredReader {
                 MAX_LOCAL_READS_PER_WORKER * config.worker_count,
             ),
             small_cold_reads: create_cold_queue(),
+            table_reads: ReadQueue::new(
+                MIN_TABLE_READ_BYTES
+                    .max(config.cold_read_bytes * config.worker_count / TABLE_READ_BUDGET_DIVISOR),
+                config.max_concurrent_gets,
+            ),
             prefetcher: Arc::new(Prefetcher::new(scans.get_budget())),
             scans,
             plan_memory: Budget::new(config.local_read_bytes * config.worker_count / 2),

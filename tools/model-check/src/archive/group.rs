@@ -76,6 +76,8 @@ pub enum Entry {
         record: Option<Row>,
         replaced_count: usize,
         markers: u8,
+        /// The run whose table is lost. The merge has not read it.
+        lost_run_index: Option<usize>,
     },
     Evict {
         version: Version,
@@ -180,6 +182,25 @@ impl Group {
             && version.run_id >= self.min_lookup_run_id
     }
 
+    /// Returns whether the name has no local row, and its newest record is in the run `run_index`.
+    pub fn resolves_to_run(&self, run_index: usize) -> bool {
+        self.local_row.is_none() && self.runs.iter().rposition(Option::is_some) == Some(run_index)
+    }
+
+    fn plan_merge_after_loss(&self, lost_run_index: usize, model: &ArchiveModel) -> Entry {
+        let mut remaining = self.clone();
+        remaining.runs[lost_run_index] = None;
+        let is_omitted = self.local_row.is_some()
+            || (self.resolves_to_run(lost_run_index) && model.has_rule(ArchiveRule::LossHidesOlderRecords));
+        Entry::CommitRun {
+            run_id: self.last_run_id,
+            record: remaining.find_live_record(usize::MAX).filter(|_| !is_omitted),
+            replaced_count: self.runs.len(),
+            markers: self.markers,
+            lost_run_index: Some(lost_run_index),
+        }
+    }
+
     /// Returns the entries that a leader can plan from this state.
     pub fn list_plans(&self, model: &ArchiveModel) -> Vec<Entry> {
         let (version, run_id, mut plans) = (self.get_version(), self.last_run_id, Vec::new());
@@ -187,7 +208,13 @@ impl Group {
         if self.committed_run_id < run_id {
             let record =
                 self.local_row.filter(|row| row.id <= self.id_bound && row.visibility == Visibility::Visible);
-            plans.push(Entry::CommitRun { run_id, record, replaced_count: 0, markers: 0 });
+            plans.push(Entry::CommitRun {
+                run_id,
+                record,
+                replaced_count: 0,
+                markers: 0,
+                lost_run_index: None,
+            });
             plans.extend((1..=self.runs.len()).map(|replaced_count| {
                 let may_purge =
                     replaced_count == self.runs.len() || !model.has_rule(ArchiveRule::PurgeAfterFullMerge);
@@ -197,8 +224,11 @@ impl Group {
                     record: self.find_live_record(replaced_count).filter(|_| self.local_row.is_none()),
                     replaced_count,
                     markers,
+                    lost_run_index: None,
                 }
             }));
+            let lost_run_indexes = (0..self.runs.len()).filter(|_| model.has_feature(ArchiveFeature::Loss));
+            plans.extend(lost_run_indexes.map(|index| self.plan_merge_after_loss(index, model)));
         }
         plans.extend(self.runs.last().copied().flatten().map(|record| Entry::Evict { version, record }));
         plans.extend(
@@ -260,10 +290,13 @@ impl Group {
 
     fn execute_entry(&mut self, entry: &Entry, model: &ArchiveModel) {
         match *entry {
-            Entry::CommitRun { run_id, record, replaced_count, markers } => {
+            Entry::CommitRun { run_id, record, replaced_count, markers, lost_run_index } => {
                 self.runs.truncate(self.runs.len() - replaced_count);
                 self.runs.push(record);
                 (self.committed_run_id, self.merged_markers) = (run_id, markers);
+                if lost_run_index.is_some() && model.has_rule(ArchiveRule::LossInvalidatesLookups) {
+                    self.min_lookup_run_id = run_id;
+                }
             }
             Entry::Evict { record, .. } => {
                 self.local_row = None;

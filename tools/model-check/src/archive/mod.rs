@@ -56,6 +56,10 @@ pub enum ArchiveRule {
     MarkerAtSoftDeletion,
     /// A lookup is valid only in its own epoch.
     LookupEpoch,
+    /// A merge without a lost table also omits the older records of that table's names.
+    LossHidesOlderRecords,
+    /// The commit of such a merge makes the lookups of earlier versions invalid.
+    LossInvalidatesLookups,
 }
 
 /// The requests and events that an execution may have, besides creations and deletions.
@@ -73,6 +77,8 @@ pub enum ArchiveFeature {
     Fork,
     /// One forced recovery, from any earlier state.
     Recovery,
+    /// Accepted losses of any table. A stream whose newest record it has is then absent, unless it has a local row.
+    Loss,
 }
 
 /// The bounds of a search.
@@ -177,7 +183,13 @@ impl Replica {
     }
 
     fn apply_entry(&mut self, entry: &Entry, model: &ArchiveModel) {
-        if self.group.apply_entry(entry, model) && matches!(entry, Entry::Create { .. }) {
+        let loses_stream = matches!(*entry, Entry::CommitRun { lost_run_index: Some(index), .. } if self.group.resolves_to_run(index));
+        if !self.group.apply_entry(entry, model) {
+            return;
+        }
+        if loses_stream {
+            self.expected_row = None;
+        } else if matches!(entry, Entry::Create { .. }) {
             self.create_stream(model);
         }
     }
@@ -208,6 +220,7 @@ impl Model for ArchiveModel {
                     actions.push(Send(Request::Renew));
                     actions.extend((group.time < MAX_TIME).then_some(Tick));
                 }
+                ArchiveFeature::Loss => {}
                 ArchiveFeature::Recovery if state.survivor.is_some() => actions.push(Recover),
                 ArchiveFeature::Recovery => actions.extend((group.epoch == 0).then_some(StopSurvivor)),
             }

@@ -26,6 +26,8 @@ pub(crate) struct BucketState {
     /// What the next processes of these nodes use instead of this bucket.
     pub other_buckets: BTreeMap<NodeId, Arc<dyn ObjectStore>>,
     pub objects: BTreeMap<Path, Bytes>,
+    /// The objects that a scenario expects to be lost, and uploaded again with the same bytes.
+    pub repairable_objects: BTreeMap<Path, Bytes>,
     /// Every path that a DELETE has ever reached.
     pub deleted_paths: BTreeSet<Path>,
     /// The sender of each PUT that has not yet taken effect or failed.
@@ -122,15 +124,18 @@ impl StoreObserver for RequestChecker {
                 .parts()
                 .nth(1)
                 .is_some_and(|part| ["claims", "recoveries", "unconfirmed"].contains(&part.as_ref()));
+        let bytes = Bytes::from(payload.clone());
+        let is_repair = self.bucket.lock_state().repairable_objects.get(path) == Some(&bytes);
+        // Each command of the operator replaces it.
+        let is_acceptance = path.parts().nth(1).is_some_and(|part| part.as_ref() == "lost-tables");
         verify!(
             "object key reuse",
-            is_new || is_probe || is_run_record || is_conditional_record,
+            is_new || is_repair || is_acceptance || is_probe || is_run_record || is_conditional_record,
             "node {} sent a second PUT for {path}",
             self.node
         );
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
-        let bytes = Bytes::from(payload.clone());
         Box::new(move || {
             let PendingPut(bucket, path) = &pending_put;
             tracing::debug!(%path, byte_count = bytes.len(), "PUT takes effect");

@@ -84,6 +84,11 @@ impl Invariants {
         self.0.borrow_mut().iter_mut().for_each(|invariant| invariant.check_sample(cluster, process, sample));
     }
 
+    /// Checks only the row archive's part of [`Self::check_settled`].
+    pub fn check_archive(&self, cluster: &Cluster) -> Result<(), String> {
+        archive::Archive.check_settled(cluster, &ClusterState::collect(cluster)?)
+    }
+
     pub fn check_settled(&self, cluster: &Cluster) -> Result<(), String> {
         let state = ClusterState::collect(cluster)?;
         self.0.borrow_mut().iter_mut().try_for_each(|invariant| invariant.check_settled(cluster, &state))

@@ -89,7 +89,10 @@ pub(super) async fn restore_under_faults(source: &Rc<Cluster>) -> (Rc<Cluster>, 
 }
 
 /// Returns the incarnation, first offset and bytes of a stream, without consulting its model.
-async fn read_content(cluster: &Rc<Cluster>, stream: &Stream) -> Option<(StreamId, StreamOffset, Vec<u8>)> {
+pub(super) async fn read_content(
+    cluster: &Rc<Cluster>,
+    stream: &Stream,
+) -> Option<(StreamId, StreamOffset, Vec<u8>)> {
     let (mut start, mut data) = (ReadStart::Beginning, Vec::new());
     loop {
         let (name, max_bytes) = (stream.name.clone(), MAX_READ_PAGE_BYTES as u32);

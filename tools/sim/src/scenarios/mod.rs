@@ -94,7 +94,17 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "archive", run: || run_with_archive(swarm::run_swarm()) },
     Scenario { name: "archive-churn", run: || run_with_archive(archive::run_churn()) },
     Scenario { name: "archive-outage", run: || archive::run_outage().boxed_local() },
-    Scenario { name: "archive-lost-tables", run: || archive::run_lost_tables().boxed_local() },
+    Scenario { name: "archive-lost-tables", run: || archive::loss::run_lost_tables().boxed_local() },
+    Scenario { name: "archive-cached-tables", run: || archive::loss::run_cached_tables().boxed_local() },
+    Scenario {
+        name: "archive-outdated-survivor",
+        run: || archive::loss::run_outdated_survivor().boxed_local(),
+    },
+    Scenario { name: "archive-expiry", run: || archive::lifecycle::run_punctual_expiry().boxed_local() },
+    Scenario {
+        name: "archive-bounded-restore",
+        run: || archive::lifecycle::run_bounded_restore().boxed_local(),
+    },
     Scenario { name: "archive-barriers", run: || run_with_archive(swarm::run_barriers()) },
     Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
     Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },

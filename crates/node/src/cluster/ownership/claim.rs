@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{OwnerHeartbeat, OwnerRecords, OwnerSessionId, Ownership, retry_with_limit};
-use tailwater_types::NodeId;
+use tailwater_types::{ClusterVersion, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::permit::RETRY_INTERVAL;
@@ -60,6 +60,11 @@ pub enum BucketClaimError {
         .0.describe_restriction().unwrap_or_default()
     )]
     StillRestricted(Ownership),
+    /// The claim has taken effect, but some groups still refuse the streams in their lost tables. Retry.
+    #[error(
+        "the bucket is claimed, but the loss of archived streams is not recorded; repeat the command: {0}"
+    )]
+    LossUnrecorded(String),
 }
 
 impl BucketClaimError {
@@ -184,13 +189,23 @@ impl OwnershipService {
             may_have_legacy_writer,
             earlier_heartbeats,
         };
-        self.submit_claim(request).await
+        self.submit_claim(request).await?;
+        if accepts_loss && self.node.versions.get_cluster_version() >= ClusterVersion::ROW_ARCHIVE {
+            let (check, groups) = self.prepare_manifest_check();
+            check.accept_lost_tables(groups).await.map_err(BucketClaimError::LossUnrecorded)?;
+        }
+        Ok(())
+    }
+
+    /// Also returns all groups with their voters.
+    fn prepare_manifest_check(&self) -> (ManifestCheck<'_>, Vec<(GroupId, Vec<NodeId>)>) {
+        let (cluster_id, map) = (self.cluster.descriptor.cluster_id, self.cluster.get_map());
+        let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
+        (ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering }, groups)
     }
 
     async fn require_objects(&self) -> Result<(), BucketClaimError> {
-        let (cluster_id, map) = (self.cluster.descriptor.cluster_id, self.cluster.get_map());
-        let groups = map.iter_groups().map(|(group, placement)| (group, placement.voters.to_vec())).collect();
-        let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
+        let (check, groups) = self.prepare_manifest_check();
         let paths = check.find_missing_objects(groups).await.map_err(BucketClaimError::Unchecked)?;
         let group_count = paths.len();
         paths

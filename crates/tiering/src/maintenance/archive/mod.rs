@@ -4,21 +4,26 @@
 //! these steps overlap, and a failed pass is not resumed. `journal/row-archive.md` has the design.
 
 mod collection;
+mod loss;
+mod merge;
+mod restore;
 mod revival;
 mod run_writer;
 mod scanner;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_archive::MAX_VALUE_BYTES;
 use tailwater_streams::archive::{
-    ArchiveCommand, ArchiveRun, ArchiveState, ArchivedStream, DueTimes, SelectionPolicy, TableDescriptor,
-    list_live_tables, select_idle_streams,
+    ArchiveCommand, ArchiveRun, ArchiveRunId, ArchiveState, ArchivedStream, DueTimes, SelectionPolicy,
+    select_idle_streams,
 };
-use tailwater_streams::{Command, GroupHeader, GroupTime};
-use tailwater_types::{ClusterVersion, StreamName};
+use tailwater_streams::{Command, GroupHeader, GroupTime, ServiceMillis};
+use tailwater_types::{Bytes, ClusterVersion, StreamName};
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::restore::RestoreArchiver;
 use self::run_writer::RunWriter;
 use self::scanner::RecordScanner;
 use super::{GroupTask, MaintenanceError, Result};
@@ -27,14 +32,7 @@ use crate::{TieringHost, WriteAccess};
 const PASSES_PER_DELAY: u32 = 4;
 /// A failed pass is repeated after this long. The delay then doubles, up to the interval of passes if that is longer.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// A lookup probes a filter of each run, and a listing reads a block of each.
-const MAX_RUN_COUNT: usize = 7;
-/// A run joins a merge of the newer ones unless it has this many times their records.
-const RUN_SIZE_RATIO: u64 = 2;
-/// All runs merge early once this fraction of their records may be of deleted streams.
-const MARKER_SHARE_DIVISOR: u64 = 4;
 const STREAMS_PER_SELECTION: usize = 1024;
-const STREAMS_PER_EVICTION: usize = 128;
 const MAX_EVICTION_BYTES: usize = 32 << 10;
 
 /// What a leader remembers between its passes.
@@ -44,20 +42,10 @@ struct ArchiverState {
     scan_duration: Duration,
     /// The markers below this count are purged.
     purged_marker_count: u64,
+    /// The dead runs whose index pages are purged.
+    purged_run_ids: BTreeSet<ArchiveRunId>,
     /// When a listing last had all tables.
     last_verification: Option<Instant>,
-}
-
-/// Returns how many of the newest `runs` to merge, if any.
-fn choose_merged_count(runs: &[ArchiveRun]) -> Option<usize> {
-    let (mut merged_count, mut record_count) = (1, runs.last()?.record_count);
-    for run in runs.iter().rev().skip(1) {
-        if run.record_count >= RUN_SIZE_RATIO * record_count && runs.len() - merged_count < MAX_RUN_COUNT {
-            break;
-        }
-        (merged_count, record_count) = (merged_count + 1, record_count + run.record_count);
-    }
-    (merged_count > 1).then_some(merged_count)
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
@@ -69,12 +57,27 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let (interval, mut state) = (self.get_archive_interval(), ArchiverState::default());
         let mut timer = self.start_timer(interval);
         loop {
-            timer.tick().await;
+            self.verify_tables_until(timer.tick(), &mut state).await;
             let mut retry_delay = INITIAL_RETRY_DELAY.min(interval);
             while let result @ Err(_) = Box::pin(self.run_archive_pass(&mut state)).await {
                 self.report_result("archive", result);
-                sleep(retry_delay).await;
+                self.verify_tables_until(sleep(retry_delay), &mut state).await;
                 retry_delay = (2 * retry_delay).min(interval.max(INITIAL_RETRY_DELAY));
+            }
+        }
+    }
+
+    /// Waits for `event`. Passes are hours apart, and an accepted loss must not wait for the next one.
+    async fn verify_tables_until(&self, event: impl Future, state: &mut ArchiverState) {
+        let mut event = std::pin::pin!(event);
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut event => return,
+                () = self.context.replacement_requested.notified() => {}
+            }
+            if self.has_unrepairable_table() {
+                self.report_result("archive", Box::pin(self.verify_tables(state)).await);
             }
         }
     }
@@ -93,13 +96,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         self.report_overdue_records();
         // A missing table must not stop the archiving of other streams, nor a failed upload the erasure of names.
+        let verification_result = self.verify_tables(state).await;
         let revival_result = self.revive_due_streams(state).await;
         self.require_delete_access()?;
         let archiving_result = self.archive_idle_streams(state).await;
-        let merge_result = self.merge_runs(state).await;
+        let merge_result = self.merge_due_runs(true).await;
         self.purge_markers(state).await?;
-        self.collect_dead_runs().await?;
-        revival_result.and(archiving_result).and(merge_result)
+        self.collect_dead_runs(state).await?;
+        verification_result.and(revival_result).and(archiving_result).and(merge_result)
     }
 
     fn get_archive_state(&self) -> ArchiveState {
@@ -144,8 +148,19 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         };
         let delay_ms = u64::try_from(self.get_config().archive_delay.as_millis()).unwrap_or(u64::MAX);
+        self.archive_streams(state, time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await
+    }
+
+    /// Each eviction needs `required_access`.
+    async fn archive_streams(
+        &self,
+        state: &ArchiverState,
+        time: GroupTime,
+        max_last_use_time: ServiceMillis,
+        required_access: WriteAccess,
+    ) -> Result<()> {
         let mut policy = SelectionPolicy {
-            max_last_use_time: service_time.saturating_sub(delay_ms),
+            max_last_use_time,
             min_due_times: self.compute_due_limits(time, self.compute_horizon(state, 4.0)),
             max_record_bytes: MAX_VALUE_BYTES,
             is_preview: true,
@@ -154,8 +169,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         policy.is_preview = false;
-        let (mut writer, mut previous_name) =
-            (RunWriter::begin_run(self, |_| Some(0)).await?.expect("nothing is replaced"), None);
+        let mut writer = RunWriter::begin_run(self, &self.get_archive_state(), 0, BTreeSet::new()).await?;
+        let mut previous_name = None;
         loop {
             let records;
             (records, previous_name) = self.select_streams(policy, previous_name).await?;
@@ -164,12 +179,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 break;
             }
         }
-        self.evict_run(writer.commit_run().await?).await
+        self.evict_run(writer.commit_run().await?, required_access).await
     }
 
     async fn has_idle_stream(&self, policy: SelectionPolicy) -> Result<bool> {
-        let (header, mut previous_name) = (self.get_header(), None);
-        if header.stream_count == header.archive.map_or(0, |archive| archive.archived_count) {
+        let mut previous_name = None;
+        if self.get_header().count_local_streams() == 0 {
             return Ok(false);
         }
         loop {
@@ -193,16 +208,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Evicts only what it has read back from the bucket.
-    async fn evict_run(&self, run: ArchiveRun) -> Result<()> {
+    async fn evict_run(&self, run: ArchiveRun, required_access: WriteAccess) -> Result<()> {
         let initial_count = self.get_archive_state().eviction_count;
-        let mut scanner = RecordScanner::start(self, &[run], run.run_id).await.without_cache();
-        self.verify_access(WriteAccess::Delete).await?;
+        let mut scanner = RecordScanner::start(self, &[run], run.run_id, Bytes::new()).await.without_cache();
+        self.verify_access(required_access).await?;
         while let Some(streams) = scanner.read_batch(|_, _| Ok(true)).await? {
             let mut evictions =
                 streams.into_iter().map(|(stream, _)| stream).map(ArchivedStream::into_eviction).peekable();
             while evictions.peek().is_some() {
                 let (mut batch, mut byte_count) = (Vec::new(), 0);
-                while batch.len() < STREAMS_PER_EVICTION
+                while batch.len() < self.context.config.archive.max_rows_per_entry
                     && byte_count < MAX_EVICTION_BYTES
                     && let Some(eviction) = evictions.next()
                 {
@@ -210,7 +225,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     batch.push(eviction);
                 }
                 let _permit = self.limits.batches.acquire_slot().await;
-                self.require_delete_access()?;
+                self.require_access(required_access)?;
                 self.commit_archive_command(ArchiveCommand::Evict(run.run_id, batch)).await?;
             }
         }
@@ -229,88 +244,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             if self.context.take_warning_permit() {
                 tracing::warn!(group = %self.led_group.group, ?age, "the row archive has deleted names after streams.erasure_deadline");
             }
-        }
-    }
-
-    /// Lists the group's objects, at most once in each `tiering.gc_interval`.
-    async fn has_missing_table(&self, state: &mut ArchiverState) -> Result<bool> {
-        let is_recent = |time: Instant| time.elapsed() < self.get_config().gc_interval;
-        if self.get_header().get_archive_runs().is_empty() || state.last_verification.is_some_and(is_recent) {
-            return Ok(false);
-        }
-        let (group, tables) = (
-            self.led_group.group,
-            self.read_view(|view, header| Ok(list_live_tables(view, Some(header))?)).await?,
-        );
-        let objects: Vec<_> = tables.into_iter().map(TableDescriptor::describe_object).collect();
-        let missing_table =
-            self.retry_request(async || Ok(self.context.find_missing_object(group, &objects).await?)).await?;
-        match missing_table {
-            Some(table) => {
-                self.context.metrics.missing_objects.add(1);
-                tracing::error!(%group, ?table.key, "the bucket lacks a table of the row archive");
-            }
-            None => state.last_verification = Some(Instant::now()),
-        }
-        Ok(missing_table.is_some())
-    }
-
-    /// Returns how many of the newest runs to merge now, if any.
-    fn plan_merge(&self, archive: &ArchiveState) -> Option<usize> {
-        let record_count: u64 = archive.runs.iter().map(|run| run.record_count).sum();
-        // The rest of the deadline is for two passes, the grace period and the rewrite of the local rows.
-        let max_age = self.get_config().erasure_deadline / 2;
-        let is_erasure_due = archive.unmerged_since.is_some_and(|time| {
-            self.host.get_time().earliest.abs_diff(time) >= max_age
-                || archive.marker_count - archive.merged_marker_count > record_count / MARKER_SHARE_DIVISOR
-        });
-        if is_erasure_due { Some(archive.runs.len()) } else { choose_merged_count(&archive.runs) }
-    }
-
-    /// Drops the records of deleted streams, and of those with local rows. A merge reads the table cache first, so it
-    /// also replaces a cached table that the bucket has lost.
-    async fn merge_runs(&self, state: &mut ArchiverState) -> Result<()> {
-        let needs_repair = self.has_missing_table(state).await?;
-        let plan = |archive: &ArchiveState| {
-            if needs_repair { Some(archive.runs.len()) } else { self.plan_merge(archive) }
-        };
-        let Some(mut writer) = RunWriter::begin_run(self, plan).await? else { return Ok(()) };
-        let mut scanner = writer.scan_replaced_runs();
-        while let Some(streams) = scanner.read_batch(|view, stream| stream.is_current(view)).await? {
-            writer
-                .add_records(
-                    streams.into_iter().map(|(stream, record)| (stream.get_name().clone(), record)).collect(),
-                )
-                .await?;
-        }
-        drop(scanner);
-        writer.commit_run().await?;
-        self.context.metrics.archive_merges.add(1);
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bound_run_count_and_rewrites() {
-        for is_shrinking in [false, true] {
-            let (mut runs, mut added_count, mut rewritten_count) = (Vec::new(), 0, 0);
-            for pass_index in 0..400 {
-                let record_count = if is_shrinking { 1 << (40 - 2 * (pass_index % 20)) } else { 14_000 };
-                runs.push(ArchiveRun { record_count, ..ArchiveRun::default() });
-                added_count += record_count;
-                if let Some(merged_count) = choose_merged_count(&runs) {
-                    let record_count =
-                        runs.drain(runs.len() - merged_count..).map(|run| run.record_count).sum();
-                    runs.push(ArchiveRun { record_count, ..ArchiveRun::default() });
-                    rewritten_count += record_count;
-                }
-                assert!(runs.len() <= MAX_RUN_COUNT);
-            }
-            assert!(rewritten_count < 10 * added_count, "{rewritten_count} of {added_count}");
         }
     }
 }

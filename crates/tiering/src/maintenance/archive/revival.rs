@@ -16,7 +16,8 @@ use crate::host::propose_command;
 use crate::maintenance::{GroupTask, MaintenanceError, Result};
 use crate::{ProposalResult, TieringHost};
 
-const STREAMS_PER_BATCH: usize = 64;
+/// A revival also writes an expiry row, and its entry has the record.
+const ROWS_PER_REVIVAL: usize = 4;
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     pub(super) async fn revive_due_streams(&self, state: &mut ArchiverState) -> Result<()> {
@@ -28,7 +29,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         let limits = self.compute_due_limits(time, self.compute_horizon(state, 2.5));
-        let mut scanner = RecordScanner::start(self, &archive.runs, archive.committed_run_id).await;
+        let mut scanner =
+            RecordScanner::start(self, &archive.runs, archive.committed_run_id, Bytes::new()).await;
         // The bounds of the streams that stay archived. They are never before `limits`.
         let mut due_times = DueTimes::default();
         while let Some(mut streams) = scanner
@@ -40,7 +42,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             let later_streams =
                 streams.extract_if(.., |(stream, _)| !stream.get_due_times().is_any_before(limits));
             later_streams.for_each(|(stream, _)| due_times.lower_to(stream.get_due_times()));
-            for batch in streams.chunks(STREAMS_PER_BATCH) {
+            for batch in
+                streams.chunks(self.context.config.archive.max_rows_per_entry.div_ceil(ROWS_PER_REVIVAL))
+            {
                 self.revive_streams(batch, header.get_archive_version()).await?;
             }
         }

@@ -1,5 +1,6 @@
 //! Writes one run: starts it, uploads its tables, commits their index pages, and commits it.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use tailwater_archive::TableWriter;
 use tailwater_streams::archive::{
     ArchiveCommand, ArchiveRun, ArchiveRunId, ArchiveState, IndexPageRow, TableDescriptor,
 };
-use tailwater_types::{Priority, StreamName};
+use tailwater_types::{ObjectKey, Priority, StreamName};
 
 use super::scanner::RecordScanner;
 use crate::TieringHost;
@@ -28,20 +29,21 @@ pub(super) struct RunWriter<'a, Host> {
     /// The last committed run, and the newest runs that this one replaces.
     committed_run_id: ArchiveRunId,
     replaced_runs: Vec<ArchiveRun>,
+    /// The tables of `replaced_runs` whose streams this run gives up.
+    lost_keys: BTreeSet<ObjectKey>,
     table: TableWriter,
-    table_bytes: usize,
-    /// For the scan of `replaced_runs`, and for the table. Every rewrite reserves them in this order.
-    _memory: (StageReservation, StageReservation),
+    /// Held from a table's first record to its upload. Every rewrite reserves its input first.
+    table_memory: Option<StageReservation>,
 }
 
 impl<'a, Host: TieringHost> RunWriter<'a, Host> {
-    /// Starts a run if `plan` returns how many runs it replaces, and waits for a checkpoint that has its start.
+    /// Starts a run in place of the newest runs of `planned_state`, and waits for a checkpoint that has its start.
     pub async fn begin_run(
         task: &'a GroupTask<'a, Host>,
-        plan: impl FnOnce(&ArchiveState) -> Option<usize>,
-    ) -> Result<Option<Self>> {
-        let planned_state = task.get_archive_state();
-        let Some(replaced_count) = plan(&planned_state) else { return Ok(None) };
+        planned_state: &ArchiveState,
+        replaced_count: usize,
+        lost_keys: BTreeSet<ObjectKey>,
+    ) -> Result<Self> {
         let run_id = planned_state.last_run_id + 1;
         task.commit_archive_command(ArchiveCommand::BeginRun(run_id)).await?;
         let ArchiveState { mut runs, committed_run_id, .. } =
@@ -49,50 +51,68 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
         if committed_run_id != planned_state.committed_run_id {
             return Err(MaintenanceError::Outdated);
         }
-        let (config, limits) = (&task.context.config.archive, task.limits);
-        let table_bytes = config.table_bytes.min(limits.max_object_bytes as usize / TABLE_MEMORY_FACTOR);
-        let input_memory =
-            limits.rewrite_memory.reserve_input(task.estimate_scan_bytes(replaced_count)).await;
-        Ok(Some(Self {
+        Ok(Self {
             task,
             run: ArchiveRun { run_id, ..ArchiveRun::default() },
             committed_run_id,
             replaced_runs: runs.split_off(runs.len() - replaced_count),
-            table: TableWriter::new(config.layout),
-            table_bytes,
-            _memory: (
-                input_memory,
-                limits.rewrite_memory.reserve_output(TABLE_MEMORY_FACTOR * table_bytes).await,
-            ),
-        }))
+            lost_keys,
+            table: TableWriter::new(task.context.config.archive.layout),
+            table_memory: None,
+        })
     }
 
-    pub fn scan_replaced_runs(&self) -> RecordScanner<'a, Host> {
-        RecordScanner::new(self.task, &self.replaced_runs, self.committed_run_id)
+    pub fn count_replaced_bytes(&self) -> u64 {
+        self.replaced_runs.iter().map(|run| run.byte_count).sum()
     }
 
-    pub async fn add_records(&mut self, records: Records) -> Result<()> {
+    pub async fn scan_replaced_runs(&self, start: Bytes) -> RecordScanner<'a, Host> {
+        let scanner =
+            RecordScanner::start(self.task, &self.replaced_runs, self.committed_run_id, start).await;
+        scanner.skip_lost_tables(self.lost_keys.clone())
+    }
+
+    /// Returns whether `records` have completed a table. The writer then holds no memory.
+    pub async fn add_records(&mut self, records: Records) -> Result<bool> {
+        if records.is_empty() {
+            return Ok(false);
+        }
+        let GroupTask { context, limits, .. } = *self.task;
+        let table_bytes =
+            context.config.archive.table_bytes.min(limits.max_object_bytes as usize / TABLE_MEMORY_FACTOR);
+        if self.table_memory.is_none() {
+            self.table_memory =
+                Some(limits.rewrite_memory.reserve_output(TABLE_MEMORY_FACTOR * table_bytes).await);
+        }
         let mut table = mem::take(&mut self.table);
         let add_records = move || {
             records.iter().for_each(|(name, record)| table.add_record(name.as_str().as_bytes(), record));
             table
         };
-        self.table = self.task.context.executor.run(Priority::Background, add_records).await;
-        if self.table.get_byte_count() >= self.table_bytes { self.upload_table().await } else { Ok(()) }
+        self.table = context.executor.run(Priority::Background, add_records).await;
+        let is_complete = self.table.get_byte_count() >= table_bytes;
+        if is_complete {
+            self.upload_table().await?;
+        }
+        Ok(is_complete)
     }
 
     /// Returns the run once a checkpoint has it, so that lookups can use it before its first eviction.
     pub async fn commit_run(mut self) -> Result<ArchiveRun> {
         self.upload_table().await?;
-        let (task, run, replaced_count) = (self.task, self.run, self.replaced_runs.len() as u32);
-        drop(self);
-        task.commit_archive_command(ArchiveCommand::CommitRun { run, replaced_count }).await?;
+        let Self { task, run, .. } = self;
+        let command = match self.lost_keys.is_empty() {
+            true => ArchiveCommand::CommitRun { run, replaced_count: self.replaced_runs.len() as u32 },
+            false => ArchiveCommand::CommitRunAfterLoss(run),
+        };
+        task.commit_archive_command(command).await?;
         task.wait_for_archive_state(|archive| archive.committed_run_id >= run.run_id).await;
         Ok(run)
     }
 
     async fn upload_table(&mut self) -> Result<()> {
         let GroupTask { host, context, led_group, .. } = *self.task;
+        let _memory = self.table_memory.take();
         let writer = mem::replace(&mut self.table, TableWriter::new(context.config.archive.layout));
         let Some(encoded) = context.executor.run(Priority::Background, || writer.finish_table()).await else {
             return Ok(());

@@ -1,22 +1,26 @@
 //! Reads whole runs in the background, in batches of decoded records.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tailwater_replica_store::GroupView;
 use tailwater_streams::archive::{ArchiveRun, ArchiveRunId, ArchivedStream};
-use tailwater_types::Priority;
+use tailwater_types::{ObjectKey, Priority};
 
-use crate::TieringHost;
 use crate::archive::{Chunk, RunScan, ScanStep};
 use crate::bucket::get_transfer_timeout;
 use crate::maintenance::memory::StageReservation;
 use crate::maintenance::{GroupTask, MaintenanceError, Result};
+use crate::{TieringHost, format_object_path};
 
 /// One background task visits this many bytes of records, in a few milliseconds.
 const BATCH_BYTES: usize = 128 << 10;
 /// The memory of a batch, of which each small record has a decoded row.
 const BATCH_MEMORY_BYTES: usize = 8 * BATCH_BYTES;
+/// Bounds the round trips of a scan, whatever the size of its records. So many of the largest blocks have 1 MiB.
+const MIN_BLOCKS_PER_FETCH: usize = 10;
 
 pub(super) struct RecordScanner<'a, Host> {
     task: &'a GroupTask<'a, Host>,
@@ -25,31 +29,37 @@ pub(super) struct RecordScanner<'a, Host> {
     /// A checkpoint with another one may lack the index pages.
     committed_run_id: ArchiveRunId,
     uses_cache: bool,
-    _memory: Option<StageReservation>,
-}
-
-impl<Host: TieringHost> GroupTask<'_, Host> {
-    pub(super) fn estimate_scan_bytes(&self, run_count: usize) -> usize {
-        run_count * self.context.config.archive.read_ahead_bytes as usize + BATCH_MEMORY_BYTES
-    }
+    /// The size of the chunks so far.
+    pub fetched_bytes: u64,
+    /// The caller has waited for the rate of merges for this many of them.
+    pub prepaid_bytes: u64,
+    _memory: StageReservation,
 }
 
 impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
-    /// The caller has reserved [`GroupTask::estimate_scan_bytes`].
-    pub fn new(task: &'a GroupTask<'a, Host>, runs: &[ArchiveRun], committed_run_id: ArchiveRunId) -> Self {
-        let scan =
-            RunScan::new(runs, Bytes::new(), Bytes::new(), task.context.config.archive.read_ahead_bytes);
-        Self { task, scan: Some(scan), committed_run_id, uses_cache: true, _memory: None }
-    }
-
-    /// Like [`Self::new`], after it has reserved its memory.
+    /// Reserves the memory for a scan of `runs` from the name `start`.
     pub async fn start(
         task: &'a GroupTask<'a, Host>,
         runs: &[ArchiveRun],
         committed_run_id: ArchiveRunId,
+        start: Bytes,
     ) -> Self {
-        let memory = task.limits.rewrite_memory.reserve_input(task.estimate_scan_bytes(runs.len())).await;
-        Self { _memory: Some(memory), ..Self::new(task, runs, committed_run_id) }
+        let read_ahead_bytes = task.context.config.archive.read_ahead_bytes;
+        let memory_bytes = runs.len() * read_ahead_bytes as usize + BATCH_MEMORY_BYTES;
+        Self {
+            task,
+            scan: Some(RunScan::new(runs, Bytes::new(), start, read_ahead_bytes, MIN_BLOCKS_PER_FETCH)),
+            committed_run_id,
+            uses_cache: true,
+            fetched_bytes: 0,
+            prepaid_bytes: 0,
+            _memory: task.limits.rewrite_memory.reserve_input(memory_bytes).await,
+        }
+    }
+
+    /// See [`RunScan::skip_lost_tables`].
+    pub fn skip_lost_tables(self, lost_keys: BTreeSet<ObjectKey>) -> Self {
+        Self { scan: self.scan.map(|scan| scan.skip_lost_tables(lost_keys)), ..self }
     }
 
     pub fn without_cache(self) -> Self {
@@ -70,7 +80,7 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
                 }
                 let (mut streams, mut byte_count) = (Vec::new(), 0);
                 while byte_count < BATCH_BYTES {
-                    let (name, record) = match scan.take_step(view)? {
+                    let (name, record) = match scan.take_step(view, &|_, _| None)? {
                         ScanStep::Record(name, record) => (name, record),
                         ScanStep::NeedsChunks(chunks) => return Ok((streams, Some((scan, chunks)))),
                         ScanStep::Finished => return Ok((streams, None)),
@@ -83,35 +93,51 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
             })
             .await?;
         if let Some((mut scan, chunks)) = continuation {
-            for (run_index, chunk) in chunks {
-                scan.add_chunk(run_index, &chunk, &self.read_chunk(&chunk).await?);
+            self.wait_for_rate(chunks.iter().map(|(_, chunk)| chunk.get_byte_count()).sum()).await;
+            let reads = chunks.iter().map(|(_, chunk)| self.task.read_chunk(chunk, self.uses_cache));
+            for ((run_index, chunk), bytes) in chunks.iter().zip(try_join_all(reads).await?) {
+                scan.add_chunk(*run_index, chunk, &bytes);
             }
             self.scan = Some(scan);
         }
         Ok(Some(streams))
     }
 
-    /// Like erasure, a scan has a deadline: it waits for the operator's rate, and not for the pacer.
-    async fn read_chunk(&self, chunk: &Chunk) -> Result<Bytes> {
-        let GroupTask { context, limits, led_group, .. } = *self.task;
-        let (group, key, range) = (led_group.group, chunk.table.key, chunk.get_byte_range());
-        let byte_count = range.end - range.start;
-        limits.erasure_bandwidth.wait_for_bytes(byte_count).await;
-        limits.bandwidth.add_bytes(byte_count);
-        context.pacing.rewrites.charge_unpaced_bytes(byte_count);
-        if self.uses_cache
-            && let Some(bytes) = context.read_local_chunk(group, chunk, Priority::Background).await
+    /// Beyond its prepaid bytes, a scan has a deadline. Like erasure, it waits for the operator's rate, and not for the pacer.
+    async fn wait_for_rate(&mut self, byte_count: u64) {
+        let GroupTask { context, limits, .. } = *self.task;
+        self.fetched_bytes += byte_count;
+        if byte_count > 0 && self.fetched_bytes > self.prepaid_bytes {
+            limits.erasure_bandwidth.wait_for_bytes(byte_count).await;
+            limits.bandwidth.add_bytes(byte_count);
+            context.pacing.rewrites.charge_unpaced_bytes(byte_count);
+        }
+    }
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Returns the verified bytes of `chunk`.
+    pub(super) async fn read_chunk(&self, chunk: &Chunk, uses_cache: bool) -> Result<Bytes> {
+        let (context, group, key) = (self.context, self.led_group.group, chunk.table.key);
+        if uses_cache && let Some(bytes) = context.read_local_chunk(group, chunk, Priority::Background).await
         {
             return Ok(bytes);
         }
         let download = async || {
             context.metrics.archive_gets.add(1);
-            let bytes =
-                context.bucket.get_range(group, key, range.clone(), get_transfer_timeout(byte_count)).await?;
-            chunk
-                .verify_bytes(bytes)
-                .map_err(|cause| MaintenanceError::Metadata(format!("table {key:?} is corrupt: {cause}")))
+            let timeout = get_transfer_timeout(chunk.get_byte_count());
+            let bytes = context.bucket.get_range(group, key, chunk.get_byte_range(), timeout).await?;
+            chunk.verify_bytes(bytes).map_err(|cause| {
+                let path = format_object_path(context.bucket.cluster_id, group, key);
+                MaintenanceError::Metadata(format!(
+                    "the table {path} is corrupt: {cause}; replace or delete it"
+                ))
+            })
         };
-        self.task.retry_request(download).await
+        self.retry_request(download).await.inspect_err(|error| {
+            if matches!(error, MaintenanceError::Request(error) if error.is_not_found()) {
+                context.missing_objects.add_candidate(group, chunk.table.describe_object());
+            }
+        })
     }
 }

@@ -1,13 +1,17 @@
 //! Nodes that support the row archive, with streams that leave the replicas within a second.
 
+pub(super) mod lifecycle;
+pub(super) mod loss;
+
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use tailwater_archive::{TableLayout, has_table_trailer};
+use tailwater_archive::TableLayout;
 use tailwater_faulty_store::StoreState;
-use tailwater_node::Budgets;
+use tailwater_node::{Budgets, NodeConfig};
+use tailwater_streams::archive::ArchiveState;
 use tailwater_types::{
     Bytes, ClusterVersion, Expiry, GroupId, Operation, Outcome, ProducerTuple, ReadStart, VersionRange,
 };
@@ -17,6 +21,7 @@ use crate::client::{Client, build_append, build_create};
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::{inject_random_faults, set_store_faults};
 use crate::model::Stream;
+use crate::process::Process;
 use crate::random::{draw_duration, draw_magnitude, draw_option, draw_range};
 use crate::run_state::{count_path, verify, with_state};
 use crate::settings::Settings;
@@ -50,6 +55,7 @@ pub(crate) fn enable_archive(settings: &mut Settings) {
     };
     archive.table_bytes = draw_magnitude(1, 16 << 10) as usize;
     archive.read_ahead_bytes = draw_magnitude(1, 16 << 10);
+    archive.max_restored_row_count = draw_magnitude(1, 64);
     archive.revival_margin = draw_duration(1, 1000);
 }
 
@@ -70,31 +76,33 @@ pub(super) async fn run_churn() {
     cluster.verify_recovery().await;
 }
 
-/// Returns whether every replica's checkpoint has `stream_count` archived streams in its only group.
+/// Streams, each with its first append.
+type ArchivedStreams = Vec<(Rc<Stream>, Operation)>;
+
+/// Returns the state in the last checkpoint of the only group.
+fn find_archive_state(process: &Process) -> ArchiveState {
+    let view = process.get_node().open_view(GroupId(0)).expect("the node has recovered");
+    view.get_header().and_then(|header| header.archive.as_deref().cloned()).unwrap_or_default()
+}
+
+/// Returns whether every replica's checkpoint has `stream_count` archived streams.
 fn check_archived_count(cluster: &Cluster, stream_count: usize) -> Result<(), String> {
-    cluster.list_serving_processes().iter().try_for_each(|process| {
-        let view = process.get_node().open_view(GroupId(0)).expect("the node has recovered");
-        let archive = view.get_header().and_then(|header| header.archive.as_ref());
-        let is_archived = archive.is_some_and(|archive| archive.archived_count == stream_count as u64);
-        is_archived.then_some(()).ok_or_else(|| format!("node {} has {archive:?}", process.node_id))
+    cluster.list_serving_processes().iter().try_for_each(|process| match find_archive_state(process) {
+        archive if archive.archived_count == stream_count as u64 => Ok(()),
+        archive => Err(format!("node {} has {archive:?}", process.node_id)),
     })
 }
 
-/// Starts a cluster that caches no block in memory, and waits until it has archived streams with one append each.
-async fn start_archived_cluster(
-    cache_bytes: Option<u64>,
-    expiries: &[Expiry],
-) -> (Client, Vec<(Rc<Stream>, Operation)>) {
-    let mut settings = Settings { group_count: 1, ..Settings::create_production_like() };
-    enable_archive(&mut settings);
-    let node = &mut settings.node;
-    (node.lifecycle.archive_cache_bytes, node.lifecycle.gc_interval) = (cache_bytes, Duration::from_secs(2));
-    node.lifecycle.gc_grace = Duration::ZERO;
-    node.tuning.budgets = Some(Budgets { object_cache_bytes: 1, ..node.get_budgets() });
-    let cluster = Cluster::bootstrap(settings).await;
-    let (client, mut streams) = (Client::new(&cluster), Vec::new());
-    for &expiry in expiries {
-        let stream = cluster.add_stream(expiry, false);
+async fn wait_until_archived(cluster: &Cluster, stream_count: usize) {
+    let timeout = RECOVERY_TIMEOUT + 2 * cluster.settings.node.lifecycle.archive_delay;
+    wait_until(CHECK, timeout, || check_archived_count(cluster, stream_count)).await;
+    sleep(CACHE_FILL_TIME).await;
+}
+
+/// Creates a stream with one append for each of `expiries`.
+async fn add_streams(client: &Client, expiries: &[Expiry]) -> ArchivedStreams {
+    let add_stream = async |&expiry: &Expiry| {
+        let stream = client.cluster.add_stream(expiry, false);
         let producer = Some(ProducerTuple { id: "producer".into(), epoch: 0, sequence: 0 });
         let append = build_append(client.create_record(&stream, producer.clone()), producer, None);
         for operation in [build_create(expiry, Bytes::new()), append.clone()] {
@@ -103,10 +111,27 @@ async fn start_archived_cluster(
             })
             .await;
         }
-        streams.push((stream, append));
-    }
-    wait_until(CHECK, RECOVERY_TIMEOUT, || check_archived_count(&cluster, streams.len())).await;
-    sleep(CACHE_FILL_TIME).await;
+        (stream, append)
+    };
+    join_all(expiries.iter().map(add_stream)).await
+}
+
+/// Starts a cluster of one group that caches all tables on disk and no block in memory, unless `configure_node` changes
+/// that. Waits until it has archived the streams of [`add_streams`].
+async fn start_archived_cluster(
+    expiries: &[Expiry],
+    configure_node: impl FnOnce(&mut NodeConfig),
+) -> (Client, ArchivedStreams) {
+    let mut settings = Settings { group_count: 1, ..Settings::create_production_like() };
+    enable_archive(&mut settings);
+    let node = &mut settings.node;
+    (node.lifecycle.archive_cache_bytes, node.lifecycle.gc_interval) = (None, Duration::from_secs(2));
+    node.lifecycle.gc_grace = Duration::ZERO;
+    node.tuning.budgets = Some(Budgets { object_cache_bytes: 1, ..node.get_budgets() });
+    configure_node(node);
+    let client = Client::new(&Cluster::bootstrap(settings).await);
+    let streams = add_streams(&client, expiries).await;
+    wait_until_archived(&client.cluster, streams.len()).await;
     (client, streams)
 }
 
@@ -129,7 +154,8 @@ async fn verify_stream(client: &Client, stream: &Stream, append: &Operation) {
 pub(super) async fn run_outage() {
     let cache_bytes = draw_option(&[Some(0), None]);
     let expiries = [Expiry::Retention, Expiry::Retention, Expiry::IdleSeconds(OUTAGE_DURATION.as_secs() / 2)];
-    let (client, streams) = start_archived_cluster(cache_bytes, &expiries).await;
+    let (client, streams) =
+        start_archived_cluster(&expiries, |node| node.lifecycle.archive_cache_bytes = cache_bytes).await;
     let (cluster, deadline) = (&client.cluster, Instant::now() + OUTAGE_DURATION);
     let outage =
         set_store_faults(cluster, StoreState { error_probability: 1.0, ..StoreState::default() }, None);
@@ -164,20 +190,6 @@ pub(super) async fn run_outage() {
     };
     futures::join!(join_all(use_archived_streams), create_streams);
     drop(outage);
-    join_all(streams.iter().map(|(stream, append)| verify_stream(&client, stream, append))).await;
-    cluster.verify_recovery().await;
-}
-
-/// The bucket loses all tables, and the leader uploads their records again from its cache.
-pub(super) async fn run_lost_tables() {
-    let (client, streams) = start_archived_cluster(None, &[Expiry::Retention; 8]).await;
-    let cluster = &client.cluster;
-    let count_tables =
-        || cluster.bucket.lock_state().objects.values().filter(|bytes| has_table_trailer(bytes)).count();
-    verify!(CHECK, count_tables() > 0, "the bucket has no table");
-    cluster.bucket.lose_objects(has_table_trailer).await;
-    wait_until(CHECK, RECOVERY_TIMEOUT, || cluster.invariants.check_settled(cluster)).await;
-    verify!(CHECK, count_tables() > 0, "the tables were not repaired");
     join_all(streams.iter().map(|(stream, append)| verify_stream(&client, stream, append))).await;
     cluster.verify_recovery().await;
 }

@@ -1,0 +1,127 @@
+//! Merges runs, which drops the records of deleted streams and of those with local rows.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tailwater_streams::archive::{ArchiveRun, ArchiveState};
+use tailwater_types::{Bytes, ObjectKey};
+use tokio::time::{Instant, timeout_at};
+
+use super::run_writer::RunWriter;
+use crate::TieringHost;
+use crate::maintenance::{GroupTask, Result};
+
+/// A lookup probes a filter of each run, and a listing reads a block of each.
+const MAX_RUN_COUNT: usize = 7;
+/// A run joins a merge of the newer ones unless it has this many times their records.
+const RUN_SIZE_RATIO: u64 = 2;
+/// All runs merge early once this fraction of their records may be of deleted streams.
+const MARKER_SHARE_DIVISOR: u64 = 4;
+/// A merge frees its memory at the end of the first table after this many chunks. It then fetches a chunk of each run again.
+const CHUNKS_PER_SLICE: u64 = 32;
+/// A merge by size waits for the pacer during the interval of passes divided by this. The next pass has deadlines.
+const PACED_TIME_DIVISOR: u32 = 2;
+
+/// Returns how many of the newest `runs` to merge, if any.
+fn choose_merged_count(runs: &[ArchiveRun]) -> Option<usize> {
+    let (mut merged_count, mut record_count) = (1, runs.last()?.record_count);
+    for run in runs.iter().rev().skip(1) {
+        if run.record_count >= RUN_SIZE_RATIO * record_count && runs.len() - merged_count < MAX_RUN_COUNT {
+            break;
+        }
+        (merged_count, record_count) = (merged_count + 1, record_count + run.record_count);
+    }
+    (merged_count > 1).then_some(merged_count)
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Unless `is_paced`, a merge by size does not wait for the pacer either.
+    pub(super) async fn merge_due_runs(&self, is_paced: bool) -> Result<()> {
+        let archive = self.get_archive_state();
+        let (replaced_count, paced_until) = if self.is_archive_erasure_due(&archive) {
+            (archive.runs.len(), Instant::now())
+        } else if let Some(merged_count) = choose_merged_count(&archive.runs) {
+            let paced_time =
+                if is_paced { self.get_archive_interval() / PACED_TIME_DIVISOR } else { Duration::ZERO };
+            (merged_count, Instant::now() + paced_time)
+        } else {
+            return Ok(());
+        };
+        let writer = RunWriter::begin_run(self, &archive, replaced_count, BTreeSet::new()).await?;
+        self.merge_runs(writer, paced_until).await
+    }
+
+    /// Merges all runs of `archive` without the streams that the tables with `lost_keys` may have.
+    pub(super) async fn merge_remaining_tables(
+        &self,
+        archive: &ArchiveState,
+        lost_keys: BTreeSet<ObjectKey>,
+    ) -> Result<()> {
+        let writer = RunWriter::begin_run(self, archive, archive.runs.len(), lost_keys).await?;
+        self.merge_runs(writer, Instant::now()).await
+    }
+
+    fn is_archive_erasure_due(&self, archive: &ArchiveState) -> bool {
+        let record_count: u64 = archive.runs.iter().map(|run| run.record_count).sum();
+        // The rest of the deadline is for two passes, the grace period and the rewrite of the local rows.
+        let max_age = self.get_config().erasure_deadline / 2;
+        archive.unmerged_since.is_some_and(|time| {
+            self.host.get_time().earliest.abs_diff(time) >= max_age
+                || archive.marker_count - archive.merged_marker_count > record_count / MARKER_SHARE_DIVISOR
+        })
+    }
+
+    /// Holds no memory while it waits for the pacer.
+    async fn merge_runs(&self, mut writer: RunWriter<'_, Host>, paced_until: Instant) -> Result<()> {
+        let slice_bytes = CHUNKS_PER_SLICE * self.context.config.archive.read_ahead_bytes;
+        let (mut remaining_bytes, mut next_name) = (writer.count_replaced_bytes(), Some(Bytes::new()));
+        while let Some(start) = next_name.take() {
+            let is_paced = Instant::now() < paced_until
+                && timeout_at(paced_until, self.wait_for_merge_rate(remaining_bytes.min(slice_bytes)))
+                    .await
+                    .is_ok();
+            let mut scanner = writer.scan_replaced_runs(start).await;
+            scanner.prepaid_bytes = if is_paced { slice_bytes } else { 0 };
+            while next_name.is_none()
+                && let Some(streams) = scanner.read_batch(|view, stream| stream.is_current(view)).await?
+            {
+                let records: Vec<_> =
+                    streams.into_iter().map(|(stream, record)| (stream.get_name().clone(), record)).collect();
+                let successor =
+                    records.last().map(|(name, _)| [name.as_str().as_bytes(), &[0]].concat().into());
+                if writer.add_records(records).await? && scanner.fetched_bytes >= slice_bytes {
+                    next_name = successor;
+                }
+            }
+            remaining_bytes = remaining_bytes.saturating_sub(scanner.fetched_bytes);
+        }
+        writer.commit_run().await?;
+        self.context.metrics.archive_merges.add(1);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bound_run_count_and_rewrites() {
+        for is_shrinking in [false, true] {
+            let (mut runs, mut added_count, mut rewritten_count) = (Vec::new(), 0, 0);
+            for pass_index in 0..400 {
+                let record_count = if is_shrinking { 1 << (40 - 2 * (pass_index % 20)) } else { 14_000 };
+                runs.push(ArchiveRun { record_count, ..ArchiveRun::default() });
+                added_count += record_count;
+                if let Some(merged_count) = choose_merged_count(&runs) {
+                    let record_count =
+                        runs.drain(runs.len() - merged_count..).map(|run| run.record_count).sum();
+                    runs.push(ArchiveRun { record_count, ..ArchiveRun::default() });
+                    rewritten_count += record_count;
+                }
+                assert!(runs.len() <= MAX_RUN_COUNT);
+            }
+            assert!(rewritten_count < 10 * added_count, "{rewritten_count} of {added_count}");
+        }
+    }
+}
