@@ -45,18 +45,6 @@ export interface ResumeRoute {
 const STALLED_READ_TIMEOUT_MS = 5000;
 const READ_POLL_INTERVAL_MS = 50;
 
-/** Returns messages for which `sendMessage()` continues the one with `continuedId`, or else starts a message. */
-function selectSendMessages(messages: UIMessage[], continuedId: string | undefined): UIMessage[] {
-  const lastIndex = messages.findLastIndex(({ id, role }) =>
-    continuedId ? id === continuedId : role !== "assistant",
-  );
-  // The SDK would prefer an earlier message with an approval.
-  return messages.filter(
-    ({ parts }, index) =>
-      index === lastIndex || (index < lastIndex && !parts.some((part) => "approval" in part)),
-  );
-}
-
 /**
  * The chats that show each response. Chats with one transport and ID, such as those before and after a remount,
  * share their responses. One of them runs a tool, all get its output, and one sends the next request.
@@ -289,12 +277,12 @@ export class ChatController {
     this.history.acceptResponse(response);
     this.#joinResponse(response, true);
     this.#shareResults();
-    const messages = rewindMessages(response.header, this.#selectPrompt(response), response.messageIds);
-    chat.messages = selectSendMessages(messages, response.header.data?.id);
+    chat.messages = rewindMessages(response.header, this.#selectPrompt(response), response.messageIds);
     this.#replay = [response, storedPage];
-    const completion = chat.sendMessage(undefined, options);
-    chat.messages = messages;
-    return completion;
+    // The SDK copies these into its request. It would continue an earlier message with an approval, or the last one.
+    const messageId = response.header.data?.id;
+    const target = { messageId, trigger: messageId ? "submit-message" : "regenerate-message" };
+    return chat.sendMessage(undefined, { ...options, ...target });
   }
 
   /** Returns the chat's messages, or if they lack the question of `response`, those of the chat that has it. */

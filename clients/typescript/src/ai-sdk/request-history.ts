@@ -75,6 +75,8 @@ export class RequestHistory {
   readonly #supersededMessageIds = new Set<string>();
   /** The keys of the last user messages that the chats have had, from the oldest. */
   readonly #questionKeys = new Set([buildQuestionKey(undefined)]);
+  /** The `messageId` of the request that has started the last turn, if that is an edit. */
+  #editedMessageId: string | undefined;
   /** The last open response that the route has named, but that no chat has accepted. */
   unacceptedResponse: ChatResponse | undefined;
   readonly #storageKey: string;
@@ -134,8 +136,12 @@ export class RequestHistory {
     const mayLackQuestion =
       this.wasActiveSince(creationTimeMs - MAX_RENDER_DELAY_MS) && !this.getCurrentResponse()?.isCancelled;
     const questionDistance = this.addQuestion(laterMessages) - this.addQuestion(messages);
+    // An edit changes the messages in several steps, and a throttled view can render any of them.
+    const endsWithEditedMessage = messages.length > 0 && messages.at(-1)?.id === this.#editedMessageId;
     if (questionDistance !== 0)
-      return questionDistance > 0 && mayLackQuestion ? cloneJson([...laterMessages]) : undefined;
+      return (questionDistance > 0 || endsWithEditedMessage) && mayLackQuestion
+        ? cloneJson([...laterMessages])
+        : undefined;
     const [[prompt, answers], [, laterAnswers]] = [
       splitAfterQuestion(messages),
       splitAfterQuestion(laterMessages),
@@ -155,6 +161,7 @@ export class RequestHistory {
     const [previous, header] = [this.#lastRequest, buildHeader(request)];
     const isEdit = request.trigger === "submit-message" && request.messageId !== undefined && !header.data;
     const sent: SentRequest = { header, isEdit };
+    if (!header.data) this.#editedMessageId = isEdit ? request.messageId : undefined;
     const questionKey = buildQuestionKey(header.userMessage);
     this.#questionKeys.delete(questionKey);
     this.#questionKeys.add(questionKey);

@@ -58,6 +58,17 @@ export const CONVERSATION_CASES = [
   { reactSdk, isExtended: false, faults: ["remount"] },
 ];
 
+/** Each seed of the simulation enables a random subset of these. */
+export const VARIATIONS = [
+  "awaitsTools",
+  "delaysLookups",
+  "delaysResumption",
+  "disturbsIdleChat",
+  "failsLookups",
+  "hasFrequentFaults",
+  "throttlesRendering",
+];
+
 /** Without `createClient`, the chat uses `DefaultChatTransport`, and is not rendered. */
 export class Conversation {
   /** The messages after each turn, those of each request, and the tools that have run. */
@@ -70,8 +81,8 @@ export class Conversation {
   #activeName;
   #pendingCount = 0;
 
-  constructor(seed, { reactSdk, isExtended, faults = [], createClient, backendClient }) {
-    Object.assign(this, { seed, reactSdk, isExtended, faults, createClient, backendClient });
+  constructor(seed, { reactSdk, isExtended, faults = [], variations = {}, createClient, backendClient }) {
+    Object.assign(this, { seed, reactSdk, isExtended, faults, variations, createClient, backendClient });
     this.random = createSeededRandom(seed);
   }
 
@@ -119,9 +130,12 @@ export class Conversation {
         : parts.length - parts.findLastIndex(({ type }) => type === "step-start") === 4;
       const isIdle = status === "ready" && !this.#pendingCount && requests.length >= requestCount;
       idleCount = isComplete && isIdle ? idleCount + 1 : 0;
-      if (!this.faults.length || !this.#activeName || this.random(6) > 0) continue;
-      if (faultCount++ < MAX_FAULTS_PER_TURN)
-        await this.#injectFault(this.faults[this.random(this.faults.length)]);
+      const { disturbsIdleChat, hasFrequentFaults } = this.variations;
+      const mayDisturb = this.faults.length > 0 && (this.#activeName || disturbsIdleChat);
+      if (!mayDisturb || this.random(hasFrequentFaults ? 3 : 6) > 0) continue;
+      if (faultCount++ >= MAX_FAULTS_PER_TURN * (hasFrequentFaults ? 4 : 1)) continue;
+      await this.#injectFault(this.faults[this.random(this.faults.length)]);
+      idleCount = 0;
     }
     return true;
   }
@@ -130,9 +144,10 @@ export class Conversation {
     const { helpers, renderer, renderTimeMs } = this.#view;
     // The routes save no response, so the tab must know this one.
     const { streamName } = JSON.parse(sessionStorage.getItem(`tailwater-request/${this.#id}`));
-    if (fault === "reload" && streamName !== this.#activeName) return;
+    if (fault === "reload" && (!streamName || streamName !== this.#activeName)) return;
     this.events.push(fault);
     if (fault === "stop") await helpers.stop();
+    if (fault === "stop" && this.variations.delaysResumption) await sleep(this.random(400));
     if (fault === "stop" || fault === "resume") void helpers.resumeStream();
     if (fault === "reload") await this.#loadPage();
     if (fault === "remount") {
@@ -171,9 +186,12 @@ export class Conversation {
       id: this.#id,
       messages: structuredClone(getMessages()),
       transport: page.transport,
-      onError: ({ message }) => this.result.errors.push(message),
-      onToolCall: ({ toolCall }) =>
-        void (toolCall.toolName === "client" && this.#runTool(page, view, toolCall)),
+      onError: ({ message }) =>
+        message === "lookup failed" ? void this.#resumeLater(view) : this.result.errors.push(message),
+      onToolCall: ({ toolCall }) => {
+        const completion = toolCall.toolName === "client" && this.#runTool(page, view, toolCall);
+        return this.variations.awaitsTools ? completion : undefined;
+      },
       sendAutomaticallyWhen: (state) =>
         sdk.lastAssistantMessageIsCompleteWithToolCalls(state) ||
         sdk.lastAssistantMessageIsCompleteWithApprovalResponses(state),
@@ -187,7 +205,8 @@ export class Conversation {
       const [options] = useState(() =>
         this.isExtended ? { chat: new (extendChat(Chat))(buildOptions()) } : buildOptions(),
       );
-      view.helpers = useChat({ ...options, resume: true });
+      const throttleMs = this.variations.throttlesRendering ? 100 : undefined;
+      view.helpers = useChat({ ...options, resume: true, experimental_throttle: throttleMs });
       view.renderTimeMs = performance.now();
       page.stopFunctions.add(view.helpers.stop);
       useEffect(() => void firstCommit.resolve());
@@ -199,7 +218,14 @@ export class Conversation {
       },
     );
     await firstCommit;
+    view.isMounted = true;
     this.#view = view;
+  }
+
+  async #resumeLater(view) {
+    await sleep(this.random(200));
+    while (this.#page && !view.isMounted) await sleep(25);
+    if (this.#page && this.#view === view) void view.helpers.resumeStream();
   }
 
   /** A tool may run again after a reload. Its output goes to the chat that has called it. */
@@ -217,7 +243,9 @@ export class Conversation {
   async #answerRoute({ method, body }) {
     if (method === "POST") return this.#startResponse(JSON.parse(body));
     const stream = this.#activeName;
-    await sleep(this.random(60));
+    await sleep(this.random(this.variations.delaysLookups ? 1000 : 60));
+    if (this.variations.failsLookups && this.random(4) === 0)
+      return new Response("lookup failed", { status: 502 });
     return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
   }
 

@@ -143,6 +143,42 @@ export async function testSharedState(context, { ChatClass }) {
     assert.deepEqual(summarizeMessages(nextChat.messages), ["edited", "Two."]);
   });
 
+  /** Returns a list that receives each state of the messages that a throttled view of `chat` could render. */
+  function recordSnapshots({ state }) {
+    const snapshots = [state.messages];
+    const accessors = { get: () => snapshots.at(-1), set: (messages) => snapshots.push(messages) };
+    Object.defineProperty(state, "messages", accessors);
+    return snapshots;
+  }
+
+  for (const [action, turn] of Object.entries({
+    "a resumption": { text: "q2" },
+    "an edit": { text: "edited", messageId: "question" },
+    "an edit of a loaded message": { text: "edited", messageId: "loaded" },
+  })) {
+    await context.test(`a new chat completes each snapshot of ${action}`, async () => {
+      const responseGate = createGate();
+      const page = createPage(APPROVAL_CHUNKS, buildText("One."), [...buildText("Two."), responseGate]);
+      const buildQuestion = (id) => ({ id, role: "user", parts: [{ type: "text", text: id }] });
+      const chat = page.createChat([buildQuestion("loaded")]);
+      await chat.sendMessage(buildQuestion("question"));
+      await approveCall(chat);
+      await waitUntil("the turn has ended", () => chat.getResponseText() && chat.status === "ready");
+      const snapshots = recordSnapshots(chat);
+      void chat.sendMessage(turn);
+      await waitUntil("the response has started", () => chat.getResponseText().endsWith("Two."));
+      await chat.stop();
+      const resumption = chat.resumeStream();
+      await waitUntil("the replay has started", () => chat.status === "streaming");
+      const nextChats = snapshots.map((snapshot) => page.createChat(snapshot));
+      const resumptions = nextChats.map((nextChat) => nextChat.resumeStream());
+      responseGate.resolve();
+      await Promise.all([resumption, ...resumptions]);
+      for (const { messages } of nextChats)
+        assert.deepEqual(summarizeMessages(messages), summarizeMessages(chat.messages));
+    });
+  }
+
   await context.test("a resumption sends the request that a stop at the end has prevented", async () => {
     for (let microtaskCount = 0; microtaskCount < 60; microtaskCount++) {
       const page = createPage([buildCall("a"), { type: "data-end", data: 1 }]);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import * as reactSdk from "@ai-sdk/react";
-import { CONVERSATION_CASES, Conversation, createSeededRandom } from "./conversation.js";
+import { CONVERSATION_CASES, Conversation, createSeededRandom, VARIATIONS } from "./conversation.js";
 import { installSessionStorage } from "./fixtures.js";
 import { createMemoryClient, runInVirtualTime } from "./simulation.js";
 
@@ -16,8 +16,9 @@ async function simulateConversation(seed, options, expectedResult) {
   const random = createSeededRandom(seed + 1_000_000);
   const [maxNetworkDelayMs, maxStallMs] = [[10, 100, 1000][random(3)], [1, 30, 150][random(3)]];
   const client = createMemoryClient(random, () => random(random(4) === 0 ? maxNetworkDelayMs : 10));
-  const clients = expectedResult && { createClient: () => client, backendClient: client };
-  const conversation = new Conversation(seed, { ...options, ...clients });
+  const variations = Object.fromEntries(VARIATIONS.map((name) => [name, random(2) === 0]));
+  const disturbances = expectedResult && { variations, createClient: () => client, backendClient: client };
+  const conversation = new Conversation(seed, { ...options, ...disturbances });
   await runInVirtualTime(
     () => conversation.runTurns(expectedResult),
     () => (random(4) === 0 ? random(maxStallMs) : 0),

@@ -3,20 +3,24 @@
 import { setImmediate as waitForTask } from "node:timers/promises";
 import { createGate } from "../support.js";
 
+const START_DATE_MS = Date.UTC(2020, 0);
+
 /** Unlike the function in `node:timers/promises`, this follows virtual time. */
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 /**
- * Calls `start` with a virtual `setTimeout` and `performance.now`, and returns when no timer is left.
+ * Calls `start` with a virtual `setTimeout` and virtual clocks, and returns when no timer is left.
  * `getStallMs` returns the duration of a task. As on a busy core, React renders only after the timers that
  * have expired meanwhile.
  */
 export async function runInVirtualTime(start, getStallMs = () => 0) {
   const { setTimeout, clearTimeout } = globalThis;
+  const getDateMs = Date.now;
   const timers = new Set();
   let [timeMs, stallEndMs] = [0, 0];
   const findNextTimer = () => [...timers].sort((first, second) => first.timeMs - second.timeMs)[0];
   performance.now = () => timeMs;
+  Date.now = () => START_DATE_MS + timeMs;
   globalThis.setTimeout = (callback, delayMs = 0) => {
     const timer = { callback, timeMs: timeMs + delayMs };
     timers.add(timer);
@@ -41,6 +45,7 @@ export async function runInVirtualTime(start, getStallMs = () => 0) {
   } finally {
     Object.assign(globalThis, { setTimeout, clearTimeout });
     delete performance.now;
+    Date.now = getDateMs;
   }
 }
 
