@@ -9,6 +9,7 @@ use tailwater_sim::{Summary, find_scenario, run_seed, run_seeds};
 /// Any change of the server changes every seed's run, so a path that `n` seeds reach on average is missed with
 /// probability `exp(-n)`. A path with `n` below 15 needs a directed scenario instead.
 const REQUIRED_PATHS: &[&str] = &[
+    "archived stream checked",
     "available during a lasting outage",
     "clean stop claimed",
     "cold_reads",
@@ -125,6 +126,11 @@ fn recover_from_survivor_that_lacks_a_merge() {
         0..24,
         &["deleted tables reported", "replaced tables recovered"],
     );
+}
+
+#[test]
+fn serve_other_clients_during_a_flood_of_lookups() {
+    assert_seeds_pass("archive-lookup-flood", 0..3);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 pub(crate) use self::archive::enable_archive;
-use self::archive::run_with_archive;
+use self::archive::{run_sometimes_with_archive, run_with_archive};
 use self::forced_recovery::SurvivorCopy;
 
 /// A way to turn a seed into a run.
@@ -41,7 +41,7 @@ pub struct Scenario {
 
 /// All scenarios.
 pub const SCENARIOS: &[Scenario] = &[
-    Scenario { name: "swarm", run: || swarm::run_swarm().boxed_local() },
+    Scenario { name: "swarm", run: || run_sometimes_with_archive(swarm::run_swarm()) },
     Scenario { name: "overtaking", run: || swarm::run_overtaking().boxed_local() },
     Scenario { name: "forwarding", run: || swarm::run_forwarding().boxed_local() },
     Scenario { name: "large-records", run: || swarm::run_large_records().boxed_local() },
@@ -100,6 +100,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "archive-outdated-survivor",
         run: || archive::loss::run_outdated_survivor().boxed_local(),
     },
+    Scenario { name: "archive-lookup-flood", run: || archive::fairness::run_lookup_flood().boxed_local() },
     Scenario { name: "archive-expiry", run: || archive::lifecycle::run_punctual_expiry().boxed_local() },
     Scenario {
         name: "archive-bounded-restore",

@@ -1,5 +1,6 @@
 //! Nodes that support the row archive, with streams that leave the replicas within a second.
 
+pub(super) mod fairness;
 pub(super) mod lifecycle;
 pub(super) mod loss;
 
@@ -22,7 +23,7 @@ use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::{inject_random_faults, set_store_faults};
 use crate::model::Stream;
 use crate::process::Process;
-use crate::random::{draw_duration, draw_magnitude, draw_option, draw_range};
+use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
 use crate::run_state::{count_path, verify, with_state};
 use crate::settings::Settings;
 use crate::signal::wait_until;
@@ -37,6 +38,13 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(80);
 pub(super) fn run_with_archive(scenario: impl Future<Output = ()> + 'static) -> LocalBoxFuture<'static, ()> {
     with_state(|state| state.has_archive = true);
     scenario.boxed_local()
+}
+
+/// Like [`run_with_archive`] in a fifth of the seeds. The others keep streams local for the default delay.
+pub(super) fn run_sometimes_with_archive(
+    scenario: impl Future<Output = ()> + 'static,
+) -> LocalBoxFuture<'static, ()> {
+    if draw_chance(0.2) { run_with_archive(scenario) } else { scenario.boxed_local() }
 }
 
 /// Half of the runs have no table cache, and tiny limits give a few streams several blocks, pages and tables.
