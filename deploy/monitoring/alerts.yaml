@@ -74,6 +74,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has damaged replicas that no peer has repaired."
+      - alert: TailwaterReplicasDiverged
+        expr: tailwater_diverged_replicas > 0 or increase(tailwater_mismatched_state_checksums_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found replicas whose states differ. Pause any upgrade."
+      - alert: TailwaterReplicasQuarantined
+        expr: tailwater_quarantined_replicas > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps the state of diverged replicas, which erasure does not cover."
       - alert: TailwaterObjectsCorrupt
         expr: increase(tailwater_tiering_corrupt_responses_total[15m]) > 0
         labels: { severity: warning }

@@ -66,6 +66,12 @@ pub struct Tuning {
     pub max_mesh_node_count: Option<usize>,
     /// The cluster versions at which the node runs. Tests change it to stand in for other releases.
     pub supported_versions: VersionRange,
+    /// Identifies the executable. Tests change it to stand in for other builds.
+    pub binary_id: u32,
+    /// Replaces [`tailwater_replication::STATE_CHECK_INTERVAL`].
+    pub state_check_interval: Option<Duration>,
+    /// For tests: see [`tailwater_streams::StateMachines::inject_apply_fault`]. No setting determines it.
+    pub faulty_stream_name: Option<&'static str>,
 }
 
 /// Everything through which a node observes or changes the outside world, apart from peer messages

@@ -11,7 +11,7 @@ use tailwater_replication::{
 use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredQuery, StoredRead};
 use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader};
-use tailwater_types::{Answer, Bytes, GroupId, NodeId, Outcome, Priority, ReadPage};
+use tailwater_types::{Answer, Bytes, GroupId, LogIndex, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::NodeError;
@@ -38,6 +38,7 @@ pub(crate) enum MaintenanceJob {
         source: NodeId,
         accepts_delta: bool,
         may_use_reserve: bool,
+        divergence_index: Option<LogIndex>,
     },
     /// Stops the node.
     Fail(NodeError),
@@ -114,12 +115,13 @@ pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
                 };
                 node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
             }
-            Job::FetchSnapshot { group, source, accepts_delta, may_use_reserve } => {
+            Job::FetchSnapshot { group, source, accepts_delta, may_use_reserve, divergence_index } => {
                 drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot {
                     group,
                     source,
                     accepts_delta,
                     may_use_reserve,
+                    divergence_index,
                 }));
             }
             Job::CancelSnapshotFetches { source } => shared.snapshots.cancel_fetches(source),
@@ -221,13 +223,36 @@ fn check_read_result<T>(
 impl MaintenanceJob {
     pub async fn run(self, node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
         match self {
-            Self::FetchSnapshot { group, source, accepts_delta, may_use_reserve } => {
-                fetch_snapshot(node, shared, group, source, accepts_delta, may_use_reserve).await
+            Self::FetchSnapshot { group, source, accepts_delta, may_use_reserve, divergence_index } => {
+                let staged = match quarantine_replica(node, shared, group, divergence_index).await {
+                    Ok(()) => {
+                        fetch_snapshot(node, shared, group, source, accepts_delta, may_use_reserve).await
+                    }
+                    Err(_) => None,
+                };
+                node.workers
+                    .send_job_result(node.workers.get_owner(group), JobResult::Snapshot(group, staged));
             }
             Self::Fail(error) => return Err(error),
         }
         Ok(())
     }
+}
+
+async fn quarantine_replica(
+    node: &LocalNode,
+    shared: &Shared,
+    group: GroupId,
+    divergence_index: Option<LogIndex>,
+) -> std::io::Result<()> {
+    let Some(index) = divergence_index else { return Ok(()) };
+    let result = shared
+        .disk_health
+        .quarantine
+        .save_replica(node, group, index, || shared.store.open_view(group))
+        .await;
+    result
+        .inspect_err(|error| tracing::error!(%group, %error, "cannot put a diverged replica into quarantine"))
 }
 
 async fn fetch_snapshot(
@@ -237,10 +262,15 @@ async fn fetch_snapshot(
     source: NodeId,
     accepts_delta: bool,
     may_use_reserve: bool,
-) {
+) -> Option<StagedSnapshot> {
     let result = shared.snapshots.retry_transfer(source, group, accepts_delta, may_use_reserve).await;
-
-    let staged =
-        result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();
-    node.workers.send_job_result(node.workers.get_owner(group), JobResult::Snapshot(group, staged));
+    let mut staged =
+        result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok()?;
+    if !staged.is_delta() {
+        return Some(staged);
+    }
+    let view = shared.store.open_view(group);
+    let rebase_sum = move || view.rebase_content_sum(&mut staged).map(|()| staged);
+    let result = node.environment.executor.run(Priority::Background, rebase_sum).await;
+    result.inspect_err(|error| tracing::warn!(%group, %error, "cannot read the base of a delta")).ok()
 }

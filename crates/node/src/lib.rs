@@ -41,6 +41,7 @@ mod mailbox;
 mod maintenance;
 mod manifest_check;
 mod node;
+mod quarantine;
 mod recovery;
 mod relay;
 mod repair;

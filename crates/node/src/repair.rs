@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::ClusterView;
 use crate::local_node::LocalNode;
+use crate::quarantine::Quarantine;
 use crate::service::Shared;
 use crate::worker_request::WorkerRequest;
 use crate::{JoinedNode, NodeError};
@@ -35,6 +36,7 @@ pub(crate) struct DiskHealth {
     pub checkpoint_start_time: Mutex<Option<Instant>>,
     pub is_checkpoint_stalled: AtomicBool,
     pub corrupt_replica_count: AtomicUsize,
+    pub quarantine: Quarantine,
 }
 
 /// What a node verifies next before a recovery.
@@ -102,7 +104,8 @@ impl DiskMonitor {
     }
 
     pub(crate) async fn watch_disk(&self) -> Result<(), NodeError> {
-        futures::try_join!(self.report_corruption(), self.scrub_fragments()).map(drop)
+        let watch_quarantine = self.shared.disk_health.quarantine.watch_files(&self.node);
+        futures::try_join!(self.report_corruption(), self.scrub_fragments(), watch_quarantine).map(drop)
     }
 
     async fn report_corruption(&self) -> Result<(), NodeError> {

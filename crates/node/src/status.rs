@@ -36,6 +36,8 @@ pub struct NodeStats {
     pub is_memory_low: bool,
     /// Replicas with a corrupt fragment that is in no object.
     pub corrupt_replica_count: usize,
+    /// Files with the state of a diverged replica.
+    pub quarantined_replica_count: usize,
 }
 
 /// How close a node is to refusing appends.
@@ -89,6 +91,7 @@ impl RunningNode {
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             snapshots: shared.snapshots.get_stats(),
             corrupt_replica_count: shared.disk_health.corrupt_replica_count.load(Ordering::Relaxed),
+            quarantined_replica_count: shared.disk_health.quarantine.get_file_count(),
             wal_bytes: shared.wal.queue.get_live_bytes(),
             wal_sync_count: shared.wal.sync_count.load(Ordering::Relaxed),
             checkpoint_count: shared.checkpoints.committed_count.load(Ordering::Relaxed),

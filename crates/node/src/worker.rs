@@ -13,7 +13,9 @@ use std::time::Duration;
 use futures::future::poll_fn;
 use tailwater_placement::GroupPlacement;
 use tailwater_replica_store::StagedSnapshot;
-use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
+use tailwater_replication::{
+    NodeCondition, RecoveredGroup, STATE_CHECK_INTERVAL, Shard, ShardConfig, TICK_INTERVAL,
+};
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
@@ -198,6 +200,9 @@ impl Worker {
             unsaved_budget_bytes: budgets.unsaved_bytes,
             read_budget_bytes: budgets.stored_read_bytes,
             max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
+            binary_id: node.config.tuning.binary_id,
+            state_check_interval: node.config.tuning.state_check_interval.unwrap_or(STATE_CHECK_INTERVAL),
+            faulty_stream_name: node.config.tuning.faulty_stream_name,
         };
         let mut shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
         shard.set_immediate_reader(shared.store.clone());

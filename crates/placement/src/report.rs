@@ -69,6 +69,8 @@ pub struct NodeUsage {
     pub is_disk_full: bool,
     /// Sealed segments that this node has to upload.
     pub upload_backlog_segments: u64,
+    /// Files with the state of a diverged replica.
+    pub quarantined_replica_count: usize,
 }
 
 /// The state of one node and of the groups that it leads.
@@ -103,4 +105,8 @@ pub struct NodeReport {
     pub last_store_error: Option<String>,
     /// The reporting process.
     pub run_id: RunId,
+    /// The groups in which its replica's state differs from that of a majority.
+    pub diverged_groups: Vec<GroupId>,
+    /// The led groups whose replicas' states differ, and have no matching majority.
+    pub conflicting_groups: Vec<GroupId>,
 }

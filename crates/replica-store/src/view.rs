@@ -12,7 +12,6 @@ use tailwater_types::{
     Bytes, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamOffset, StreamRun, codec,
 };
 
-use crate::StoreError;
 use crate::hot_files::HotFiles;
 use crate::layout::{
     FragmentRecord, GroupRecord, KEYSPACE_PREFIX_BYTES, KeyspaceId, MachineRecord, build_group_key,
@@ -22,6 +21,7 @@ use crate::non_blocking::NonBlockingRows;
 use crate::store::{CommittedState, get_replicated_row};
 use crate::transaction::visit_rows_until;
 use crate::writer::FilePin;
+use crate::{StagedSnapshot, StoreError};
 
 /// Every fragment repeats the names of its streams, so a segment's runs are merged while it is read.
 const MAX_UNMERGED_RUN_COUNT: usize = 16_384;
@@ -197,9 +197,12 @@ impl GroupView {
     /// Returns the merged runs of a segment, or `None` unless it is both sealed and local in this view.
     pub fn read_segment(&self, segment_id: SegmentId) -> Result<Option<Vec<StreamRun>>, StoreError> {
         let is_sealed = self.get_header().is_some_and(|header| segment_id < header.open_segment);
-        let Some(keyspace) = self.get_local_keyspace(segment_id).filter(|_| is_sealed) else {
-            return Ok(None);
-        };
+        if is_sealed { self.read_local_runs(segment_id) } else { Ok(None) }
+    }
+
+    /// Like [`Self::read_segment`], also for the checkpointed part of the open segment.
+    pub fn read_local_runs(&self, segment_id: SegmentId) -> Result<Option<Vec<StreamRun>>, StoreError> {
+        let Some(keyspace) = self.get_local_keyspace(segment_id) else { return Ok(None) };
         let (mut runs, mut merged_count) = (Vec::new(), 0);
         self.visit_fragments_until(keyspace, segment_id, |fragment| {
             let (footer, data) = self.load_fragment(segment_id, fragment)?;
@@ -211,6 +214,17 @@ impl GroupView {
             Ok(false)
         })?;
         Ok(Some(merge_runs(runs)?))
+    }
+
+    /// Applies [`GroupHeader::rebase_content_sum`] to `snapshot`, if it is a delta from this view's rows.
+    pub fn rebase_content_sum(&self, snapshot: &mut StagedSnapshot) -> io::Result<()> {
+        if let (Some(delta), Some(machine), Some(base)) =
+            (&snapshot.delta, &mut snapshot.machine, self.get_header())
+        {
+            machine.header.rebase_content_sum(base, self, &delta.rows)?;
+            snapshot.header = Some(machine.header.clone());
+        }
+        Ok(())
     }
 
     pub(crate) fn get_record(&self) -> Option<&GroupRecord> {

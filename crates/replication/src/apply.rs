@@ -127,11 +127,14 @@ impl Group {
     fn apply_batch(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
         let end_index =
             self.replica.get_commit_index().min(self.apply.applied_index + max_entry_count as u64);
+        self.report_due_checksum(context);
         while self.apply.applied_index < end_index && !self.apply.has_undecodable_entry {
-            if !self.replay_appends(end_index, context) && self.apply_next_entry(context).is_err() {
+            let batch_end_index = end_index.min(self.state_check.get_requested_index());
+            if !self.replay_appends(batch_end_index, context) && self.apply_next_entry(context).is_err() {
                 self.prefetch_later_entries(context);
                 return false;
             }
+            self.report_due_checksum(context);
         }
         self.apply.applied_index < self.replica.get_commit_index() && !self.apply.has_undecodable_entry
     }

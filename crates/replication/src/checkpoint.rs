@@ -8,7 +8,7 @@ use crate::Shard;
 use crate::group::{Context, Group};
 use crate::leadership::Timers;
 use crate::recovery::RaftState;
-use crate::snapshot_fetch::SnapshotFetch;
+use crate::state_check::StateCheck;
 
 /// What a checkpoint does with a group's rows and fragments.
 #[derive(Debug)]
@@ -118,6 +118,7 @@ impl Group {
 
     fn begin_replacement(&mut self, replacement: Replacement, context: &mut Context) {
         self.apply.note_replacement(self.replica.get_commit_index());
+        self.state_check = StateCheck::default();
         self.checkpoint.replacement = Some(Box::new(replacement));
         self.checkpoint.is_changed = true;
         self.account_unapplied_bytes(context);
@@ -162,9 +163,12 @@ impl Shard {
             is_replaced: group.checkpoint.replacement.is_some(),
         });
         let wal_sequence = self.wal.get_last_sequence();
-        let raft_state =
-            RaftState { wal_sequence, replica: group.replica.build_saved_state(group.get_applied_index()) }
-                .encode();
+        let raft_state = RaftState {
+            wal_sequence,
+            replica: group.replica.build_saved_state(group.get_applied_index()),
+            divergence_index: group.state_check.get_divergence_index(),
+        }
+        .encode();
         GroupCapture { group: id, raft_state, applied_index: group.get_applied_index(), wal_sequence, action }
     }
 
@@ -201,13 +205,14 @@ impl Shard {
     /// [`CheckpointAction::Install`]; otherwise it discards it.
     pub fn complete_snapshot_fetch(&mut self, group: GroupId, snapshot: Option<FetchedSnapshot>) -> bool {
         let Some(group) = self.groups.mark_ready(group) else { return false };
-        group.snapshot_fetch = SnapshotFetch::default();
+        let is_replaceable = group.end_snapshot_fetch(&self.context);
         let Some(FetchedSnapshot { raft_state, header, is_delta }) =
-            snapshot.filter(|_| group.checkpoint.replacement.is_none())
+            snapshot.filter(|_| is_replaceable && group.checkpoint.replacement.is_none())
         else {
             return false;
         };
         let source = match RaftState::decode(raft_state) {
+            Ok(state) if state.divergence_index.is_some() => return false,
             Ok(state) => state.replica,
             Err(error) => {
                 tracing::warn!(group = %group.id, %error, "discarding snapshot");

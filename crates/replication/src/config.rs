@@ -18,6 +18,8 @@ pub(crate) const HEARTBEAT_PHASE_COUNT: u64 = 10;
 /// A follower campaigns, and a leader steps down, after this long without contact in the group,
 /// even if the other nodes are up.
 pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
+/// The default of [`ShardConfig::state_check_interval`].
+pub const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());
 const _: () = assert!(GROUP_HEARTBEAT_INTERVAL.as_millis() * 5 <= GROUP_TIMEOUT.as_millis());
@@ -52,6 +54,12 @@ pub struct ShardConfig {
     pub read_budget_bytes: usize,
     /// Replaces [`tailwater_raft::DEFAULT_MAX_APPEND_BYTES`].
     pub max_raft_append_bytes: Option<usize>,
+    /// Identifies the executable. A diverged replica is rebuilt only if all voters report the same one.
+    pub binary_id: u32,
+    /// The least time between two comparisons of a group's state checksums. Not zero.
+    pub state_check_interval: Duration,
+    /// See [`tailwater_streams::StateMachines::inject_apply_fault`].
+    pub faulty_stream_name: Option<&'static str>,
 }
 
 /// What a node can do without delaying its clients.

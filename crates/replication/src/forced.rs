@@ -10,6 +10,7 @@ use tailwater_types::{
 };
 
 use crate::group::{Context, Group};
+use crate::state_check::StateCheck;
 use crate::{RecoveredGroup, Shard};
 
 /// An [`UncommittedPage`] ends with the entry that takes it to this size.
@@ -69,9 +70,9 @@ pub struct ReplicaReport {
     pub uncommitted: OperationCounts,
     /// The membership in effect.
     pub membership: Membership,
-    /// Whether the replica leads and has committed an entry of its term.
+    /// Whether the replica leads, has committed an entry of its term, and has not diverged.
     pub is_available: bool,
-    /// Whether its checkpoint has known corruption.
+    /// Whether its checkpoint has known corruption, or it has diverged.
     pub is_corrupt: bool,
     /// The first segment that is in no object. Present if the replica leads and has applied an entry of its term.
     pub first_uncommitted_segment: Option<SegmentId>,
@@ -140,7 +141,7 @@ impl Shard {
             saved_trust: group.replica.get_hard_state().trust,
             uncommitted: group.count_uncommitted_operations(),
             membership: group.replica.get_log().get_membership().clone(),
-            is_available: group.replica.is_established_leader(),
+            is_available: group.replica.is_established_leader() && !group.is_diverged(),
             is_corrupt: group.is_corrupt(self.context.now),
             first_uncommitted_segment: (group.get_applied_led_term())
                 .map(|_| self.context.machines.get_tiering_status(group.id).first_uncommitted_segment),
@@ -177,7 +178,7 @@ impl Shard {
         let group = self.groups.mark_ready(id).expect("the group is open");
         let (replica, context) = (&group.replica, &mut self.context);
         if group.is_frozen()
-            || (replica.is_established_leader() && !deposes_leader)
+            || (replica.is_established_leader() && !group.is_diverged() && !deposes_leader)
             || replica.get_log().get_last() < expected_last
             || (kept_index.is_some() && replica.get_log().get_last() != expected_last)
             || get_epoch(replica.get_term()) >= epoch
@@ -191,6 +192,12 @@ impl Shard {
         ]
         .map(|command| LogRecord { time: GroupTime::default(), command }.encode());
         group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, &commands));
+        if group.is_diverged() {
+            // The other replicas erase themselves, so this state is now the group's.
+            group.state_check = StateCheck::default();
+            group.checkpoint.mark_changed();
+            context.request_checkpoint();
+        }
         context.directory.groups.remove(&id);
         group.timers = crate::leadership::Timers::new(context.now);
     }

@@ -31,6 +31,7 @@ use crate::proposals::ProposalContext;
 use crate::repair::Repair;
 use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
+use crate::state_check::StateCheck;
 use crate::stored_requests::StoredRequests;
 use crate::subscriptions::SubscriberCounts;
 use crate::successor::TransferBudget;
@@ -71,7 +72,8 @@ impl Context {
             now,
             random: SmallRng::seed_from_u64(config.seed),
             machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
-                .with_group_count(config.group_count),
+                .with_group_count(config.group_count)
+                .inject_apply_fault(config.faulty_stream_name),
             health: FailureDetector::default(),
             wall_clocks: WallClocks::default(),
             admission: Admission::default(),
@@ -160,6 +162,7 @@ pub(crate) struct Group {
     pub(crate) log_share: LogShare,
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) repair: Option<Box<Repair>>,
+    pub(crate) state_check: StateCheck,
     /// Whether the replica has led or followed in this run.
     has_known_leader: bool,
 }
@@ -179,6 +182,7 @@ impl Group {
             log_share: LogShare::default(),
             snapshot_fetch: SnapshotFetch::default(),
             repair: None,
+            state_check: StateCheck::default(),
             has_known_leader: false,
         }
     }

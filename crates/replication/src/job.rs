@@ -50,6 +50,8 @@ pub enum Job {
         accepts_delta: bool,
         /// Whether the disk is full, and the other voters cannot commit without this one.
         may_use_reserve: bool,
+        /// Present if the replica has diverged. The job must then fail unless the local checkpoint is in quarantine.
+        divergence_index: Option<LogIndex>,
     },
     /// Fail all snapshot fetches from `source`, which is down or has a stalled disk.
     CancelSnapshotFetches {

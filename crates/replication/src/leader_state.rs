@@ -9,6 +9,7 @@ use crate::parking::ParkedWrites;
 use crate::proposals::ProposalQueue;
 use crate::queries::QueryQueue;
 use crate::reads::ReadQueue;
+use crate::state_check::Comparison;
 use crate::subscriptions::Subscriptions;
 
 /// Invariant: all requests and subscriptions were accepted in `term`.
@@ -26,6 +27,7 @@ pub(crate) struct LeaderState {
     pub(crate) last_eviction: (Option<Term>, LogIndex),
     pub(crate) clock: LeaderClock,
     pub(crate) catch_up: Option<Box<CatchUp>>,
+    pub(crate) comparison: Option<Box<Comparison>>,
 }
 
 impl LeaderState {
@@ -43,11 +45,12 @@ impl Group {
         self.leader.term
     }
 
-    /// Returns the term of this replica's leadership, once it has applied all earlier terms.
+    /// Returns the term of this replica's leadership, once it has applied all earlier terms, unless it has diverged.
     pub(crate) fn get_applied_led_term(&self) -> Option<Term> {
         self.leader
             .term
             .filter(|&term| self.replica.get_log().get_term(self.get_applied_index()) == Some(term))
+            .filter(|_| !self.is_diverged())
     }
 
     /// Runs after each call of the replica, which may have gained or lost leadership.
@@ -67,7 +70,7 @@ impl Group {
             self.fail_queries(context);
             self.leader.subscriptions.drop_all(self.id, context);
         }
-        self.leader.catch_up = None;
+        (self.leader.catch_up, self.leader.comparison) = (None, None);
         self.handle_role_change(context);
     }
 }

@@ -73,7 +73,7 @@ impl Group {
         if self.is_removed() || self.is_frozen() {
             return Duration::MAX;
         }
-        if self.flush.has_unsent_entries() || self.leader.reads.has_delayed_read() {
+        if self.flush.has_unsent_entries() || self.leader.reads.has_delayed_read() || self.is_diverged() {
             return now;
         }
         let parked_deadline = self.leader.parked_writes.get_first_deadline();
@@ -108,6 +108,7 @@ impl Group {
             return;
         }
         match &mut message.body {
+            RaftBody::StateCheck(message) => return self.handle_state_check(from, *message, context),
             RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, false, context),
             RaftBody::Unreadable { index } => {
@@ -225,6 +226,9 @@ impl Group {
 
     pub(crate) fn handle_timers(&mut self, context: &mut Context) {
         let now = context.now;
+        if self.is_diverged() {
+            self.attempt_repair(false, context);
+        }
         if self.timers.transfer_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.expire_parked_writes(context);
             self.replica.set_transfer_target(None);
@@ -340,6 +344,7 @@ impl Group {
         }
         self.check_clock(context);
         self.replica.request_heartbeat();
+        self.start_due_comparison(context);
         self.prune_lagging_followers();
         self.advance_membership();
         if self.replica.accepts_proposals()

@@ -47,6 +47,7 @@ mod repair;
 mod row_loads;
 mod shard;
 mod snapshot_fetch;
+mod state_check;
 mod status;
 mod stored_requests;
 mod subscriptions;
@@ -61,7 +62,7 @@ mod writes;
 
 pub use archive_lookups::LookupTicket;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
-pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
+pub use config::{LoadLimits, NodeCondition, STATE_CHECK_INTERVAL, ShardConfig, TICK_INTERVAL};
 pub use directory::DependentCounts;
 pub use forced::{ForcedEpoch, OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};

@@ -42,7 +42,10 @@ pub(crate) struct LogShare(usize);
 impl Group {
     pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
         // A repair may have to apply the retained entries again.
-        if pressure < LogPressure::High && self.is_corrupt(context.now) {
+        if pressure < LogPressure::High
+            && self.is_corrupt(context.now)
+            && !self.must_keep_diverged_state(context)
+        {
             return;
         }
         let reservation = context.reservation_slot.get_reservation(self.id);

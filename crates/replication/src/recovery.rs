@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::{HardState, SavedReplica};
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
-use tailwater_types::{Bytes, Entry, GroupId, LogPosition, NodeId, Trust};
+use tailwater_types::{Bytes, Entry, GroupId, LogIndex, LogPosition, NodeId, Trust};
 
 use crate::wal::{FORMAT_VERSION, WalRecord};
 use crate::{version_1, version_2};
@@ -29,18 +29,31 @@ pub(crate) struct RaftState {
     /// The state includes the group's records in all batches through this sequence number.
     pub(crate) wal_sequence: u64,
     pub(crate) replica: SavedReplica,
+    /// The index at which the state machine differed from a majority. If present, it follows the encoded state.
+    #[serde(skip)]
+    pub(crate) divergence_index: Option<LogIndex>,
 }
 
 impl RaftState {
+    pub(crate) fn new(wal_sequence: u64, replica: SavedReplica) -> Self {
+        Self { wal_sequence, replica, divergence_index: None }
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
-        codec::encode(&(FORMAT_VERSION, self)).into()
+        let mut encoded = codec::encode(&(FORMAT_VERSION, self));
+        self.divergence_index.inspect(|index| codec::encode_into(index, &mut encoded));
+        encoded.into()
     }
 
     pub(crate) fn decode(mut input: &[u8]) -> Result<Self, FormatError> {
         match codec::decode_next(&mut input)? {
             1 => Ok(codec::decode::<version_1::RaftState>(input)?.into()),
             2 => Ok(codec::decode::<version_2::RaftState>(input)?.into()),
-            FORMAT_VERSION => Ok(codec::decode(input)?),
+            FORMAT_VERSION => {
+                let state = codec::decode_next(&mut input)?;
+                let divergence_index = (!input.is_empty()).then(|| codec::decode(input)).transpose()?;
+                Ok(Self { divergence_index, ..state })
+            }
             version => Err(FormatError::UnknownVersion(version)),
         }
     }
@@ -49,7 +62,7 @@ impl RaftState {
 /// Returns the Raft state of a bootstrap replica, to be written in a node's first checkpoint.
 /// Every initial voter must pass the same `voters` in the same order. WAL sequence numbers must start above zero.
 pub fn encode_initial_voter_state(voters: &[NodeId]) -> Bytes {
-    RaftState { wal_sequence: 0, replica: SavedReplica::create_initial_voter(voters) }.encode()
+    RaftState::new(0, SavedReplica::create_initial_voter(voters)).encode()
 }
 
 /// Returns the last entry that a checkpoint with `raft_state` has applied.
@@ -208,7 +221,7 @@ impl RecoveredGroup {
     }
 
     pub(crate) fn create_empty(group: GroupId) -> Self {
-        let state = RaftState { wal_sequence: 0, replica: SavedReplica::create_empty() };
+        let state = RaftState::new(0, SavedReplica::create_empty());
         Self { group, state, header: None, committed: LogPosition::default(), is_changed: false }
     }
 }

@@ -1,4 +1,4 @@
-//! Replaces a replica's state machine when its files are corrupt or its disk is full.
+//! Replaces a replica's state machine when its files are corrupt, it has diverged, or its disk is full.
 //!
 //! Corruption in a checkpoint does not affect the log, term or vote, so the replica keeps counting toward
 //! its quorum. It hands over leadership, stages a peer's snapshot, and only then drops its own copy.
@@ -51,7 +51,7 @@ struct CorruptPeer {
 
 impl Group {
     pub(crate) fn is_corrupt(&self, now: Duration) -> bool {
-        self.repair.as_ref().is_some_and(|repair| now < repair.corrupt_until)
+        self.repair.as_ref().is_some_and(|repair| now < repair.corrupt_until) || self.is_diverged()
     }
 
     pub(crate) fn is_peer_corrupt(&self, node: NodeId, now: Duration) -> bool {
@@ -118,10 +118,16 @@ impl Group {
 
     fn notify_members(&self, body: RaftBody, context: &mut Context) {
         let members = get_members(self.replica.get_log().get_membership());
-        for node in members.into_iter().filter(|node| *node != context.config.node_id) {
-            let message = RaftMessage { term: Term::ZERO, body: body.clone() };
-            context.output.send_message(node, Message::Raft { group: self.id, message });
+        let own_node = context.config.node_id;
+        for node in members.into_iter().filter(|node| *node != own_node) {
+            self.notify_member(node, body.clone(), context);
         }
+    }
+
+    /// Sends a message that does not concern Raft.
+    pub(crate) fn notify_member(&self, node: NodeId, body: RaftBody, context: &mut Context) {
+        let message = RaftMessage { term: Term::ZERO, body };
+        context.output.send_message(node, Message::Raft { group: self.id, message });
     }
 
     fn list_live_peers(&self, context: &Context) -> NodeList {
@@ -147,8 +153,8 @@ impl Group {
         *sources.choose(&mut context.random).expect("the leader is a source")
     }
 
-    fn attempt_repair(&mut self, is_unreadable: bool, context: &mut Context) {
-        let (now, log) = (context.now, self.replica.get_log());
+    pub(crate) fn attempt_repair(&mut self, is_unreadable: bool, context: &mut Context) {
+        let now = context.now;
         let repair = self.repair.get_or_insert_default();
         if now >= repair.corrupt_until {
             (repair.corrupt_since, repair.attempt_count, repair.next_attempt_at) = (now, 0, now);
@@ -161,7 +167,8 @@ impl Group {
         repair.attempt_count += 1;
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
-        let index = log.get_base().index;
+        let index =
+            if self.must_keep_diverged_state(context) { LogIndex::ZERO } else { self.get_min_repair_index() };
         let report = if is_unreadable { RaftBody::Unreadable { index } } else { RaftBody::Corrupt { index } };
         self.notify_members(report, context);
         self.schedule_leader_tasks_now(now);
@@ -180,9 +187,18 @@ impl Group {
         }
     }
 
+    /// Returns the least index of a snapshot that repairs this replica. Applying an entry again could repeat a divergence.
+    fn get_min_repair_index(&self) -> LogIndex {
+        self.replica
+            .get_log()
+            .get_base()
+            .index
+            .max(self.state_check.get_divergence_index().unwrap_or_default())
+    }
+
     /// Returns whether a snapshot of `source`, which is not ahead of this replica, repairs it.
     pub(crate) fn is_repaired_by(&self, source: &SavedReplica, now: Duration) -> bool {
-        let replayable_indexes = self.replica.get_log().get_base().index..=self.replica.get_commit_index();
+        let replayable_indexes = self.get_min_repair_index()..=self.replica.get_commit_index();
         self.is_corrupt(now)
             && !self.replica.is_leader()
             && replayable_indexes.contains(&source.applied.index)

@@ -16,6 +16,7 @@ use crate::group_table::GroupTable;
 use crate::log_cache::LogPressure;
 use crate::output::Requester;
 use crate::row_loads::RowLoads;
+use crate::state_check::StateCheck;
 use crate::target::Target;
 use crate::wal::{AfterSync, WalWriter};
 use crate::{Job, NodeCondition, RecoveredGroup, ShardConfig, WalSink};
@@ -87,6 +88,7 @@ impl Shard {
         let config = &self.context.config;
         let replica = Replica::open(config.node_id, config.run_id, recovered.state.replica);
         let mut group = Group::new(recovered.group, replica, self.context.now);
+        group.state_check = StateCheck::new(recovered.state.divergence_index);
         group.replica.restore_commit_position(recovered.committed);
         if recovered.is_changed {
             group.checkpoint.mark_changed();
@@ -131,7 +133,7 @@ impl Shard {
                     group.record_delayed_requests(&names, is_write, &mut self.context);
                 }
             }
-            Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, heartbeat),
+            Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat),
             _ => {}
         }
     }
@@ -165,7 +167,7 @@ impl Shard {
         };
         group.add_load(&request);
         match request {
-            _ if self.context.condition.awaits_permit => {
+            _ if self.context.condition.awaits_permit || group.is_diverged() => {
                 self.context.send_reply(requester, group.build_not_leader_reply());
             }
             Request::Write(command) if group.replica.is_leader() => self.admit_write(id, requester, command),

@@ -10,6 +10,8 @@ use crate::group::{Context, Group};
 pub(crate) struct SnapshotFetch {
     /// Present while a fetch is in progress.
     source: Option<NodeId>,
+    /// The divergence whose state that fetch puts into quarantine.
+    divergence_index: Option<LogIndex>,
 }
 
 impl SnapshotFetch {
@@ -43,7 +45,11 @@ impl Group {
     }
 
     pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
-        self.snapshot_fetch.source = Some(source);
+        if self.must_keep_diverged_state(context) {
+            return;
+        }
+        let divergence_index = self.state_check.get_divergence_index();
+        self.snapshot_fetch = SnapshotFetch { source: Some(source), divergence_index };
         let accepts_delta = !self.is_corrupt(context.now);
         let may_use_reserve = context.condition.is_disk_full
             && is_voter(self.replica.get_log().get_membership(), context.config.node_id)
@@ -53,6 +59,13 @@ impl Group {
             source,
             accepts_delta,
             may_use_reserve,
+            divergence_index,
         });
+    }
+
+    /// Returns whether the fetched snapshot may replace the state machine, which may have diverged during the fetch.
+    pub(crate) fn end_snapshot_fetch(&mut self, context: &Context) -> bool {
+        std::mem::take(&mut self.snapshot_fetch).divergence_index == self.state_check.get_divergence_index()
+            && !self.must_keep_diverged_state(context)
     }
 }

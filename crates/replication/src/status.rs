@@ -30,6 +30,12 @@ pub struct ShardStats {
     pub installed_snapshot_count: u64,
     /// Reservations of log memory for a follower that snapshots alone did not bring up to date.
     pub log_reservation_count: u64,
+    /// State checksums that a leader has compared with those of other replicas.
+    pub compared_checksum_count: u64,
+    /// Those of them that differed from another one.
+    pub checksum_mismatch_count: u64,
+    /// Current replicas whose state differs from that of a majority, including one of the metadata group.
+    pub diverged_replica_count: usize,
     /// Current replicas, without tombstones.
     pub replica_count: usize,
     /// Current replicas that are voters and verified.
@@ -57,7 +63,7 @@ pub struct GroupStatus {
     pub term: Term,
     /// The leader that the replica knows.
     pub leader: Option<NodeId>,
-    /// Whether the replica leads, has committed an entry of its term, and is not being restored.
+    /// Whether the replica leads, has committed an entry of its term, has not diverged, and is not being restored.
     pub is_available: bool,
     /// Whether the replica follows a leader that it has heard recently.
     pub has_live_leader: bool,
@@ -79,6 +85,10 @@ pub struct GroupStatus {
     pub cluster_version: ClusterVersion,
     /// The cost of all requests so far, in units of one small request.
     pub load_count: u64,
+    /// Whether the replica's state differs from that of a majority, so that it answers no request.
+    pub is_diverged: bool,
+    /// On the leader, whether the replicas' states differ and no majority matches.
+    pub has_state_conflict: bool,
 }
 
 /// A group that this shard leads.
@@ -104,6 +114,7 @@ impl Shard {
             stats.stream_count += self.context.machines.get_header(group.id).stream_count;
             stats.leader_count += usize::from(group.replica.is_leader());
         }
+        stats.diverged_replica_count = self.groups.iter().filter(|group| group.is_diverged()).count();
         stats.subscription_count = self.context.subscriber_counts.get_total();
         stats.log_bytes = self.log_bytes;
         stats.unsaved_bytes = self.context.machines.get_unsaved_bytes();
@@ -116,7 +127,9 @@ impl Shard {
             group: group.id,
             term: group.replica.get_term(),
             leader: group.replica.get_leader(),
-            is_available: group.replica.is_established_leader() && !self.context.is_restoring(group.id),
+            is_available: group.replica.is_established_leader()
+                && !group.is_diverged()
+                && !self.context.is_restoring(group.id),
             has_live_leader: !group.replica.is_leader() && group.is_leader_alive(self.context.now),
             trust: group.get_effective_trust(&self.context),
             is_superseded: group.replica.is_superseded(),
@@ -133,6 +146,8 @@ impl Shard {
                 })
                 .map(|follower| follower.node)
                 .collect(),
+            is_diverged: group.is_diverged(),
+            has_state_conflict: group.has_state_conflict(),
             commit_index: group.replica.get_commit_index(),
             applied_index: group.get_applied_index(),
             cluster_version: self.context.machines.get_header(group.id).cluster_version,

@@ -41,6 +41,6 @@ impl From<HardState> for tailwater_raft::HardState {
 impl From<RaftState> for crate::recovery::RaftState {
     fn from(RaftState { wal_sequence, hard_state, applied, membership, entries }: RaftState) -> Self {
         let (hard_state, generations) = (hard_state.into(), Generations::default());
-        Self { wal_sequence, replica: SavedReplica { hard_state, applied, membership, generations, entries } }
+        Self::new(wal_sequence, SavedReplica { hard_state, applied, membership, generations, entries })
     }
 }

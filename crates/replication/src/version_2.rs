@@ -59,6 +59,6 @@ impl From<RaftState> for crate::recovery::RaftState {
     ) -> Self {
         let (generations, entries) =
             (convert_members(members), entries.into_iter().map(Into::into).collect());
-        Self { wal_sequence, replica: SavedReplica { hard_state, applied, membership, generations, entries } }
+        Self::new(wal_sequence, SavedReplica { hard_state, applied, membership, generations, entries })
     }
 }

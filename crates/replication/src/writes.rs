@@ -31,7 +31,7 @@ impl Group {
     #[inline]
     pub(crate) fn admit_write(&mut self, write: ProposedWrite, context: &mut Context) {
         let ProposedWrite { ref command, requester, .. } = write;
-        if !self.replica.accepts_proposals() {
+        if !self.replica.accepts_proposals() || self.is_diverged() {
             return context.send_reply(requester, self.build_not_leader_reply());
         }
         // The budget of lookups bounds the writes that have waited for one. Refusing them for the memory that their first

@@ -221,6 +221,26 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("wal_bytes", "Size of the WAL files that cannot be recycled yet.", stats.wal_bytes),
         ("wal_syncs_total", "WAL group commits.", stats.wal_sync_count),
         ("damaged_replicas", "Replicas with damaged hot files.", stats.corrupt_replica_count as u64),
+        (
+            "compared_state_checksums_total",
+            "State checksums that this node's leaders have compared.",
+            sum_shards(|s| s.compared_checksum_count),
+        ),
+        (
+            "mismatched_state_checksums_total",
+            "Those that differed from another replica's.",
+            sum_shards(|s| s.checksum_mismatch_count),
+        ),
+        (
+            "diverged_replicas",
+            "Replicas that answer no request, because their state differs from a majority's.",
+            sum_shards(|s| s.diverged_replica_count as u64),
+        ),
+        (
+            "quarantined_replicas",
+            "Files with the state of a diverged replica.",
+            stats.quarantined_replica_count as u64,
+        ),
         ("checkpoints_total", "Checkpoints written.", stats.checkpoint_count),
         (
             "dropped_log_records_total",

@@ -103,6 +103,8 @@ pub struct Settings {
     /// `None` lets the size of the cluster decide.
     pub(crate) shares_connections: Option<bool>,
     pub(crate) max_mesh_node_count: Option<usize>,
+    /// No key sets it. See [`Self::inject_apply_fault`].
+    pub(crate) faulty_stream_name: Option<&'static str>,
     pub(crate) compression: crate::transport::CompressionScope,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
@@ -126,6 +128,12 @@ fn get_max_worker_count(memory_budget_bytes: u64) -> usize {
 }
 
 impl Settings {
+    /// For test executables: makes this node's apply close the stream `name` whenever it changes it.
+    #[doc(hidden)]
+    pub fn inject_apply_fault(&mut self, name: &'static str) {
+        self.faulty_stream_name = Some(name);
+    }
+
     /// Returns the budget that the workers need, if `node.memory_budget` is less.
     pub(crate) fn find_required_budget(&self) -> Option<ByteSize> {
         Some(MIN_BUDGET_PER_WORKER * self.worker_count as u64)
@@ -208,6 +216,7 @@ impl Settings {
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
             shares_connections: values.take_value("peer.share_connections")?,
             max_mesh_node_count: values.take_value("peer.max_mesh_nodes")?,
+            faulty_stream_name: None,
             compression: values.take_value::<bool>("peer.compression")?.into(),
             peer_advertise: values.take_value("peer.advertise")?,
             security: SecuritySettings::parse(values)?,

@@ -51,6 +51,8 @@ pub(crate) fn open_node(
             planner: settings.planner,
             max_mesh_node_count: settings.max_mesh_node_count,
             store: StoreConfig { change_retention: settings.catch_up_window, ..StoreConfig::default() },
+            faulty_stream_name: settings.faulty_stream_name,
+            binary_id: identify_binary(),
             ..Tuning::default()
         },
     };
@@ -74,6 +76,19 @@ pub(crate) fn open_node(
         disk,
     };
     Ok(Node::open(config, environment)?)
+}
+
+/// Returns a checksum of the executable, or a random number, which matches no other node's, if that is unreadable.
+fn identify_binary() -> u32 {
+    let compute_id = || {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        io::copy(&mut std::fs::File::open(std::env::current_exe()?)?, &mut digest)?;
+        io::Result::Ok(digest.finalize() as u32)
+    };
+    compute_id().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read the executable, so diverged replicas of its groups are not rebuilt");
+        rand::random()
+    })
 }
 
 fn open_marker(data_directory: &Path) -> io::Result<Arc<dyn FreshnessMarker>> {

@@ -16,6 +16,7 @@ use tailwater_types::{GroupId, Incarnation, StreamName};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowWrites;
+use crate::checksum::{hash_value, is_summed_by_value};
 use crate::keys::{self, RowKey};
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::sessions::SessionBucket;
@@ -98,6 +99,8 @@ impl Row {
 struct Entry {
     key: RowKey,
     row: Row,
+    /// The row's term in its group's [`crate::ContentSum`]: the hash of the value that was last loaded or encoded.
+    content_hash: u64,
     generation: u32,
     pin_count: u32,
     /// The size when the row was last loaded or captured.
@@ -105,6 +108,17 @@ struct Entry {
     is_dirty: bool,
     is_referenced: bool,
     is_queued: bool,
+}
+
+impl Entry {
+    /// Returns the wrapping difference between the hash of the encoded `value` and the previous one.
+    fn replace_content_hash(&mut self, value: &[u8]) -> u64 {
+        if !is_summed_by_value(&self.key) {
+            return 0;
+        }
+        let content_hash = hash_value(&self.key, value);
+        content_hash.wrapping_sub(mem::replace(&mut self.content_hash, content_hash))
+    }
 }
 
 #[derive(Default)]
@@ -124,6 +138,8 @@ pub(crate) struct RowCache {
     queued_loads: Vec<RowLoad>,
     /// The pins of completed loads, held until their operations have retried.
     retry_pins: Vec<Slot>,
+    /// Holds a row while it is hashed; kept for its capacity.
+    hash_buffer: RowWrites,
 }
 
 fn compute_hash(generation: u32, tag: u8, suffix: &[u8]) -> u32 {
@@ -225,8 +241,12 @@ impl RowCache {
     fn start_load(&mut self, owner: Owner, key: RowKey, hash: u32) -> Slot {
         let value = self.immediate_reader.as_ref().and_then(|reader| reader.try_load_row(owner.group, &key));
         // The queued load reports a value that cannot be decoded.
-        if let Some(row) = value.and_then(|value| Row::decode(&key, value.as_deref()).ok()) {
+        if let Some(value) = value
+            && let Ok(row) = Row::decode(&key, value.as_deref())
+        {
+            let content_hash = hash_value(&key, value.as_deref().unwrap_or_default());
             let slot = self.add_pinned_entry(owner, key, hash, row);
+            self.entries[slot as usize].content_hash = content_hash;
             self.unpin_row(slot);
             return slot;
         }
@@ -243,6 +263,7 @@ impl RowCache {
         let entry = Entry {
             key,
             row,
+            content_hash: 0,
             generation: owner.generation,
             pin_count: 1,
             byte_count: 0,
@@ -309,6 +330,7 @@ impl RowCache {
         if let Some(pins) = self.pending_loads.remove(&(owner.generation, load.ticket)) {
             let entry = &mut self.entries[pins[0] as usize];
             entry.row = Row::decode(&entry.key, value)?;
+            entry.content_hash = hash_value(&entry.key, value.unwrap_or_default());
             self.update_byte_count(pins[0]);
             self.retry_pins.extend(pins);
         }
@@ -377,11 +399,34 @@ impl RowCache {
         was_clean
     }
 
-    /// Adds a dirty row to `writes` and marks it clean. It stays pinned.
-    pub fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) {
+    /// Adds a dirty row to `writes` and marks it clean. It stays pinned. Returns the same as [`Self::rehash_row`].
+    pub fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) -> u64 {
         self.entries[slot as usize].is_dirty = false;
         self.encode_row(slot, writes);
         self.update_byte_count(slot);
+        self.entries[slot as usize].replace_content_hash(writes.get_last_value())
+    }
+
+    /// Returns what the changes of a dirty row since it was last hashed add to its group's [`crate::ContentSum`].
+    pub fn rehash_row(&mut self, slot: Slot) -> u64 {
+        self.encode_hash_buffer(slot);
+        self.entries[slot as usize].replace_content_hash(self.hash_buffer.get_last_value())
+    }
+
+    /// Returns the hash of a row that was just changed, if [`Self::rehash_row`] does not cover its kind.
+    #[inline]
+    pub fn hash_blind_write(&mut self, slot: Slot) -> Option<u64> {
+        (!is_summed_by_value(self.get_key(slot))).then(|| {
+            self.encode_hash_buffer(slot);
+            self.hash_buffer.sum_new_hashes()
+        })
+    }
+
+    fn encode_hash_buffer(&mut self, slot: Slot) {
+        let mut buffer = mem::take(&mut self.hash_buffer);
+        buffer.clear();
+        self.encode_row(slot, &mut buffer);
+        self.hash_buffer = buffer;
     }
 
     /// Adds a loaded row to `writes`.

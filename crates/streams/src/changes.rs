@@ -10,6 +10,7 @@ use tailwater_types::{Fragment, StreamRun};
 
 use crate::arena::RunBytes;
 use crate::buffer::BufferBatch;
+use crate::checksum::hash_write;
 use crate::header::GroupHeader;
 use crate::rows::encode_value;
 
@@ -21,6 +22,8 @@ pub(crate) struct RowWrites {
     buffer: Vec<u8>,
     /// Each key's position and the end of the value after it. An empty value deletes the row.
     entries: Vec<(Range<usize>, usize)>,
+    /// The number of entries that [`Self::sum_new_hashes`] has covered.
+    hashed_count: usize,
 }
 
 impl RowWrites {
@@ -55,6 +58,25 @@ impl RowWrites {
     pub fn iter_puts(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let puts = self.entries.iter().filter(|(key, end)| *end > key.end);
         puts.map(|(key, end)| (&self.buffer[key.clone()], &self.buffer[key.end..*end]))
+    }
+
+    /// Returns the wrapping sum of the hashes of the writes since the previous call.
+    pub fn sum_new_hashes(&mut self) -> u64 {
+        let first_index = std::mem::replace(&mut self.hashed_count, self.entries.len());
+        self.entries[first_index..].iter().fold(0, |sum, (key, end)| {
+            sum.wrapping_add(hash_write(&self.buffer[key.clone()], &self.buffer[key.end..*end]))
+        })
+    }
+
+    /// Returns the value of the last write, which is empty for a deletion.
+    pub fn get_last_value(&self) -> &[u8] {
+        self.entries.last().map_or(&[], |(key, end)| &self.buffer[key.end..*end])
+    }
+
+    pub fn clear(&mut self) {
+        self.buffer.clear();
+        self.entries.clear();
+        self.hashed_count = 0;
     }
 
     pub fn get_byte_count(&self) -> usize {

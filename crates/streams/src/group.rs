@@ -1,6 +1,7 @@
 //! One group's state machine: finds the rows of an entry, applies it and tracks what changed.
 
 mod archive;
+mod checksum;
 mod metadata;
 
 use std::mem;
@@ -75,6 +76,8 @@ pub(crate) struct Group {
     pub header: GroupHeader,
     /// The cluster's group count.
     pub group_count: u32,
+    /// See [`crate::StateMachines::inject_apply_fault`].
+    pub faulty_name: Option<&'static str>,
     pub buffers: GroupBuffers,
     writes: RowWrites,
     dirty_slots: Vec<Slot>,
@@ -93,6 +96,7 @@ impl Group {
             owner,
             header,
             group_count: 1,
+            faulty_name: None,
             buffers: GroupBuffers::new(),
             writes: RowWrites::default(),
             dirty_slots: Vec::new(),
@@ -262,6 +266,7 @@ impl Group {
                 true
             }
             Command::ActivateVersion(version) => {
+                self.update_content_sum(cache);
                 self.header.activate_version(*version, position.index);
                 true
             }
@@ -322,7 +327,8 @@ impl Group {
             keys::TOMBSTONE_TAG,
         ];
         task_writes.copy_matching_rows(&writes, |key| queried_tags.contains(&key[0]));
-        slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
+        self.header.add_write_hash(writes.sum_new_hashes());
+        slots.iter().for_each(|&slot| self.header.add_value_change(cache.capture_row(slot, &mut writes)));
         self.capture = Some(Capture { slots, task_writes, byte_count });
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
     }
@@ -613,6 +619,11 @@ impl Group {
             self.add_deletion_marker(cache, stream_id, time);
         }
         if is_row_changed {
+            if self.faulty_name == Some(name.as_str())
+                && let Some(stream) = cache.get_stream_rows(slots.stream, None).0
+            {
+                stream.lifecycle.close_reason = Some(CloseReason::Failed);
+            }
             self.mark_dirty(cache, slots.stream);
             slots.producer.inspect(|&slot| self.mark_dirty(cache, slot));
             if self.header.open_byte_count >= MAX_OPEN_SEGMENT_BYTES {
@@ -624,6 +635,9 @@ impl Group {
 
     #[inline]
     fn mark_dirty(&mut self, cache: &mut RowCache, slot: Slot) {
+        if let Some(hash) = cache.hash_blind_write(slot) {
+            self.header.add_write_hash(hash);
+        }
         if cache.mark_dirty(slot) {
             self.dirty_slots.push(slot);
             self.dirty_key_bytes += cache.get_key(slot).len();

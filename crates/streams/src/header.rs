@@ -9,6 +9,7 @@ use tailwater_types::{
     ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis, UpdateTime,
 };
 
+use crate::checksum::ContentSum;
 use crate::manifest::ErasureProgress;
 use crate::removals::RemovalHistory;
 use crate::restore::RestoreProgress;
@@ -72,6 +73,10 @@ pub struct GroupHeader {
     /// The time of the last update of any stream. Encoded from [`ClusterVersion::FIRST_GATED`] on.
     #[serde(skip)]
     pub last_update_time: UpdateTime,
+    /// Encoded from [`ClusterVersion::FIRST_GATED`] on. It covers all applied entries only in a checkpoint, and
+    /// directly after [`crate::StateMachines::compute_state_checksum`].
+    #[serde(skip)]
+    pub content_sum: ContentSum,
     /// The row archive. Encoded from [`ClusterVersion::ROW_ARCHIVE`] on.
     #[serde(skip)]
     pub archive: Option<Box<crate::archive::ArchiveState>>,
@@ -89,9 +94,10 @@ impl Serialize for GroupHeader {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.is_active(ClusterVersion::FIRST_GATED) {
             true if self.is_active(ClusterVersion::ROW_ARCHIVE) => {
-                (BorrowedBaseFields(self), self.last_update_time, &self.archive).serialize(serializer)
+                (BorrowedBaseFields(self), self.last_update_time, self.content_sum, &self.archive)
+                    .serialize(serializer)
             }
-            true => (BorrowedBaseFields(self), self.last_update_time).serialize(serializer),
+            true => (BorrowedBaseFields(self), self.last_update_time, self.content_sum).serialize(serializer),
             false => BorrowedBaseFields(self).serialize(serializer),
         }
     }
@@ -117,6 +123,7 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         let BaseFields(mut header) = parts.next_element()?.ok_or_else(report_end)?;
         if header.is_active(ClusterVersion::FIRST_GATED) {
             header.last_update_time = parts.next_element()?.ok_or_else(report_end)?;
+            header.content_sum = parts.next_element()?.ok_or_else(report_end)?;
         }
         if header.is_active(ClusterVersion::ROW_ARCHIVE) {
             header.archive = parts.next_element()?.ok_or_else(report_end)?;

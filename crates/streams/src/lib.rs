@@ -16,6 +16,7 @@ mod barrier;
 mod buffer;
 mod cache;
 mod changes;
+mod checksum;
 mod cluster_metadata;
 mod command;
 mod descriptor;
@@ -48,6 +49,7 @@ mod transition;
 
 pub use cache::{ImmediateRowReader, RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
+pub use checksum::ContentSum;
 pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};

@@ -36,6 +36,7 @@ pub struct StateMachines {
     groups: Vec<Option<Box<Group>>>,
     pub(crate) cache: RowCache,
     group_count: u32,
+    faulty_name: Option<&'static str>,
     last_generation: u32,
     unsaved_bytes: usize,
 }
@@ -54,13 +55,25 @@ impl StateMachines {
     /// Creates a shard's state machines, with no open group.
     pub fn new(config: MachineConfig) -> Self {
         let cache = RowCache::new(config.cache_budget_bytes);
-        Self { groups: Vec::new(), cache, group_count: 1, last_generation: 0, unsaved_bytes: 0 }
+        Self {
+            groups: Vec::new(),
+            cache,
+            group_count: 1,
+            faulty_name: None,
+            last_generation: 0,
+            unsaved_bytes: 0,
+        }
     }
 
     /// Sets the cluster's group count, by default one. Each group then has its own stream IDs.
     pub fn with_group_count(self, group_count: u32) -> Self {
         assert!(self.groups.is_empty() && group_count > 0, "cannot set group_count to {group_count}");
         Self { group_count, ..self }
+    }
+
+    /// For tests: makes apply differ from that of other replicas. Each change of the stream `name` also closes it.
+    pub fn inject_apply_fault(self, name: Option<&'static str>) -> Self {
+        Self { faulty_name: name, ..self }
     }
 
     /// Makes operations try `reader` before they queue a load.
@@ -79,7 +92,7 @@ impl StateMachines {
         }
         let owner = Owner { group, generation: self.last_generation };
         let state = self.groups[index].insert(Box::new(Group::new(owner, header.unwrap_or_default())));
-        state.group_count = self.group_count;
+        (state.group_count, state.faulty_name) = (self.group_count, self.faulty_name);
     }
 
     /// Drops the cached rows, unsaved changes and pending loads of `group`, if it is open.
@@ -282,6 +295,12 @@ impl StateMachines {
             state.finish_checkpoint(&mut self.cache);
             self.unsaved_bytes -= previous_bytes - state.get_unsaved_bytes();
         }
+    }
+
+    /// Returns a checksum of the applied state of `group` that depends only on its log, or `None` if the log has not
+    /// activated checksums. It encodes the rows that have changed since the last capture.
+    pub fn compute_state_checksum(&mut self, group: GroupId) -> Option<u64> {
+        get_group(&mut self.groups, group).compute_state_checksum(&mut self.cache)
     }
 
     /// Returns the applied header of `group`.

@@ -7,6 +7,7 @@ use tailwater_types::{
 
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
+use crate::checksum::hash_appended_bytes;
 use crate::descriptor::StreamDescriptor;
 use crate::extension::Extension;
 use crate::header::GroupHeader;
@@ -109,6 +110,7 @@ impl Transition<'_> {
             stream.tail_offset.checked_add(data.len() as u64).expect("appends are checked against the limit");
         self.header.open_byte_count += data.len() as u64 + CHANGE_OVERHEAD_BYTES;
         self.header.written_bytes += data.len() as u64;
+        self.header.add_write_hash(hash_appended_bytes(data));
         self.is_row_changed = true;
         let descriptor = self.buffers.extend_run(stream.last_buffer, data);
         descriptor.lifecycle = stream.lifecycle;

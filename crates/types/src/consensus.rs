@@ -275,6 +275,36 @@ pub enum RaftBody {
         /// The sender can use a snapshot that includes this index.
         index: LogIndex,
     },
+    /// Compares the replicas' state machines. Its term is always zero.
+    StateCheck(StateCheckMessage),
+}
+
+/// A step of the comparison of state checksums.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StateCheckMessage {
+    /// Asks for the receiver's checksum, once it has applied exactly `index`.
+    Request {
+        /// The term that the sender leads.
+        term: Term,
+        /// The last index of the sender's log.
+        index: LogIndex,
+    },
+    /// Answers a request.
+    Report {
+        /// The request's term.
+        term: Term,
+        /// The request's index.
+        index: LogIndex,
+        /// The checksum of the sender's state machine at `index`.
+        checksum: u64,
+    },
+    /// The receiver's report differs from the equal reports of a majority.
+    Diverged {
+        /// The report's index.
+        index: LogIndex,
+        /// The report's checksum.
+        checksum: u64,
+    },
 }
 
 #[cfg(test)]

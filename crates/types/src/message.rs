@@ -200,6 +200,8 @@ pub struct Heartbeat {
     pub needs_clock: bool,
     /// The sender's `streams.retention`.
     pub retention_ms: u64,
+    /// Identifies the sender's executable.
+    pub binary_id: u32,
 }
 
 // A message is moved about eight times on its way. A larger one is moved by calls of `memcpy`.
@@ -265,7 +267,7 @@ pub enum Message {
         group: GroupId,
     },
     /// To the shard with the same index if both nodes have the same worker count; else to every shard.
-    Heartbeat(#[serde(with = "crate::extensible")] Heartbeat),
+    Heartbeat(#[serde(with = "crate::extensible")] Box<Heartbeat>),
     /// A router's liveness probe. Whichever worker receives it answers.
     Ping {
         /// The sending worker.

@@ -266,6 +266,9 @@ impl Host {
                     .cluster
                     .releases
                     .get_supported_versions(id, settings.node.tuning.supported_versions),
+                binary_id: self.cluster.releases.is_upgraded(id).into(),
+                faulty_stream_name: (settings.faulty_node == Some(id))
+                    .then_some(crate::settings::FAULTY_STREAM_NAME),
                 ..settings.node.tuning.clone()
             },
             lifecycle: tailwater_tiering::LifecycleConfig {
@@ -343,6 +346,7 @@ pub(crate) fn count_product_paths(process: &Process) {
         add_path_count("leadership transfer", shard.transfer_count);
         add_path_count("snapshot installed", shard.installed_snapshot_count);
         add_path_count("log memory reserved", shard.log_reservation_count);
+        add_path_count("state checksum compared", shard.compared_checksum_count);
         add_path_count("read planned again", shard.replanned_read_count);
     }
     add_path_count("delta snapshot fetched", sample.stats.snapshots.delta_count);

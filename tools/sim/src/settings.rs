@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use tailwater_node::{Budgets, NodeConfig, Tuning};
 use tailwater_tiering::LifecycleConfig;
-use tailwater_types::NodeId;
+use tailwater_types::{GroupId, NodeId, StreamName};
 
 use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
 
 /// Longer than any outage during which a copy of the cluster runs, and shorter than the wait for recovery.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(40);
+
+/// See [`Settings::faulty_node`].
+pub(crate) const FAULTY_STREAM_NAME: &str = "faulty";
 
 /// The speed of each link for large messages, which small ones overtake as in the server's transport.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +54,8 @@ pub(crate) struct Settings {
     pub fault_duration: Duration,
     pub max_fault_gap: Duration,
     pub sample_interval: Duration,
+    /// A node whose apply closes the stream [`FAULTY_STREAM_NAME`].
+    pub faulty_node: Option<NodeId>,
 }
 
 impl Settings {
@@ -91,6 +96,7 @@ impl Settings {
             fault_duration: Duration::from_secs(20),
             max_fault_gap: Duration::from_secs(2),
             sample_interval: Duration::from_millis(250),
+            faulty_node: None,
         }
     }
 
@@ -121,6 +127,12 @@ impl Settings {
     /// Returns whether streams without their own expiry can expire during the run.
     pub fn has_short_retention(&self) -> bool {
         self.node.lifecycle.retention < Duration::from_secs(3600)
+    }
+
+    /// Returns the only group whose replicas may differ.
+    pub fn get_faulty_group(&self) -> Option<GroupId> {
+        let name = self.faulty_node.and(StreamName::parse(FAULTY_STREAM_NAME).ok())?;
+        Some(name.get_group(self.group_count))
     }
 
     /// Returns how many replicas of a group can fail without stopping it.
@@ -171,6 +183,7 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     snapshots.page_bytes = draw_limit(snapshots.page_bytes, record_bytes, 8 * record_bytes);
     snapshots.max_fetch_count = draw_limit(snapshots.max_fetch_count, 1, 3);
     snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);
+    node.tuning.state_check_interval = Some(node.flush_interval / 8);
     node.tuning.max_raft_append_bytes =
         draw_chance(0.5).then(|| draw_magnitude(1, 4 * record_bytes) as usize);
     node.tuning.budgets = Some(Budgets {

@@ -47,6 +47,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "replica rejoins",
     "replica states compared",
     "snapshot installed",
+    "state checksum compared",
     "delta snapshot fetched",
     "full snapshot fetched",
     "store: ambiguous request",
@@ -224,6 +225,17 @@ fn upgrade_roll_back_and_finalize_under_faults() {
     ] {
         assert!(coverage.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn stop_and_rebuild_a_replica_whose_apply_differs() {
+    let paths = [
+        "leader diverges",
+        "follower diverges",
+        "diverged replica rebuilt",
+        "diverged replica rebuilt after a rollback",
+    ];
+    assert_seeds_reach("divergence", 0..100, &paths);
 }
 
 #[test]

@@ -238,6 +238,11 @@ impl TestCluster {
         self.nodes[index].command.extend(["--set".into(), format!("{key}={value}")]);
     }
 
+    /// Replaces the executable with which the node is restarted.
+    pub fn set_node_program(&mut self, index: usize, program: &str) {
+        self.nodes[index].command[0] = program.into();
+    }
+
     /// Starts an empty node with the next ID, whose only seed is the first node. Returns its index.
     pub fn add_node(&mut self, zone: &str) -> usize {
         let index = self.nodes.len();

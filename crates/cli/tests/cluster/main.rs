@@ -12,6 +12,7 @@ mod compatibility;
 mod descriptors;
 mod dev;
 mod disk_faults;
+mod divergence;
 mod elasticity;
 mod forced_recovery;
 mod forks;

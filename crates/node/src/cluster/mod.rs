@@ -5,6 +5,7 @@
 
 mod agent;
 mod coordinator;
+mod divergence;
 mod hint;
 mod map_cache;
 mod members;

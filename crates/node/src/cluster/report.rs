@@ -80,6 +80,7 @@ pub struct ShardSummary {
     intact_groups: Vec<GroupId>,
     /// Those of them without a live leader.
     leaderless_memberships: Vec<(GroupId, Membership)>,
+    diverged_groups: Vec<GroupId>,
     replica_count: usize,
     unverified_replica_count: usize,
     lost_replica_count: usize,
@@ -99,6 +100,7 @@ pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         let is_lost = status.trust == Trust::Lost || status.is_superseded;
         summary.lost_replica_count += usize::from(is_lost);
         summary.intact_groups.extend((!is_lost).then_some(status.group));
+        summary.diverged_groups.extend(status.is_diverged.then_some(status.group));
         if status.is_available || status.has_live_leader {
             summary.groups_with_leader.push(status.group);
         } else if !is_lost {
@@ -307,6 +309,7 @@ impl Reporter {
             row_capacity_bytes: disk_space.get_row_capacity_bytes(),
             is_disk_full: disk_space.is_full(),
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
+            quarantined_replica_count: shared.disk_health.quarantine.get_file_count(),
         };
         let leaderless_groups = list_leaderless_groups(self.node.config.node_id, &map, &summaries);
         let mut intact_groups = Vec::new();
@@ -321,7 +324,13 @@ impl Reporter {
             .collect();
         let first_segments: BTreeMap<_, _> =
             summaries.iter().flat_map(|summary| &summary.first_uncommitted_segments).copied().collect();
+        let diverged_groups =
+            summaries.iter().flat_map(|summary| &summary.diverged_groups).copied().collect();
         let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
+        let conflicting_groups = led_groups
+            .iter()
+            .filter_map(|status| status.has_state_conflict.then_some(status.group))
+            .collect();
         let mut load_meter = self.load_meter.lock();
         load_meter.measure_loads(&led_groups);
         let groups = led_groups.into_iter().map(|status| {
@@ -344,6 +353,8 @@ impl Reporter {
             restore_errors: shared.tiering.get_restore_errors(),
             remedy: self.directory_check.describe_remedy(),
             run_id: self.node.environment.run_id,
+            diverged_groups,
+            conflicting_groups,
         }
     }
 }

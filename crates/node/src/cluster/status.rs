@@ -9,6 +9,7 @@ use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeRepo
 use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
+use super::divergence::describe_divergences;
 use super::ownership::PENDING_PERMIT_REMEDY;
 use super::{BucketOwnership, ClusterView, Reporter};
 use crate::RELEASE;
@@ -165,6 +166,12 @@ pub struct NodeStatus {
     /// Replicas whose disk is known to be empty, corrupt or outdated.
     #[serde(default)]
     pub lost_replica_count: usize,
+    /// Replicas that answer no request, because their state differs from that of a majority.
+    #[serde(default)]
+    pub diverged_replica_count: usize,
+    /// Files with the state of such a replica.
+    #[serde(default)]
+    pub quarantined_replica_count: usize,
     /// Bytes that count against its hot budget.
     pub untiered_bytes: u64,
     /// Its hot budget.
@@ -385,6 +392,7 @@ impl StatusCollector {
             remedies.extend(describe_lost_majority(&assessed_nodes, &leaderless_groups));
         }
         remedies.extend(results.describe_rejections());
+        remedies.extend(describe_divergences(reports));
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         let rollback_observer = if self.ownership.get_bucket_ownership() == Some(Ownership::RolledBack) {
             Some("the coordinator".into())
@@ -480,6 +488,8 @@ impl StatusCollector {
                 replica_count: usage.replica_count,
                 unverified_replica_count: usage.unverified_replica_count,
                 lost_replica_count: usage.lost_replica_count,
+                diverged_replica_count: report.map_or(0, |report| report.diverged_groups.len()),
+                quarantined_replica_count: usage.quarantined_replica_count,
                 untiered_bytes: usage.untiered_bytes,
                 hot_budget_bytes: usage.hot_budget_bytes,
                 row_bytes: usage.row_bytes,

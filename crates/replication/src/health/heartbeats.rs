@@ -70,6 +70,7 @@ impl Context {
             is_receiving: true,
             needs_clock: false,
             retention_ms: self.condition.retention_ms,
+            binary_id: self.config.binary_id,
         }
     }
 }
@@ -154,7 +155,7 @@ impl Shard {
                 self.context.wall_clocks.read_clock(self.context.config.node_id, self.context.now)
         {
             let reply = self.context.build_heartbeat(wall_time);
-            self.context.output.send_message(from, Message::Heartbeat(reply));
+            self.context.output.send_message(from, Message::Heartbeat(reply.into()));
         }
     }
 
@@ -216,7 +217,7 @@ impl Shard {
             let echo = context.build_echo(node);
             let heartbeat =
                 Heartbeat { echo, is_receiving, needs_clock, receiver_slowness, loss_rate, ..heartbeat };
-            context.output.send_message(node, Message::Heartbeat(heartbeat));
+            context.output.send_message(node, Message::Heartbeat(heartbeat.into()));
         }
     }
 }

@@ -152,6 +152,10 @@ impl FailureDetector {
         self.get_live_peer(node)?.heartbeat.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
+    pub(crate) fn find_binary_id(&self, node: NodeId) -> Option<u32> {
+        self.find_live_heartbeat(node).map(|heartbeat| heartbeat.binary_id)
+    }
+
     /// Returns whether messages pass to and from `node`.
     fn is_reachable(&self, node: NodeId) -> bool {
         self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_receiving)

@@ -50,6 +50,6 @@ fn include_pause_in_reply_to_clock_request() {
     cluster[1].is_paused = true;
     cluster.advance_time(Duration::from_secs(60));
     cluster[1].is_paused = false;
-    cluster.send_message(3, 1, Message::Heartbeat(request));
+    cluster.send_message(3, 1, Message::Heartbeat(request.into()));
     assert_eq!(cluster[1].last_heartbeat.unwrap().wall_time, cluster.get_wall_time());
 }

@@ -90,7 +90,7 @@ impl TestNode {
             if !self.shard.has_pending_work() {
                 for (_, message) in &outbox {
                     if let Message::Heartbeat(heartbeat) = message {
-                        self.last_heartbeat = Some(*heartbeat);
+                        self.last_heartbeat = Some(**heartbeat);
                     }
                 }
                 return outbox;
@@ -190,6 +190,9 @@ impl TestCluster {
                 unsaved_budget_bytes: 64 << 20,
                 read_budget_bytes: 64 << 20,
                 max_raft_append_bytes: None,
+                binary_id: 0,
+                state_check_interval: STATE_CHECK_INTERVAL,
+                faulty_stream_name: None,
             };
             configure(&mut config);
             let initial_state = voters.contains(&id).then(|| encode_initial_voter_state(&voter_ids));

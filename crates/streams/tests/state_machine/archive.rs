@@ -565,7 +565,9 @@ impl Simulation<'_> {
         compare_rows_and_runs(&follower, &self.replica);
         let header = self.get_saved_header();
         assert_eq!(codec::decode::<GroupHeader>(&codec::encode(&header)).as_ref(), Ok(&header));
-        assert_eq!(Some(GroupHeader { archive: None, ..header }), self.reference.saved.header);
+        // The sum includes the writes of evictions and revivals, which the reference's log lacks.
+        let content_sum = self.reference.saved.header.as_ref().unwrap().content_sum;
+        assert_eq!(Some(GroupHeader { archive: None, content_sum, ..header }), self.reference.saved.header);
         self.replica.saved.rows.0.retain(|key, _| !b"ABCK".contains(&key[0]));
         compare_rows_and_runs(&self.replica, &self.reference);
     }

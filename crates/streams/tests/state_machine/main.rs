@@ -1,6 +1,7 @@
 //! Tests of the state machine through its public API.
 
 mod archive;
+mod checksums;
 mod commands;
 mod forks;
 mod metadata;

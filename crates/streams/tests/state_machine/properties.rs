@@ -31,6 +31,17 @@ struct Generator {
 }
 
 impl Generator {
+    fn new(seed: u64, time: GroupTime, condition: Option<IncarnationCondition>) -> Self {
+        Self {
+            random: StdRng::seed_from_u64(seed),
+            model: Model::default(),
+            time,
+            log: Vec::new(),
+            removal_rate: [0.0, 0.002, 0.05][seed as usize % 3],
+            condition,
+        }
+    }
+
     fn choose_name(&mut self) -> String {
         let index = self.random.random_range(0..6).min(self.random.random_range(0..6));
         "n".repeat(1 + index * 20)
@@ -201,22 +212,20 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
     assert_eq!(saved.header.as_ref().unwrap().stream_count, model.streams.len() as u64);
 }
 
-fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f64); 4] {
-    let mut replicas = [
+/// Returns replicas with their checkpoint rates.
+fn create_replicas() -> [(Replica, f64); 4] {
+    [
         (Replica::new(0), 0.5),
         (Replica::new(3000), 0.05),
         (Replica::new(1 << 30), 0.0),
         (Replica::new(0).with_immediate_loads(), 0.5),
-    ];
+    ]
+}
+
+fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f64); 4] {
+    let mut replicas = create_replicas();
     let mut random = StdRng::seed_from_u64(!seed);
-    let mut generator = Generator {
-        random: StdRng::seed_from_u64(seed),
-        model: Model::default(),
-        time: replicas[0].0.time,
-        log: Vec::new(),
-        removal_rate: [0.0, 0.002, 0.05][seed as usize % 3],
-        condition,
-    };
+    let mut generator = Generator::new(seed, replicas[0].0.time, condition);
     let mut new_leader = Replica::new(3000);
     for index in 1..=ENTRY_COUNT {
         let record = generator.generate_record(replicas[0].0.machines.get_tiering_status(GROUP).open_segment);
@@ -248,6 +257,40 @@ fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f6
     assert!(follower.saved == replicas[0].0.saved && replayed_count > 0, "seed {seed}");
     check_saved_state(&replicas[0].0.saved, &generator.model);
     replicas
+}
+
+/// Each replica checkpoints, evicts rows, restarts and computes its checksum at other times, also around the activation.
+#[test]
+fn compute_equal_checksums_on_every_replica() {
+    for seed in 0..SEED_COUNT {
+        let mut replicas = create_replicas();
+        let mut random = StdRng::seed_from_u64(!seed);
+        let mut generator = Generator::new(seed, replicas[0].0.time, None);
+        let activation_index = random.random_range(1..ENTRY_COUNT / 2);
+        for index in 1..=ENTRY_COUNT {
+            if index == activation_index {
+                let command = Command::ActivateVersion(ClusterVersion::FIRST_GATED);
+                generator.log.push(LogRecord { time: generator.time, command });
+            }
+            let record =
+                generator.generate_record(replicas[0].0.machines.get_tiering_status(GROUP).open_segment);
+            generator.model.apply_record(&record);
+            let mut checksums = BTreeSet::new();
+            for (replica, checkpoint_rate) in &mut replicas {
+                apply_log(replica, &generator.log, *checkpoint_rate, &mut random);
+                if index == ENTRY_COUNT || random.random_bool(0.2) {
+                    checksums.insert(replica.machines.compute_state_checksum(GROUP));
+                }
+            }
+            assert!(checksums.len() <= 1, "seed {seed}, index {index}: {record:?}");
+            assert!(checksums.iter().all(|checksum| checksum.is_some() == (index >= activation_index)));
+        }
+        let mut follower = Replica::new(3000);
+        follower.replay_records(&generator.log);
+        let [checksum, expected_checksum] =
+            [&mut follower, &mut replicas[0].0].map(|replica| replica.machines.compute_state_checksum(GROUP));
+        assert_eq!(checksum, expected_checksum, "seed {seed}");
+    }
 }
 
 fn check_seeds(condition: Option<IncarnationCondition>) {

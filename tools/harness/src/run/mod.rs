@@ -130,7 +130,24 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Checks what no history shows: recovery without an operator, and memory.
+/// The logs cover the processes that have ended, and the metric covers records that a blocked log has dropped.
+fn check_state_checksums(cluster: &mut Cluster) -> anyhow::Result<()> {
+    let count_comparisons =
+        |cluster: &Cluster| cluster.sum_metric("compared_state_checksums_total").unwrap_or(0);
+    cluster.wait_until("replicas have compared their states", |cluster| count_comparisons(cluster) > 0)?;
+    println!("{:>10} state checksums compared since the nodes last started", count_comparisons(cluster));
+    for node in 0..cluster.nodes.len() {
+        let log = std::fs::read(cluster.get_data_directory(node).with_extension("log"))?;
+        let is_logged = String::from_utf8_lossy(&log).contains("state checksums of replicas differ");
+        let is_counted = ["mismatched_state_checksums_total", "diverged_replicas", "quarantined_replicas"]
+            .into_iter()
+            .any(|name| cluster.get_metric(node, name) > Some(0));
+        ensure!(!is_logged && !is_counted, "node {node} has found replicas whose states differ");
+    }
+    Ok(())
+}
+
+/// Checks what no history shows: recovery without an operator, equal replicas, and memory.
 fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
     // Only an undrained node shows through `/readyz` that it has recovered.
     if let Some(node) = cluster.drained_node.take() {
@@ -138,6 +155,7 @@ fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
     }
     cluster.wait_until_replicated()?;
     cluster.check_processes()?;
+    check_state_checksums(cluster)?;
     let budget_bytes = cluster.get_metric(0, "memory_budget_bytes").context("no memory budget metric")?;
     let peak_bytes = cluster.get_peak_memory_bytes();
     println!("Peak resident memory: {} MiB of {} MiB", peak_bytes >> 20, budget_bytes >> 20);

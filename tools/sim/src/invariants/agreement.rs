@@ -1,8 +1,9 @@
-//! Replicas that have checkpointed the same log index hold the same rows, header and sealed segments.
+//! Replicas that have checkpointed the same log index hold the same rows, header and sealed segments. Their
+//! own comparison of state checksums finds no difference either.
 
 use rustc_hash::FxHashMap;
 use tailwater_replica_store::GroupView;
-use tailwater_replication::decode_applied_position;
+use tailwater_replication::{GroupStatus, decode_applied_position};
 use tailwater_streams::RowSource;
 use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, RunId, SegmentId, codec};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,6 +30,12 @@ fn read_checkpointed_position(view: &GroupView) -> Option<LogPosition> {
     Some(position.transpose().expect("Raft state decodes").unwrap_or_default())
 }
 
+/// Returns `None` if the row store cannot be read.
+fn compute_state_digest(view: &GroupView) -> Option<u64> {
+    let rows = view.scan(&[][..]..&[u8::MAX][..], usize::MAX).ok()?;
+    Some(xxh3_64(&codec::encode(&(view.get_header().cloned().unwrap_or_default(), rows))))
+}
+
 impl Agreement {
     fn compare_view(&mut self, process: &Process, group: GroupId, view: &GroupView) {
         let Some(position) = read_checkpointed_position(view) else { return };
@@ -38,9 +45,8 @@ impl Agreement {
         let previous =
             self.progress.insert((group, process.run_id), (index, header.open_segment)).unwrap_or_default();
         if previous.0 != index
-            && let Ok(rows) = view.scan(&[][..]..&[u8::MAX][..], usize::MAX)
+            && let Some(digest) = compute_state_digest(view)
         {
-            let digest = xxh3_64(&codec::encode(&(&header, rows)));
             let (first_digest, first_node) =
                 *self.states.entry((group, epoch, index)).or_insert((digest, node));
             if first_node != node {
@@ -69,8 +75,19 @@ impl Agreement {
 }
 
 impl Invariant for Agreement {
-    fn check_sample(&mut self, _cluster: &Cluster, process: &Process, sample: &Sample) {
-        for group in sample.groups.iter().map(|status| status.group) {
+    fn check_sample(&mut self, cluster: &Cluster, process: &Process, sample: &Sample) {
+        let faulty_group = cluster.settings.get_faulty_group();
+        let has_mismatch = sample.stats.shards.iter().any(|shard| shard.checksum_mismatch_count > 0);
+        verify!(
+            CHECK,
+            faulty_group.is_some() || !has_mismatch,
+            "node {} has found different state checksums",
+            process.node_id
+        );
+        for &GroupStatus { group, is_diverged, .. } in
+            sample.groups.iter().filter(|status| Some(status.group) != faulty_group)
+        {
+            verify!(CHECK, !is_diverged, "node {} has diverged in group {group}", process.node_id);
             self.compare_view(
                 process,
                 group,
@@ -85,6 +102,15 @@ impl Invariant for Agreement {
                 let is_checkpointed = read_checkpointed_position(&replica.view)
                     .is_some_and(|position| position.index == replica.status.applied_index);
                 require!(is_checkpointed, "node {} has not checkpointed group {group}", replica.node);
+                let is_rebuilt = || {
+                    !replica.status.is_diverged
+                        && compute_state_digest(&replica.view) == compute_state_digest(&replicas[0].view)
+                };
+                require!(
+                    Some(*group) != cluster.settings.get_faulty_group() || is_rebuilt(),
+                    "node {} still differs in group {group}",
+                    replica.node
+                );
             }
         }
         state.nodes.iter().for_each(|(process, sample)| self.check_sample(cluster, process, sample));

@@ -3,6 +3,7 @@
 mod archive;
 mod catch_up;
 mod cluster_settings;
+mod divergence;
 mod duplicate;
 mod fan_out;
 mod file_copies;
@@ -58,6 +59,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
     Scenario { name: "upgrade", run: || upgrade::run_upgrade().boxed_local() },
+    Scenario { name: "divergence", run: || divergence::run_divergence().boxed_local() },
     Scenario { name: "settings", run: || cluster_settings::run_cluster_settings().boxed_local() },
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },

@@ -1,0 +1,73 @@
+# State checksums
+
+## Problem
+
+Followers execute commands, and nothing in production compared the results. A rule of apply that changed without a
+[version gate](version-gate.md) would have diverged silently during a rolling upgrade, and shown only after a failover.
+The simulator compared checkpoints by scanning all rows, which a node with 15 million rows in a group cannot do.
+
+A false alarm stops a replica, so the checksum must not depend on checkpoints, caches or snapshots. And it must cost
+under 1% of an append, which is about 55 ns on each of three replicas.
+
+## The checksum
+
+It is the XXH3 of the encoded header, which holds two wrapping sums.
+
+| State | Term | When it is hashed |
+|---|---|---|
+| Stream, session and pin rows | The hash of the new value minus that of the old one | At the load, and when a checkpoint or a comparison encodes the dirty row |
+| All other rows | The hash of each write or deletion | From the buffer of writes, at the same times. Spilled producers and deletion markers at once |
+| Appended bytes | The hash of the first KiB | In apply |
+
+The differences telescope, so it does not matter how often a replica hashes a row in between. The activation drops all
+terms before it, and therefore needs no scan.
+
+| Rejected | Why |
+|---|---|
+| A scan of each checkpoint | Replicas checkpoint at different indexes, and the cost follows the retained streams |
+| Hashing the changed rows after each entry | An append would encode its stream's row and a session bucket of up to 16 MiB. Not built |
+| Hashing each entry's result | The followers' fast path produces none, and most of a row never shows in a result |
+| The sum of values for all rows | Apply writes index rows without reading them. It also purges producer rows and markers that only some replicas have cached, so the old hash would depend on the cache |
+
+## The comparison
+
+The leader names its last log index with a heartbeat. No follower can have applied a later one. Each replica pauses apply
+there, and reports its checksum. The leader tells those that differ from a matching majority.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What fixes the index? | A message | A log entry, which costs a WAL sync and a checkpoint of the group, and needs disk space. Indexes at fixed distances never cover the last entries of a group that becomes idle |
+| How often? | After 10 s and 100 entries, or after 60 s and one entry | Every 10 s for any change. A comparison takes four messages, as an entry does. At 1.5 appends a second in each group, the scenario `48-node-traffic` counted 4.7 messages for each append, above its limit of 4.5 |
+| Does a diverged replica campaign? | Last, and it then refuses requests and transfers the leadership | Never. If it alone has the last committed entry, no other replica can win |
+| Does it report checksums? | No, so that stopped replicas never form a majority | Clearing the state on a later match |
+| Where is its state saved? | After its Raft state, which a snapshot carries, so that receivers refuse it | In the header, which is replicated |
+| What is the same binary? | A CRC32C of the executable, in the heartbeat | The release. Builds of one release differ, and a patch release has no new cluster version |
+| What is the quarantine? | A file of JSON lines, written from a view before the fetch | Keeping the old keyspace, which every part of the store's accounting would have to know, and which no tool can read |
+
+A rebuild reuses the [repair of corrupt replicas](disk-repair.md). It needs a snapshot from the index of the divergence or later, because
+applying the retained log again would repeat a deterministic fault. A forced recovery prefers another survivor, and clears the state if there is none.
+
+## What failed
+
+**A delta snapshot hid a divergence.** Seed 94 of the new scenario `divergence` ended with different rows and equal
+checksums. The faulty follower had lagged before a majority had reported. It fetched the changed rows and the source's
+header, and kept its own wrong row. The first design had one sum. Now the values have their own, and a receiver computes it
+from its own sum and the rows that the delta replaces. That costs one row read for each stream and session in the delta.
+
+## What it detects
+
+Any difference in the header, or in a row that an entry has written since the activation, whether its cause is a changed
+rule, a rule that depends on local state, or wrong memory. A row that the disk returns with an outdated or wrong value
+shows once an entry changes it. So does a difference from before the activation.
+
+It does not detect:
+
+- A bug that all replicas share. If a majority shares one, the correct replica is the one that stops.
+- Anything before the next comparison. Until then a diverged leader answers, uploads and serves snapshots. A snapshot can
+  give its state the majority, and an uploaded segment is not checked against the followers' bytes.
+- A divergence that a snapshot replaces before it was found. A delta also adopts the source's sum of writes, while the
+  receiver keeps its other index, manifest and producer rows, and its sealed segments.
+- A wrong answer from a correct state, the bytes after an append's first KiB, and the receipts and descriptors in segments
+  beyond what rows say about them.
+- Wrong bytes on the disk or in the bucket, which have CRCs.
+- Anything in a group with one replica. With two, or with a voter down, a mismatch raises the alert and stops nobody.
