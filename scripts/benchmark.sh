@@ -12,6 +12,8 @@
 #                        another division of the CPUs (default 0, 4, 12-15 and 16-23)
 #   BENCHMARK_SPREAD_STREAMS, BENCHMARK_SPREAD_SECONDS
 #                        the size of the scenario "spread" (default 4000000 and 300)
+#   BENCHMARK_REBUILD_STREAMS, BENCHMARK_REBUILD_SECONDS
+#                        the size and the time limit of the scenario "rebuild" (default 20000000 and 60)
 #   TMPDIR               the parent of the data directories; it must be on a disk for fsync to count
 set -euo pipefail
 
@@ -23,7 +25,7 @@ readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
   read-cost-hot-8000 read-cost-cold-2500
-  spread-20000
+  spread-20000 rebuild-27000
 )
 readonly overload_scenarios=(
   outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
@@ -53,7 +55,7 @@ readonly jq_functions='
   def format_main: (.main | if .delivery.count > 0 then .delivery else .acknowledgement end) as $latency
     | "\(get_rate)/s \($latency | format_latency), \(format_outcome)";'
 
-for part in "$(dirname "$0")"/benchmark/*.sh; do
+for part in "$(dirname "$0")"/benchmark/{control,interfaces,overload,rebuild,spread,stall}.sh; do
   # shellcheck disable=SC1090 # Each part is checked by itself.
   source "$part"
 done
@@ -170,6 +172,7 @@ run_scenario() {
     viral*) start_cluster "$viral_node_cpu_count" ;;
     tls) start_secure_cluster ;;
     spread) start_cluster 1 --set node.memory_budget=1GiB ;;
+    rebuild) start_cluster 1 --set node.memory_budget=2GiB ;;
     read-cost-hot) start_cluster 1 ;;
     read-cost-cold) start_cluster 1 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *-cold) start_cluster 2 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
@@ -198,6 +201,7 @@ run_scenario() {
     read-cost-hot | read-cost-cold) measure_read_cost "${kind##*-}" "$number" ;;
     large-hot | large-cold) measure_large_stream "${kind#*-}" "$number" ;;
     spread) measure_spread "$number" ;;
+    rebuild) measure_rebuild "$number" ;;
     lines) measure_lines "$number" ;;
     outage) measure_outage "$number" ;;
     overload-chat) measure_overload "$number" --max-in-flight 5 ;;
