@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tailwater_node::RecoveryError;
-use tailwater_storage::{MemoryRowStore, RowChange, RowSnapshot, RowStore, RowUsage};
+use tailwater_storage::{MemoryRowStore, RowChange, RowImport, RowSnapshot, RowStore, RowUsage};
 use tailwater_types::{Bytes, NodeId};
 use tokio::time::sleep;
 
@@ -43,8 +43,16 @@ impl RowSnapshot for CorruptRows<dyn RowSnapshot> {
 }
 
 impl RowStore for CorruptRows<MemoryRowStore> {
-    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
-        self.rows.commit(changes)
+    fn commit_with_imports(
+        &self,
+        changes: Vec<RowChange>,
+        imports: Vec<Box<dyn RowImport>>,
+    ) -> io::Result<()> {
+        self.rows.commit_with_imports(changes, imports)
+    }
+
+    fn start_import(&self) -> Box<dyn RowImport> {
+        self.rows.start_import()
     }
 
     fn drop_ranges(&self, ranges: &[Range<Bytes>]) -> io::Result<()> {
