@@ -31,10 +31,13 @@ enum NodePort {
     StoreProxy,
 }
 
+#[derive(Clone)]
 pub struct ClusterConfig {
+    /// Runs the object store and the commands.
     pub program: PathBuf,
+    /// The executable with which each node starts next. Its length is the number of nodes.
+    pub node_programs: Vec<PathBuf>,
     pub directory: PathBuf,
-    pub node_count: usize,
     pub group_count: u32,
     pub replica_count: u8,
     /// `KEY=VALUE` for every node. A later one wins.
@@ -43,6 +46,12 @@ pub struct ClusterConfig {
     pub node_settings: Vec<(usize, String)>,
     /// Added to every link.
     pub round_trip: Duration,
+}
+
+impl ClusterConfig {
+    pub fn get_store_directory(&self) -> PathBuf {
+        self.directory.join("objects")
+    }
 }
 
 pub struct Cluster {
@@ -63,10 +72,22 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(config: ClusterConfig, runtime: &Handle) -> anyhow::Result<Self> {
+        let (groups, replicas) = (config.group_count.to_string(), config.replica_count.to_string());
+        let mut cluster = Self::start_empty_nodes(config, runtime)?;
+        cluster.run_cluster_command(
+            0,
+            &["init", "--groups", &groups, "--replicas", &replicas, "--timeout", "3m"],
+        )?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    pub fn start_empty_nodes(config: ClusterConfig, runtime: &Handle) -> anyhow::Result<Self> {
+        let node_count = config.node_programs.len();
         let mut cluster = Self {
             network: Network::new(runtime, config.round_trip),
-            nodes: (0..config.node_count).map(|_| None).collect(),
-            node_ids: (1..=config.node_count as u32).collect(),
+            nodes: (0..node_count).map(|_| None).collect(),
+            node_ids: (1..=node_count as u32).collect(),
             object_store: None,
             corrupt_node: None,
             drained_node: None,
@@ -83,13 +104,6 @@ impl Cluster {
             cluster.network.start_proxy((Some(host), get_port(NodePort::StoreProxy)), store)?;
         }
         cluster.start_stopped_processes()?;
-        let ClusterConfig { group_count, replica_count, .. } = cluster.config;
-        let (groups, replicas) = (group_count.to_string(), replica_count.to_string());
-        cluster.run_cluster_command(
-            0,
-            &["init", "--groups", &groups, "--replicas", &replicas, "--timeout", "3m"],
-        )?;
-        cluster.wait_until_ready()?;
         Ok(cluster)
     }
 
@@ -155,7 +169,7 @@ impl Cluster {
             format!("object_store.access_key_id=node-{node}"),
             "object_store.secret_access_key=harness".into(),
         ];
-        let mut command = Command::new(&self.config.program);
+        let mut command = Command::new(&self.config.node_programs[node]);
         command.args(["server", "--insecure"]);
         command
             .args(node_settings.iter().chain(&self.config.settings).flat_map(|setting| ["--set", setting]));
@@ -175,7 +189,7 @@ impl Cluster {
     fn start_stopped_processes(&mut self) -> anyhow::Result<()> {
         if self.object_store.is_none() {
             let (mut command, directory) =
-                (Command::new(&self.config.program), self.config.directory.join("objects"));
+                (Command::new(&self.config.program), self.config.get_store_directory());
             command.args(["object-store", "--listen", &format!("127.0.0.1:{}", self.ports.get_first_port())]);
             command.arg("--data-dir").arg(&directory);
             self.object_store = Some(Process::start(&mut command, &directory.with_extension("log"))?);

@@ -1,5 +1,6 @@
-//! Copies and corrupts data directories.
+//! Copies, compares and corrupts data directories.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -7,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_128;
 
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
@@ -35,6 +37,15 @@ pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
         if path.is_dir() { fs::create_dir(target)? } else { _ = fs::copy(&path, target)? }
     }
     Ok(())
+}
+
+/// Returns a hash of each file's content, and zero for each directory.
+pub fn hash_files(directory: &Path) -> io::Result<BTreeMap<PathBuf, u128>> {
+    let hash_path = |path: PathBuf| {
+        let hash = if path.is_dir() { 0 } else { xxh3_128(&fs::read(&path)?) };
+        Ok((path, hash))
+    };
+    list_paths(directory)?.into_iter().map(hash_path).collect()
 }
 
 /// Flips a bit in a random file, or truncates or removes it. Returns a description.

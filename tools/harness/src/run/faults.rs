@@ -175,6 +175,12 @@ impl<'a> FaultInjector<'a> {
         self.replace_corrupt_disk()
     }
 
+    /// Stops `node` gracefully or by a crash, and leaves it down.
+    pub fn stop_node(&mut self, node: usize) -> anyhow::Result<()> {
+        let fault = [Fault::Terminate, Fault::Kill, Fault::RestartContainer].choose(&mut self.rng);
+        self.inject_fault(*fault.expect("the list is not empty"), node)
+    }
+
     /// Corruption can stay undetected, and would then make a later data loss the second one.
     fn replace_corrupt_disk(&mut self) -> anyhow::Result<()> {
         let Some(node) = self.cluster.corrupt_node else { return Ok(()) };

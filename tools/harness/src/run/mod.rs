@@ -13,6 +13,7 @@ mod network;
 mod process;
 mod scenarios;
 mod socket_owner;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -34,6 +35,9 @@ pub struct RunOptions {
     /// The tailwater executable [default: the one beside this executable]
     #[arg(long)]
     program: Option<PathBuf>,
+    /// The executable with which the nodes start. The upgrade scenarios need one with an older cluster version
+    #[arg(long, required_if_eq_any = [("scenario", "upgrade"), ("scenario", "upgrade-pauses")])]
+    previous_program: Option<PathBuf>,
     /// Duration of the faults
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -46,10 +50,10 @@ pub struct RunOptions {
     /// Replicas of each group: 3 or 5
     #[arg(long, default_value_t = 3)]
     replicas: u8,
-    /// Number of groups [default: 48 for random, otherwise 3072]
+    /// Number of groups [default: 48 for random and upgrade, otherwise 3072]
     #[arg(long)]
     groups: Option<u32>,
-    /// Appends per second from `tailwater bench`, in every scenario but random
+    /// Appends per second from `tailwater bench`, in every scenario but random and upgrade
     #[arg(long, default_value_t = 2_000)]
     rate: u32,
     /// Readers of the one stream in fan-out
@@ -88,10 +92,12 @@ fn run_cluster(
     runtime: &Handle,
 ) -> anyhow::Result<()> {
     let scenario_settings = options.scenario.list_settings().into_iter().map(String::from);
+    let program = options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("tailwater"));
+    let first_program = options.previous_program.as_ref().unwrap_or(&program);
     let config = ClusterConfig {
-        program: options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("tailwater")),
+        node_programs: vec![first_program.clone(); options.nodes.into()],
+        program,
         directory: directory.canonicalize()?,
-        node_count: options.nodes.into(),
         group_count: options.groups.unwrap_or(options.scenario.get_default_group_count()),
         replica_count: options.replicas,
         settings: scenario_settings.chain(options.settings.clone()).collect(),
@@ -103,7 +109,7 @@ fn run_cluster(
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
     let recording = runtime.spawn(recorder.clone().record_history(stop_receiver));
 
-    let scenario_result = options.scenario.run(&mut cluster, &recorder, options);
+    let scenario_result = options.scenario.run(&mut cluster, &recorder, options, runtime);
     if let Err(error) = &scenario_result {
         recorder.history.write_note(format!("the scenario failed: {error:#}"));
         cluster.remove_ended_processes();

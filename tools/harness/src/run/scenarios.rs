@@ -1,5 +1,6 @@
 //! What happens to the cluster while the recorder runs.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -8,6 +9,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use serde_json::json;
 use tailwater_testkit::send_request;
+use tokio::runtime::Handle;
 
 use super::RunOptions;
 use super::bench::{Bench, summarize_report};
@@ -15,6 +17,7 @@ use super::cluster::Cluster;
 use super::faults::{Fault, FaultInjector};
 use super::network::{Host, LinkFault};
 use super::process::Process;
+use super::upgrade::run_upgrade;
 use crate::record::Recorder;
 
 /// Time for `tailwater bench` to create its streams.
@@ -35,16 +38,20 @@ pub enum Scenario {
     FanOut,
     /// Measures the longest write pause after each of --faults
     Failover,
+    /// Upgrades from --previous-program, with rollbacks and random faults, and finalizes
+    Upgrade,
+    /// The same steps without faults. Measures the longest write pause during each restart
+    UpgradePauses,
 }
 
 impl Scenario {
     pub fn get_default_group_count(self) -> u32 {
-        if self == Self::Random { 48 } else { 3_072 }
+        if matches!(self, Self::Random | Self::Upgrade) { 48 } else { 3_072 }
     }
 
     /// Whether garbage collection is frequent enough to empty the bucket at the end.
     pub fn has_frequent_collection(self) -> bool {
-        matches!(self, Self::Random | Self::UploadFailover)
+        matches!(self, Self::Random | Self::UploadFailover | Self::Upgrade)
     }
 
     pub fn list_settings(self) -> Vec<&'static str> {
@@ -60,7 +67,15 @@ impl Scenario {
         ];
         let slower_intervals =
             ["tiering.flush_interval=3s", "tiering.compaction_interval=10s", "tiering.gc_interval=10s"];
+        let eager_archive = ["tiering.archive_delay=1s", "storage.archive_cache=0B"];
         match self {
+            Self::Upgrade => {
+                [&Self::Random.list_settings()[..], &eager_archive, &["http.shutdown_delay=0s"]].concat()
+            }
+            // `tailwater bench` polls `/readyz` once a second.
+            Self::UpgradePauses => {
+                [&common[..], &slower_intervals, &eager_archive, &["http.shutdown_delay=1500ms"]].concat()
+            }
             Self::Random => [&common[..], &eager_tiering, &["cluster.repair_timeout=10s"]].concat(),
             Self::UploadFailover => [&common[..], &eager_tiering, &slower_intervals].concat(),
             Self::StoreStall => [
@@ -72,11 +87,18 @@ impl Scenario {
         }
     }
 
-    pub fn run(self, cluster: &mut Cluster, recorder: &Recorder, options: &RunOptions) -> anyhow::Result<()> {
+    pub fn run(
+        self,
+        cluster: &mut Cluster,
+        recorder: &Arc<Recorder>,
+        options: &RunOptions,
+        runtime: &Handle,
+    ) -> anyhow::Result<()> {
         let mut run = ScenarioRun {
             injector: FaultInjector::new(cluster, &recorder.history, options.workload.seed),
             recorder,
             options,
+            runtime,
         };
         match self {
             Self::Random => run.inject_random_faults(),
@@ -84,34 +106,36 @@ impl Scenario {
             Self::StoreStall => run.stall_object_store(),
             Self::FanOut => run.wake_many_readers(),
             Self::Failover => run.measure_failover(),
+            Self::Upgrade | Self::UpgradePauses => run_upgrade(run),
         }
     }
 }
 
-struct ScenarioRun<'a> {
-    injector: FaultInjector<'a>,
-    recorder: &'a Recorder,
-    options: &'a RunOptions,
+pub struct ScenarioRun<'a> {
+    pub injector: FaultInjector<'a>,
+    pub recorder: &'a Arc<Recorder>,
+    pub options: &'a RunOptions,
+    pub runtime: &'a Handle,
 }
 
 impl ScenarioRun<'_> {
-    fn select_faults(&self, default_faults: &[Fault]) -> Vec<Fault> {
+    pub fn select_faults(&self, default_faults: &[Fault]) -> Vec<Fault> {
         if self.options.faults.is_empty() { default_faults.to_vec() } else { self.options.faults.clone() }
     }
 
-    fn start_bench(&self, duration: Duration, arguments: &str) -> anyhow::Result<Bench> {
+    pub fn start_bench(&self, duration: Duration, arguments: &str) -> anyhow::Result<Bench> {
         let (cluster, rate, seconds) = (&self.injector.cluster, self.options.rate, duration.as_secs());
         let arguments = format!("--rate {rate} --duration {seconds}s --drain-timeout 3m {arguments}");
         Bench::start(cluster, &cluster.list_urls(), &arguments)
     }
 
-    fn finish_bench(&self, bench: Bench) -> anyhow::Result<serde_json::Value> {
+    pub fn finish_bench(&self, bench: Bench) -> anyhow::Result<serde_json::Value> {
         let report = bench.wait_for_report()?;
         self.recorder.history.write_note(summarize_report(&report));
         Ok(report)
     }
 
-    fn sum_metric(&self, name: &str) -> anyhow::Result<u64> {
+    pub fn sum_metric(&self, name: &str) -> anyhow::Result<u64> {
         self.injector.cluster.sum_metric(name).with_context(|| format!("cannot read the metric {name}"))
     }
 

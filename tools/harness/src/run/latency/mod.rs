@@ -126,10 +126,11 @@ fn start_cluster(
         let advertise = is_routed.then(|| (node, format!("http.advertise={url}")));
         advertise.into_iter().chain([(node, format!("node.zone=zone-{}", node % ZONE_COUNT))])
     });
+    let program = options.program.clone().unwrap_or(options.get_generator()?);
     let config = ClusterConfig {
-        program: options.program.clone().unwrap_or(options.get_generator()?),
+        node_programs: vec![program.clone(); options.nodes.into()],
+        program,
         directory: directory.canonicalize()?,
-        node_count: options.nodes.into(),
         group_count: options.groups,
         replica_count: 3,
         settings: [&["node.threads=1".to_owned()], &options.settings[..]].concat(),

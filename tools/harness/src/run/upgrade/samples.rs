@@ -1,0 +1,73 @@
+//! Streams that are written once, in each step of an upgrade, and then stay idle.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use serde_json::Value;
+use tailwater_testkit::{HttpResponse, fetch_json, send_request};
+
+use crate::run::cluster::Cluster;
+
+const STREAMS_PER_STEP: usize = 16;
+
+/// The streams `samples/0` and so on. The content of each follows from its index.
+#[derive(Default)]
+pub struct SampleStreams {
+    indexes: Range<usize>,
+}
+
+fn build_content(index: usize) -> Vec<u8> {
+    format!("sample {index}\n").repeat(index + 1).into_bytes()
+}
+
+/// Repeats an idempotent request until a node gives a response that is not retryable.
+pub fn repeat_request(
+    cluster: &mut Cluster,
+    node: usize,
+    (method, path): (&str, &str),
+    body: &[u8],
+) -> anyhow::Result<HttpResponse> {
+    let url = cluster.get_url(node % cluster.nodes.len()) + path;
+    let mut response = None;
+    let wait_result = cluster.wait_until(&format!("{method} {url} is answered"), |_| {
+        response = send_request(method, &url, &[], body).ok();
+        response.as_ref().is_some_and(|response| response.status < 500)
+    });
+    wait_result.with_context(|| format!("the last response is {response:?}"))?;
+    Ok(response.expect("the condition holds"))
+}
+
+impl SampleStreams {
+    pub fn add_streams(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        for index in self.indexes.end..self.indexes.end + STREAMS_PER_STEP {
+            let path = format!("/v1/stream/samples/{index}");
+            let response = repeat_request(cluster, index, ("PUT", &path), &build_content(index))?;
+            ensure!(matches!(response.status, 200 | 201), "PUT {path} gives {response:?}");
+        }
+        self.indexes.end += STREAMS_PER_STEP;
+        Ok(())
+    }
+
+    pub fn wait_until_uploaded(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.indexes.clone().try_for_each(|index| {
+            let path = format!("/v1/inspect/samples/{index}");
+            cluster.wait_until(&format!("samples/{index} is in the bucket"), |cluster| {
+                fetch_json::<Value>(&cluster.get_url(0), &path)
+                    .is_some_and(|report| report["cold_range"]["end"] == build_content(index).len())
+            })
+        })
+    }
+
+    pub fn check_contents(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        for index in self.indexes.clone() {
+            let path = format!("/v1/stream/samples/{index}?offset=-1");
+            let response = repeat_request(cluster, index, ("GET", &path), &[])?;
+            let (status, text) = (response.status, response.get_text());
+            ensure!(
+                status == 200 && response.body == build_content(index),
+                "GET {path} gives {status}: {text}"
+            );
+        }
+        Ok(())
+    }
+}
