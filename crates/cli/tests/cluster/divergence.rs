@@ -11,8 +11,9 @@ use serde_json::Value;
 use tailwater_server::{Settings, run_server};
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
+use crate::released_data::{extract_archive, list_archives};
 use crate::support::{
-    NO_UPLOAD_SETTINGS, RecordedStream, run_tailwater, send_with_retries, start_cluster, sum_metric,
+    NO_UPLOAD_SETTINGS, PROGRAM, RecordedStream, run_tailwater, send_with_retries, start_cluster, sum_metric,
 };
 
 const FAULTY_NAME: &str = "faulty";
@@ -169,6 +170,20 @@ fn stop_a_leader_with_another_binary_until_it_is_rolled_back() {
     assert!(!cluster.get_data_directory(0).join("diverged").exists());
 
     // A diverged replica reports no checksum, so only its saved state can cause the rebuild.
-    restart_as(&mut cluster, 0, env!("CARGO_BIN_EXE_tailwater"));
+    restart_as(&mut cluster, 0, PROGRAM);
     check_rebuild(&mut cluster, 0, &mut stream);
+}
+
+/// Each replica has migrated another checkpoint, and replays the earlier release's entries after it.
+#[test]
+fn find_no_difference_in_the_data_of_every_release() {
+    let options = ClusterOptions { group_count: 3, ..ClusterOptions::default() }
+        .with_setting("streams.retention", "36500d");
+    for path in list_archives() {
+        let cluster = TestCluster::start_in_directory(PROGRAM, options.clone(), extract_archive(&path));
+        let sum_counters =
+            |name| sum_metric(&cluster, &[0, 1, 2], &format!("tailwater_{name}_state_checksums_total"));
+        wait_until("two followers of each of four groups have reported", || sum_counters("compared") >= 8.0);
+        assert_eq!(sum_counters("mismatched"), 0.0, "{}", path.display());
+    }
 }
