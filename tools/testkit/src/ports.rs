@@ -8,6 +8,9 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 const FIRST_PORT: u16 = 20_000;
 const RANGE_COUNT: u16 = 160;
 const PORTS_PER_RANGE: u16 = 64;
+/// The first ports of the clusters in `crates/cli/tests/releases`. An extracted copy asks its saved addresses, and exits
+/// as a duplicate if another test's copy answers there.
+const ARCHIVED_FIRST_PORTS: [u16; 3] = [21_536, 24_160, 26_016];
 
 /// Consecutive ports that were free, and that no other `PortRange` has while this one exists.
 #[derive(Debug)]
@@ -25,8 +28,9 @@ impl PortRange {
     pub fn reserve() -> Self {
         let start_index = (std::process::id() % u32::from(RANGE_COUNT)) as u16;
         (start_index..start_index + RANGE_COUNT)
-            .find_map(|index| {
-                let first_port = FIRST_PORT + index % RANGE_COUNT * PORTS_PER_RANGE;
+            .map(|index| FIRST_PORT + index % RANGE_COUNT * PORTS_PER_RANGE)
+            .filter(|first_port| !ARCHIVED_FIRST_PORTS.contains(first_port))
+            .find_map(|first_port| {
                 let lock = TcpListener::bind((Ipv4Addr::LOCALHOST, first_port + Self::PORT_COUNT)).ok()?;
                 let is_free =
                     (first_port..first_port + Self::PORT_COUNT).all(|port| probe_port(port).is_ok());
