@@ -10,6 +10,7 @@ import { AbstractChat } from "ai";
 import { FaultProxy } from "../fault-proxy.js";
 import { createRandom, startCluster, TEST_OPTIONS, waitUntil } from "../support.js";
 import { DisturbedChat } from "./disturbed-chat.js";
+import { createPageClient } from "./fixtures.js";
 import { createMemoryClient, runInVirtualTime } from "./simulation.js";
 import { defineObjectView, defineRenderedView } from "./views.js";
 
@@ -73,7 +74,7 @@ test("AI SDK chats equal those of DefaultChatTransport", TEST_OPTIONS, async (co
     const backendClient = new Client({ endpoints });
     const runChat = async ({ name, openView, seed, expectedResult }) => {
       const proxy = await FaultProxy.start(subtest, endpoints[seed % endpoints.length]);
-      const client = new Client({ endpoints: [proxy.url] });
+      const client = createPageClient([proxy.url], subtest.signal);
       const chat = new DisturbedChat(seed, openView, {
         client,
         backendClient,

@@ -39,6 +39,24 @@ export function installSessionStorage(context) {
   context.after(() => delete globalThis.sessionStorage);
 }
 
+/**
+ * Returns a client whose reads end when `testEnd` is aborted. An unmounted chat may still be reading then, and its
+ * retries would keep the process alive after the cluster has stopped.
+ */
+export function createPageClient(endpoints, testEnd) {
+  const client = new Client({ endpoints });
+  const getStream = (name) => {
+    const stream = client.getStream(name);
+    for (const method of ["readMessages", "getMetadata"]) {
+      const call = stream[method].bind(stream);
+      stream[method] = (options) =>
+        call({ ...options, signal: AbortSignal.any([testEnd, options.signal ?? testEnd]) });
+    }
+    return stream;
+  };
+  return { getStream };
+}
+
 export function createFixtures(endpoints, ChatClass) {
   const backendClient = new Client({ endpoints });
 

@@ -9,7 +9,7 @@ import { Client } from "@tailwater/client";
 import { FaultProxy } from "../fault-proxy.js";
 import { startCluster } from "../support.js";
 import { CONVERSATION_CASES, Conversation } from "./conversation.js";
-import { installSessionStorage } from "./fixtures.js";
+import { createPageClient, installSessionStorage } from "./fixtures.js";
 
 /** Each seed runs every case. */
 const SEED_COUNT = Number(process.env.AI_SDK_STRESS_SEED_COUNT ?? 4);
@@ -24,7 +24,8 @@ test("AI SDK conversations with remounts and reloads equal those of DefaultChatT
   const timer = setInterval(() => proxies[cutCount++ % proxies.length].cutConnections(), 500);
   context.after(() => clearInterval(timer));
   const backendClient = new Client({ endpoints });
-  const createClient = () => new Client({ endpoints: proxies.map(({ url }) => url) });
+  const proxyUrls = proxies.map(({ url }) => url);
+  const createClient = () => createPageClient(proxyUrls, context.signal);
 
   const [differences, eventCounts] = [[], {}];
   const seeds = Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index).values();
