@@ -88,3 +88,28 @@ of a mount had run, which no user can, and two single differences were not trace
 
 Commit e023b128 also restores two behaviors of release 0.2 that the controller had dropped. A resumption during a read follows a later response once
 the read has ended, and `cancelResponse` also closes a response that a resumption has found.
+
+## State that one chat held (9aa528cc, 711d0662)
+
+The stress test then failed in one of six CI runs. [The bug's file](bugs/remounted-chat-stalls.md) lists the eight sequences behind that and similar failures.
+
+| Chats that differ | Before | After |
+|---|---|---|
+| A real cluster, all faults, 30 chats at once on each core | 0 of 3,000 | Not run |
+| A real cluster, only remounts, 8 chats at once in each process | 3 of 1,600 | 0 of 1,600, on much busier cores |
+| Virtual time, with stalls and slow reads | 56 of 4,800, some from the test's faulty reload guard | 0 of 4,800, with most of the first commit |
+| The same with throttled rendering, awaited tools, failed lookups and more faults | 18 of 400 | 0 of those 400. Before the last fix, 1 of 9,000, whose seed now passes |
+
+- **More load was the wrong way to reproduce it.** The loss needs a remount within milliseconds of a response's end, and on saturated cores it did not occur.
+  The same conversations in virtual time (`simulated-conversations.js`) differed within a minute, and each seed repeats exactly.
+- **The controller did not become a state machine.** The states of one chat were right. The faults were in state that several chats needed, which moved to
+  the response and the history, where every resumption reads it.
+- **Copying a snapshot's approvals into the earlier chat's messages** completed the message, but no chat then asked `sendAutomaticallyWhen`.
+  Results are instead added through the SDK's methods, which do.
+- **Registering the intermediate version of an edit** fixed one snapshot, and missed the one that the SDK creates when it truncates the messages.
+
+One of 64 runs of an SDK version's tests passed but did not exit. It kept connecting to a closed port, most likely for the read of an unmounted chat.
+The tests now abort their reads when they end.
+
+Next leads: a route could recognize a step that a reload repeats, by the last message's ID and its number of parts. The simulation has no cancellations,
+repeated call IDs or second devices.
