@@ -116,3 +116,21 @@ def test_take_coroutine_from_endpoint_check_for_refusal():
     node = {"id": 1, "url": "http://node.invalid", "ready": True, "route": "n1"}
     routes.update_leaders({"nodes": [node], "leaders": [1]})
     assert routes.select_route(RoutedName("a")).url == "http://balancer.invalid"
+
+
+def test_fall_back_on_peers_of_unavailable_leader():
+    def select_hosts():
+        return {routes.select_route(RoutedName(name)).url.removeprefix("http://") for name in NAMES}
+
+    routes = RouteTable(["http://n5.invalid"], lambda _: True)
+    nodes = [{"id": index, "url": f"http://n{index}.invalid", "ready": index != 4} for index in range(1, 6)]
+    nodes[0]["peers"] = [2, 3, 4]
+    routes.update_leaders({"nodes": nodes, "leaders": [1, 1]})
+    assert select_hosts() == {"n1.invalid"}
+    routes.failed_urls.add("http://n1.invalid")
+    assert select_hosts() == {"n2.invalid", "n3.invalid"}
+    routes.failed_urls = {"http://n2.invalid"}
+    routes.update_leaders({"changed_nodes": [{**nodes[0], "ready": False}], "changed_leaders": []})
+    assert select_hosts() == {"n3.invalid"}
+    routes.failed_urls.add("http://n3.invalid")
+    assert select_hosts() == {"n5.invalid"}

@@ -15,6 +15,8 @@ interface NodeDescription {
   url: string;
   ready: boolean;
   route: string;
+  /** The IDs of the nodes with which it shares a group. */
+  peers?: number[];
 }
 
 interface RouteMap {
@@ -57,8 +59,8 @@ async function loadHashFunction(): Promise<(name: string) => bigint> {
 
 export class RouteTable {
   #hashName: ((name: string) => bigint) | undefined;
-  /** The endpoint of each group's leader, if that node is ready. */
-  #leaders: (Endpoint | undefined)[] = [];
+  /** For each group, the endpoints of its leader and of that node's peers, as far as they are ready. */
+  #leaders: ({ endpoint: Endpoint | undefined; peers: Endpoint[] } | undefined)[] = [];
   /** For each ready node, its endpoints in order of preference. The key is its route key and URL. */
   #nodeEndpoints = new Map<string, Endpoint[]>();
   #routeMap: { content: RouteMap; entityTag: string | null } | undefined;
@@ -67,12 +69,18 @@ export class RouteTable {
 
   constructor(private readonly transport: Transport) {}
 
-  /** Returns the endpoint of the stream's leader, or the current one if that is unknown or has failed. */
+  /**
+   * Returns the endpoint of the stream's leader, or else of one of its peers, which forward without further packets,
+   * or else the current one.
+   */
   selectEndpoint(stream: RoutedStream): Endpoint {
     if (this.#hashName && this.#leaders.length > 0) {
       stream.groupIndex ??= Number(this.#hashName(this.#getKey(stream.name)) % BigInt(this.#leaders.length));
-      const endpoint = this.#leaders[stream.groupIndex];
-      if (endpoint && !endpoint.failure) return endpoint;
+      const leader = this.#leaders[stream.groupIndex];
+      if (leader?.endpoint && !leader.endpoint.failure) return leader.endpoint;
+      const peers = leader?.peers.filter(({ failure }) => !failure) ?? [];
+      const peer = peers[stream.groupIndex % peers.length];
+      if (peer) return peer;
     }
     return this.transport.endpoints.current;
   }
@@ -153,7 +161,13 @@ export class RouteTable {
       );
     }
     this.#nodeEndpoints = nodeEndpoints;
-    this.#leaders = leaders.map((nodeId) => endpointsById.get(nodeId));
+    const leadersById = new Map(
+      nodes.map(({ id, peers = [] }) => [
+        id,
+        { endpoint: endpointsById.get(id), peers: peers.flatMap((peer) => endpointsById.get(peer) ?? []) },
+      ]),
+    );
+    this.#leaders = leaders.map((nodeId) => leadersById.get(nodeId));
   }
 
   /** A URL that the user has neither configured nor allowed never becomes an endpoint. */

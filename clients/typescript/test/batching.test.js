@@ -229,6 +229,28 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     });
   });
 
+  await context.test("falls back on a peer of an unready leader", async () => {
+    const whole = await (await fetch(`${endpoints[0]}/v1/routes`)).json();
+    const [first, second, third] = whole.nodes.map((node) => ({ ...node, ready: true }));
+    const nodes = [{ ...first, ready: false, peers: [third.id] }, second, third];
+    const routeKeys = new Set();
+    const answerPolls = async (url, request) => {
+      const { pathname, searchParams } = new URL(url);
+      if (pathname === "/v1/routes") {
+        return Response.json({ ...whole, nodes, leaders: whole.leaders.map(() => first.id) });
+      }
+      routeKeys.add(searchParams.get("route"));
+      return fetch(url.replace(BALANCER_URL, endpoints[0]), request);
+    };
+    const options = { endpoints: [BALANCER_URL], fetch: answerPolls };
+    const { producers } = await createProducers("peers", 20, options);
+    await waitUntil("appends go to the peer", async () => {
+      await appendToAll(producers, "a");
+      return routeKeys.has(third.route);
+    });
+    assert.deepEqual(routeKeys, new Set([null, third.route]));
+  });
+
   await context.test("sends no append to an allowed node that is unreachable", async () => {
     const directPaths = [];
     const reachOnlyBalancer = async (url, request) => {

@@ -22,6 +22,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A probe may need a TCP and a TLS handshake.
 const PROBE_ROUND_TRIPS: u32 = 5;
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+/// The same for a node of the route map. It gets the requests for the groups that it leads, which no other node can
+/// complete before an election, and that begins after 700 ms of silence. See `journal/tail-on-small-machines.md`.
+const MIN_LEADER_PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -147,7 +150,9 @@ impl Endpoint {
         let wait_for_timeout = async {
             let round_trip = self.estimate_round_trip(state).await;
             let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
-            sleep_until(start_time + probe_timeout).await;
+            let min_timeout =
+                if state.routes.is_routed_to(self) { MIN_LEADER_PROBE_TIMEOUT } else { Duration::ZERO };
+            sleep_until(start_time + probe_timeout.max(min_timeout)).await;
             probe_timeout
         };
         let is_ready = tokio::select! {

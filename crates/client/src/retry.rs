@@ -79,11 +79,14 @@ impl Client {
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         let (state, routes) = (&self.0, &self.0.routes);
         let (mut round_failure_count, mut failover_count, mut round_count) = (0, 0, 0);
-        let mut first_failure_time = None;
+        let (mut first_failure_time, mut previous_endpoint) = (None, None);
         loop {
-            let name = request.stream.as_ref().filter(|_| round_failure_count == 0);
-            let leader = name.and_then(|name| routes.find_leader_endpoint(name));
-            let endpoint = leader.unwrap_or_else(|| routes.choose_default_endpoint());
+            // The later attempts of a round go to the configured endpoints, in case the route map is wrong.
+            let name = request.stream.as_ref().filter(|_| round_failure_count <= 1);
+            let failed_endpoint = previous_endpoint.as_ref().filter(|_| round_failure_count > 0);
+            let endpoint = name
+                .and_then(|name| routes.find_preferred_endpoint(name, failed_endpoint))
+                .unwrap_or_else(|| routes.choose_default_endpoint());
             // The attempt stays counted if this future is dropped.
             request.effective_attempt_count.fetch_add(1, Ordering::SeqCst);
             let result = self.send_monitored(&endpoint, request, failover_count).await;
@@ -123,6 +126,7 @@ impl Client {
                 sleep(failure.draw_delay(round_count, remaining)).await;
                 (round_failure_count, round_count) = (0, round_count + 1);
             }
+            previous_endpoint = Some(endpoint);
         }
     }
 

@@ -34,6 +34,9 @@ pub struct RouteNode {
     /// Whether the node passes `/readyz`.
     #[serde(rename = "ready")]
     pub is_ready: bool,
+    /// The IDs of the nodes with which it shares a group.
+    #[serde(default)]
+    pub peers: Vec<u32>,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -74,7 +77,19 @@ impl RouteMap {
     }
 
     fn find_leader(&self, name: &StreamName) -> Option<u32> {
-        (!self.leaders.is_empty()).then(|| self.leaders[name.get_group(self.get_partitioning()).0 as usize])
+        self.iter_preferred_nodes(name).next()
+    }
+
+    /// Iterates over the leader of `name` and then its peers, whose links to it exist and share their packets. Through
+    /// any other node, a failover would add packets to a cluster that may be slow because of them.
+    fn iter_preferred_nodes(&self, name: &StreamName) -> impl Iterator<Item = u32> {
+        let group = (!self.leaders.is_empty()).then(|| name.get_group(self.get_partitioning()).0 as usize);
+        let iter_peers = move |group: usize| {
+            let leader = self.nodes.iter().find(|node| node.id == self.leaders[group]);
+            let peers = leader.map_or(&[][..], |node| &node.peers);
+            peers.iter().copied().cycle().skip(group % peers.len().max(1)).take(peers.len())
+        };
+        group.map(|group| self.leaders[group]).into_iter().chain(group.into_iter().flat_map(iter_peers))
     }
 }
 
@@ -118,9 +133,23 @@ impl Routes {
         self.configured_endpoints.iter().chain(map.endpoints.values()).any(|endpoint| endpoint.is_available())
     }
 
-    pub fn find_leader_endpoint(&self, name: &StreamName) -> Option<Arc<Endpoint>> {
+    /// Returns the leader of `name`, or else one of its peers, but not `failed_endpoint`.
+    pub fn find_preferred_endpoint(
+        &self,
+        name: &StreamName,
+        failed_endpoint: Option<&Arc<Endpoint>>,
+    ) -> Option<Arc<Endpoint>> {
         let map = self.map.read();
-        map.endpoints.get(&map.find_leader(name)?).filter(|endpoint| endpoint.is_available()).cloned()
+        let is_eligible = |endpoint: &&Arc<Endpoint>| {
+            endpoint.is_available() && failed_endpoint.is_none_or(|failed| !Arc::ptr_eq(failed, endpoint))
+        };
+        map.iter_preferred_nodes(name).filter_map(|node| map.endpoints.get(&node)).find(is_eligible).cloned()
+    }
+
+    /// Returns whether the route map names `endpoint` as a node.
+    pub fn is_routed_to(&self, endpoint: &Arc<Endpoint>) -> bool {
+        let map = self.map.read();
+        map.endpoints.values().any(|listed| Arc::ptr_eq(listed, endpoint))
     }
 
     /// Returns an available endpoint if there is one, preferably a configured one.
@@ -346,5 +375,16 @@ mod change_tests {
         assert_eq!(map.leaders, [1, 2]);
         assert!(map.nodes.iter().map(|node| (node.id, node.is_ready)).eq([(1, true), (2, true), (3, false)]));
         assert!(apply_changes(2).is_none());
+    }
+
+    #[test]
+    fn prefer_the_leader_and_then_its_peers_in_an_order_that_depends_on_the_group() {
+        let node = json!({"id": 1, "zone": "a", "ready": false, "peers": [4, 5, 6]});
+        let map: RouteMap = from_value(json!({"nodes": [node], "leaders": [1, 1]})).unwrap();
+        let list_nodes = |index: u32| {
+            Vec::from_iter(map.iter_preferred_nodes(&StreamName::parse(&format!("s{index}")).unwrap()))
+        };
+        let orders: std::collections::BTreeSet<_> = (0..20).map(list_nodes).collect();
+        assert_eq!(orders, [vec![1, 4, 5, 6], vec![1, 5, 6, 4]].into());
     }
 }

@@ -19,6 +19,8 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 enum Fault {
     None,
     Silent,
+    /// Every response takes 300 ms longer.
+    Slow,
     /// It fails `/readyz`, is unready in the route map, and answers no stream request.
     Unready,
 }
@@ -73,7 +75,11 @@ impl MockCluster {
     ) -> Result<http::Response<String>, Infallible> {
         self.request_counts.lock()[index] += 1;
         self.first_paths.lock()[index].get_or_insert_with(|| path.clone());
-        let faults = [Fault::None, *self.fault.lock()];
+        let mut faults = [Fault::None, *self.fault.lock()];
+        if faults[index] == Fault::Slow {
+            sleep(Duration::from_millis(300)).await;
+            faults[index] = Fault::None;
+        }
         let nodes = [0, 1].map(|index| {
             json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": faults[index] != Fault::Unready})
         });
@@ -141,6 +147,24 @@ async fn leave_failed_leader_before_attempt_timeout_and_return() {
         *cluster.fault.lock() = Fault::None;
         wait_until_routed_to_second_node(&stream).await;
     }
+}
+
+/// A busy machine can delay the slow leader beyond the timeout, so one success suffices. Its probes must not lengthen
+/// that timeout, so each round has a new client.
+#[tokio::test]
+async fn wait_for_slow_leader_that_no_election_would_replace() {
+    let wait_for_success = async {
+        loop {
+            let cluster = MockCluster::start().await;
+            let stream = get_stream_of_second_node(&create_client(&cluster.urls));
+            wait_until_routed_to_second_node(&stream).await;
+            *cluster.fault.lock() = Fault::Slow;
+            if append_and_tail(&stream).await == build_offsets(1) {
+                return;
+            }
+        }
+    };
+    timeout(TEST_TIMEOUT, wait_for_success).await.expect("the client has always left the slow leader");
 }
 
 #[tokio::test]

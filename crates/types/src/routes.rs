@@ -15,6 +15,8 @@ pub struct NodeRoute {
     pub zone: ByteString,
     /// Whether the node passes `/readyz`.
     pub is_ready: bool,
+    /// The nodes with which it shares a group, in ascending order. They reach it without further packets.
+    pub peers: std::sync::Arc<[NodeId]>,
 }
 
 /// Only a hint: any node answers for any stream.

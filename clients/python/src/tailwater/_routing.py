@@ -34,6 +34,8 @@ class Leader:
     """Set if the application allows the node's URL."""
     indirect_route: Route = UNSELECTED_ROUTE
     """The route through the current endpoint."""
+    peer_routes: Sequence[Route] = ()
+    """The direct routes of its ready replication peers, which forward without further packets."""
 
 
 class RoutedName:
@@ -88,10 +90,13 @@ class RouteTable:
         """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`."""
         if previous_url:
             return Route(self._find_next_url(previous_url, failure_count < MAX_HEALTHY_ATTEMPT_COUNT))
-        leader = self._leaders[name.get_hash(self._partition_delimiter) % len(self._leaders)]
+        group = name.get_hash(self._partition_delimiter) % len(self._leaders)
+        leader = self._leaders[group]
         route = leader.direct_route
         if route and route.url not in self.failed_urls:
             return route
+        if routes := [route for route in leader.peer_routes if route.url not in self.failed_urls]:
+            return routes[group % len(routes)]
         url = self._current_url
         if url in self.failed_urls or url in self._unready_urls:
             url = self._current_url = self._find_next_url(url)
@@ -114,6 +119,11 @@ class RouteTable:
                 leaders[node["id"]] = Leader(direct_route=Route(url))
             else:
                 leaders[node["id"]] = Leader(indirect_route=Route("", urlencode({"route": node["route"]})))
+        direct_routes = {node_id: leader.direct_route for node_id, leader in leaders.items()}
+        for node in route_map["nodes"]:
+            leader = leaders.setdefault(node["id"], Leader())
+            if not leader.indirect_route.query:
+                leader.peer_routes = list(filter(None, map(direct_routes.get, node.get("peers", ()))))
         unknown_leader = Leader()
         self._leaders = [leaders.get(node_id, unknown_leader) for node_id in route_map["leaders"] or [0]]
         self._partition_delimiter = route_map.get("partition_delimiter")

@@ -39,6 +39,7 @@ fn name_the_leader_in_map_and_hints_and_follow_a_failover() {
         });
     };
     (0..3).for_each(|node_index| wait_for_agreement(&cluster, node_index, &[true; 3]));
+    assert_eq!(fetch_routes(&cluster, 0)["nodes"][1]["peers"], serde_json::json!([1, 3]));
     let url = format!("{}/v1/routes", cluster.get_node_url(0));
     wait_until("the map is unchanged between two polls", || {
         let response = send_once("GET", &url, &[], &[]);

@@ -39,7 +39,7 @@ struct CachedMap {
 pub(super) struct RouteMapCache(RefCell<Vec<CachedMap>>);
 
 fn describe_node((&id, node): (&NodeId, &NodeRoute)) -> Value {
-    json!({ "id": id, "url": node.url, "zone": node.zone, "ready": node.is_ready, "route": format_route_key(id) })
+    json!({ "id": id, "url": node.url, "zone": node.zone, "ready": node.is_ready, "route": format_route_key(id), "peers": node.peers[..] })
 }
 
 fn encode_route_map(RouteMap { nodes, leaders }: &RouteMap, delimiter: Option<PartitionDelimiter>) -> Bytes {
@@ -125,7 +125,12 @@ mod tests {
 
     #[test]
     fn send_changes_since_a_recent_map_and_otherwise_the_whole_one() {
-        let route = NodeRoute { url: "http://node".into(), zone: "a".into(), is_ready: true };
+        let route = NodeRoute {
+            url: "http://node".into(),
+            zone: "a".into(),
+            is_ready: true,
+            peers: [NodeId(9)].into(),
+        };
         let nodes = (1..=1000).map(|id| (NodeId(id), route.clone())).collect();
         let mut map = RouteMap { nodes, leaders: (0..3072).map(|group| NodeId(group % 1000 + 1)).collect() };
         let mut maps = VecDeque::from([Arc::new(map.clone())]);
@@ -142,7 +147,7 @@ mod tests {
         let body = poll_after(|map| map.leaders[7] = NodeId(2), base_version);
         assert_eq!(body, json!({ "changed_nodes": [], "changed_leaders": [[7, 2]] }));
         let body = poll_after(|map| map.nodes.get_mut(&NodeId(8)).unwrap().is_ready = false, base_version);
-        let node = json!({ "id": 8, "url": "http://node", "zone": "a", "ready": false, "route": "n8" });
+        let node = json!({ "id": 8, "url": "http://node", "zone": "a", "ready": false, "route": "n8", "peers": [9] });
         assert_eq!(body, json!({ "changed_nodes": [node], "changed_leaders": [[7, 2]] }));
         assert_eq!(poll_after(|_| {}, Some(1))["group_count"], 3072);
         assert_eq!(poll_after(|map| drop(map.nodes.pop_last()), base_version)["group_count"], 3072);

@@ -10,6 +10,7 @@ mod hint;
 mod map_cache;
 mod members;
 mod ownership;
+mod peer_lists;
 mod presence;
 mod report;
 mod route_table;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::peer_lists::PeerLists;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, MemberState};
 use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Slowness, Term};
@@ -156,7 +157,13 @@ impl RouteTable {
     }
 
     /// A group without a reported leader has its preferred one. A node knows its own endpoint best.
-    pub fn build_route_map(&self, map: &ClusterMap, own_node: NodeId, own_endpoint: &Endpoint) -> RouteMap {
+    pub fn build_route_map(
+        &self,
+        map: &ClusterMap,
+        peers: &PeerLists,
+        own_node: NodeId,
+        own_endpoint: &Endpoint,
+    ) -> RouteMap {
         let nodes = map.iter_members().filter_map(|(node, member)| {
             let Endpoint { url, readiness } =
                 if node == own_node { own_endpoint } else { &self.endpoints.get(&node)?.value };
@@ -166,6 +173,7 @@ impl RouteTable {
                 NodeRoute {
                     url: url.clone(),
                     zone,
+                    peers: peers.get_peers(node),
                     is_ready: matches!(readiness, Readiness::Ready | Readiness::AwaitingEjection),
                 },
             ))

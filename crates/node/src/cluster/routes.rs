@@ -9,6 +9,7 @@ use tailwater_types::{NodeId, RouteMap, Slowness, Term};
 use tokio::time::Instant;
 
 use super::agent::get_silence_timeout;
+use super::peer_lists::PeerLists;
 use super::route_table::{Endpoint, Readiness, RouteTable, RouteVersion};
 use super::{ClusterMessage, ClusterView};
 use crate::local_node::LocalNode;
@@ -24,6 +25,7 @@ struct Subscriber {
 #[derive(Default)]
 struct RouteState {
     table: RouteTable,
+    peers: PeerLists,
     /// Empty unless this node is or was the coordinator.
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// As of this node's last report.
@@ -79,8 +81,10 @@ impl RoutePublisher {
 
     fn publish_route_map(&self, state: &mut RouteState) {
         let Some(own_endpoint) = &state.own_endpoint else { return };
+        let map = self.cluster.get_map();
+        state.peers.update_lists(&map);
         let route_map =
-            state.table.build_route_map(&self.cluster.get_map(), self.node.config.node_id, own_endpoint);
+            state.table.build_route_map(&map, &state.peers, self.node.config.node_id, own_endpoint);
         if route_map != *state.route_map {
             let unready_nodes = route_map.nodes.iter().filter(|(_, node)| !node.is_ready).map(|(&id, _)| id);
             let unready_nodes = Arc::new(unready_nodes.collect());

@@ -11,9 +11,11 @@ const SUSPENDED_PROBE_INTERVAL: u64 = 200 * MILLISECOND;
 /// The interval and the timeout of a load balancer's health check.
 const READINESS_INTERVAL: u64 = SECOND;
 /// With `--routing leader`, an endpoint is probed after this time without input, and suspended if it stays silent
-/// for the probe's timeout. Both values are those of the Rust client.
+/// for the probe's timeout. These values are those of the Rust client.
 const SILENCE_TIMEOUT: u64 = 50 * MILLISECOND;
 const PROBE_TIMEOUT: u64 = 150 * MILLISECOND;
+/// The same with a route map.
+const LEADER_PROBE_TIMEOUT: u64 = 600 * MILLISECOND;
 
 #[derive(Clone, Copy)]
 struct Probe {
@@ -38,6 +40,11 @@ impl Worker<'_> {
     /// Returns the endpoint of a stream's leader, if it is known and available.
     pub(super) fn find_leader(&self, name_hash: u64) -> Option<u16> {
         self.routes.get_leader_endpoint(name_hash).filter(|&index| self.is_available(index))
+    }
+
+    /// Like [`Self::find_leader`], but falls back on an available peer of the leader.
+    pub(super) fn find_leader_or_peer(&self, name_hash: u64) -> Option<u16> {
+        self.routes.iter_preferred_endpoints(name_hash).find(|&index| self.is_available(index))
     }
 
     /// Chooses uniformly among the available endpoints. A retry passes its `failed_index`.
@@ -121,6 +128,7 @@ impl Worker<'_> {
 
     pub(super) fn probe_endpoints(&mut self) {
         let routing = self.run.client.routing;
+        let probe_timeout = if self.routes.has_map() { LEADER_PROBE_TIMEOUT } else { PROBE_TIMEOUT };
         let polls_readiness = routing != Routing::Random && !self.routes.has_map();
         for index in 0..self.endpoints.len() {
             let state = self.endpoints[index];
@@ -130,7 +138,7 @@ impl Worker<'_> {
             match state.probe.map(|probe| self.now - probe.send_time) {
                 None if is_due || is_silent && !state.is_suspended => self.send_probe(index),
                 Some(age) if age >= self.get_request_timeout() => self.client.disconnect_endpoint(index),
-                Some(age) if age >= if is_silent { PROBE_TIMEOUT } else { READINESS_INTERVAL } => {
+                Some(age) if age >= if is_silent { probe_timeout } else { READINESS_INTERVAL } => {
                     self.eject_endpoint(index as u16)
                 }
                 _ => {}

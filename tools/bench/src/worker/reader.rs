@@ -193,7 +193,7 @@ impl Worker<'_> {
         // The readers of the viral stream spread over all endpoints.
         let is_routed = self.routes.has_map() && reader.cursor.key.kind != StreamKind::Viral;
         let leader_index = is_routed
-            .then(|| self.find_leader(reader.cursor.key.hash_name(self.routes.partition_delimiter)))
+            .then(|| self.find_leader_or_peer(reader.cursor.key.hash_name(self.routes.partition_delimiter)))
             .flatten();
         self.readers[index].redirect_count = 0;
         let endpoint_index =
@@ -204,7 +204,8 @@ impl Worker<'_> {
     /// Moves the tail of a stream that is being written to its leader, or off an unavailable endpoint.
     pub(super) fn reroute_reader(&mut self, stream_index: usize) {
         let Stream { reader_index: Some(index), .. } = self.streams[stream_index] else { return };
-        match self.find_stream_leader(stream_index) {
+        let name_hash = self.get_name_hash(stream_index);
+        match self.find_leader(name_hash) {
             Some(leader_index) => self.move_reader(index as usize, leader_index),
             None => self.fail_over_reader(index as usize, 1.0),
         }

@@ -25,6 +25,8 @@ struct RouteNode {
     id: u32,
     url: Option<String>,
     ready: bool,
+    #[serde(default)]
+    peers: Vec<u32>,
 }
 
 struct Poll {
@@ -37,6 +39,8 @@ struct Poll {
 pub struct Routes {
     /// The endpoint of each group's leader. Empty without a route map.
     leader_endpoints: Vec<Option<u16>>,
+    /// The endpoints of each endpoint's replication peers.
+    peer_endpoints: FxHashMap<u16, Vec<u16>>,
     pub partition_delimiter: Option<PartitionDelimiter>,
     /// Avoids resolving each node's host name for each poll.
     endpoints_by_url: FxHashMap<String, Option<u16>>,
@@ -55,6 +59,16 @@ impl Routes {
 
     pub fn get_leader_endpoint(&self, name_hash: u64) -> Option<u16> {
         self.leader_endpoints[name_hash.checked_rem(self.leader_endpoints.len() as u64)? as usize]
+    }
+
+    /// Iterates over the endpoints of a stream's leader and then of that node's peers, in the order of the client libraries.
+    pub fn iter_preferred_endpoints(&self, name_hash: u64) -> impl Iterator<Item = u16> {
+        let leader_index = self.get_leader_endpoint(name_hash);
+        leader_index.into_iter().chain(leader_index.into_iter().flat_map(move |index| {
+            let (peers, group) =
+                (&self.peer_endpoints[&index], name_hash % self.leader_endpoints.len() as u64);
+            peers.iter().copied().cycle().skip(group as usize % peers.len().max(1)).take(peers.len())
+        }))
     }
 
     /// Brings the next poll forward, because a request has failed.
@@ -137,15 +151,21 @@ impl Worker<'_> {
             self.streams.iter_mut().for_each(|(_, stream)| stream.name_hash = None);
         }
         self.routes.leader_endpoints = map.leaders.iter().map(|id| node_endpoints.get(id).copied()).collect();
+        let list_peers =
+            |node: &RouteNode| node.peers.iter().filter_map(|id| node_endpoints.get(id).copied()).collect();
+        self.routes.peer_endpoints = map
+            .nodes
+            .iter()
+            .filter_map(|node| Some((*node_endpoints.get(&node.id)?, list_peers(node))))
+            .collect();
         for (index, is_ready) in is_ready.into_iter().enumerate() {
             self.set_listed_readiness(index as u16, is_ready || !has_ready_node);
         }
     }
 
-    pub(super) fn find_stream_leader(&mut self, stream_index: usize) -> Option<u16> {
+    pub(super) fn get_name_hash(&mut self, stream_index: usize) -> u64 {
         let (stream, delimiter) = (&mut self.streams[stream_index], self.routes.partition_delimiter);
-        let name_hash = *stream.name_hash.get_or_insert_with(|| stream.key.hash_name(delimiter));
-        self.find_leader(name_hash)
+        *stream.name_hash.get_or_insert_with(|| stream.key.hash_name(delimiter))
     }
 
     /// Whether `key` is led by one of this worker's `--leaders-per-thread` endpoints.

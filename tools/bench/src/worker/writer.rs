@@ -94,12 +94,14 @@ impl Worker<'_> {
 
     fn choose_write_endpoint(&mut self, stream_index: usize, failed_index: Option<u16>) -> u16 {
         let Stream { redirect_endpoint, .. } = self.streams[stream_index];
-        let leader_index = self.find_stream_leader(stream_index);
+        let name_hash = self.get_name_hash(stream_index);
+        let leader_index = self.find_leader(name_hash);
         self.report.routed_write_count += u64::from(leader_index.is_some());
         self.report.unrouted_write_count += u64::from(leader_index.is_none());
         let preferred_index =
             redirect_endpoint.filter(|_| failed_index.is_none()).or(self.open_batches.first_endpoint);
-        leader_index.unwrap_or_else(|| self.choose_endpoint(preferred_index, failed_index))
+        (leader_index.or_else(|| self.find_leader_or_peer(name_hash)))
+            .unwrap_or_else(|| self.choose_endpoint(preferred_index, failed_index))
     }
 
     fn start_write(&mut self, stream_index: usize, operation: Operation) {
