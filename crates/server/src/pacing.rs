@@ -212,7 +212,9 @@ pub(crate) async fn run_cycles(
             context.waker().wake_by_ref();
         }
         let work_start = start + std::mem::take(&mut phases.wait_time);
-        if let Some(end_time) = saturation.record_work(work_start, Instant::now()) {
+        if let Some(end_time) =
+            saturation.record_work(work_start, Instant::now(), clock.get_long_cycle().is_some())
+        {
             phases.pacing.links.pause_compression(end_time);
         }
         match cycle_end {

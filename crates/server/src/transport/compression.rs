@@ -19,27 +19,41 @@ const TYPICAL_REPLICATION_PEER_COUNT: usize = 8;
 const SATURATED_SHARE: f64 = 0.92;
 /// It stays so down to this share, at which compression fits again. Alternating raised the p99 sixfold.
 const RECOVERED_SHARE: f64 = 0.7;
+/// The same two limits for the share of the window that belongs to long cycles. Its machine is then short of CPU time,
+/// although the worker sleeps. See `journal/tail-on-small-machines.md`.
+const LONG_CYCLE_SHARES: (f64, f64) = (0.8, 0.2);
 /// A shorter one takes the burst after a slow sync for saturation.
 const SATURATION_WINDOW: Duration = Duration::from_secs(1);
 
 /// Tells one worker when to stop compressing, so that the default costs little throughput in an overload.
 pub(crate) struct SaturationMeter {
     window_start: Instant,
+    record_time: Instant,
     busy_time: Duration,
+    long_cycle_time: Duration,
     is_saturated: bool,
 }
 
 impl SaturationMeter {
     pub fn new(now: Instant) -> Self {
-        Self { window_start: now, busy_time: Duration::ZERO, is_saturated: false }
+        let (busy_time, long_cycle_time) = Default::default();
+        Self { window_start: now, record_time: now, busy_time, long_cycle_time, is_saturated: false }
     }
 
     /// Returns the end of a pause of compression, if the work from `start_time` until `now` calls for one.
-    pub fn record_work(&mut self, start_time: Instant, now: Instant) -> Option<Instant> {
+    pub fn record_work(&mut self, start_time: Instant, now: Instant, is_long_cycle: bool) -> Option<Instant> {
         self.busy_time += now - start_time;
+        self.long_cycle_time +=
+            (now - std::mem::replace(&mut self.record_time, now)) * u32::from(is_long_cycle);
         let window = Some(now - self.window_start).filter(|&window| window >= SATURATION_WINDOW)?;
-        let min_share = if self.is_saturated { RECOVERED_SHARE } else { SATURATED_SHARE };
-        *self = Self { is_saturated: self.busy_time >= window.mul_f64(min_share), ..Self::new(now) };
+        let (busy_share, long_cycle_share) = if self.is_saturated {
+            (RECOVERED_SHARE, LONG_CYCLE_SHARES.1)
+        } else {
+            (SATURATED_SHARE, LONG_CYCLE_SHARES.0)
+        };
+        let is_saturated = self.busy_time >= window.mul_f64(busy_share)
+            || self.long_cycle_time >= window.mul_f64(long_cycle_share);
+        *self = Self { is_saturated, ..Self::new(now) };
         self.is_saturated.then(|| now + 2 * SATURATION_WINDOW)
     }
 }
@@ -49,7 +63,7 @@ impl SaturationMeter {
 pub(crate) enum CompressionScope {
     /// Saves CPU time where traffic between zones is free. See `journal/peer-compression.md`.
     NoLinks,
-    /// Traffic within a zone is usually free. A saturated node compresses nothing.
+    /// Traffic within a zone is usually free. A node that is short of CPU time compresses nothing.
     #[default]
     LinksBetweenZones,
     /// For a network whose bandwidth is the limit.
@@ -125,7 +139,21 @@ mod tests {
         let pauses = [0.85, 0.95, 0.75, 0.65, 0.85].map(|busy_share| {
             let results = (0..40).map(|_| {
                 now += cycle;
-                meter.record_work(now - cycle.mul_f64(busy_share), now)
+                meter.record_work(now - cycle.mul_f64(busy_share), now, false)
+            });
+            results.flatten().count()
+        });
+        assert_eq!(pauses, [0, 2, 2, 0, 0]);
+    }
+
+    #[test]
+    fn pause_while_most_cycles_are_long() {
+        let (mut now, cycle) = (Instant::now(), SATURATION_WINDOW / 20);
+        let mut meter = SaturationMeter::new(now);
+        let pauses = [10, 18, 10, 2, 10].map(|long_cycle_count| {
+            let results = (0..40).map(|index| {
+                now += cycle;
+                meter.record_work(now - cycle / 2, now, index % 20 < long_cycle_count)
             });
             results.flatten().count()
         });
