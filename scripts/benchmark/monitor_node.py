@@ -21,8 +21,13 @@ Sample = dict[str, float]
 
 def read_machine_counters() -> Sample:
     ticks = Path("/proc/stat").read_text().split()[1:]
-    sample = {f"cpu:{state}": int(count) / os.sysconf("SC_CLK_TCK") for state, count in zip(CPU_STATES, ticks, strict=False)}
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    sample = {
+        f"cpu:{state}": int(count) / os.sysconf("SC_CLK_TCK")
+        for state, count in zip(CPU_STATES, ticks, strict=False)
+    }
+    names, values = (
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
+    )
     counters = dict(zip(names, values, strict=True))
     return sample | {f"tcp:{name}": int(counters[name]) for name in ("InSegs", "OutSegs", "RetransSegs")}
 
@@ -40,7 +45,9 @@ def fetch_metrics(connection: http.client.HTTPConnection) -> Sample:
     token = os.environ.get("TAILWATER_TOKEN")
     connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"} if token else {})
     lines = connection.getresponse().read().decode().splitlines()
-    samples = (line.removeprefix("tailwater_").rsplit(" ", 1) for line in lines if line.startswith("tailwater_"))
+    samples = (
+        line.removeprefix("tailwater_").rsplit(" ", 1) for line in lines if line.startswith("tailwater_")
+    )
     return {name: round(float(value), 4) for name, value in samples if "_bucket{" not in name}
 
 
@@ -60,7 +67,10 @@ def main() -> None:
             sample |= read_thread_times(pid) | fetch_metrics(connection)
         except (OSError, http.client.HTTPException):
             connection.close()
-        print(json.dumps({name: value for name, value in sample.items() if previous.get(name) != value}), flush=True)
+        print(
+            json.dumps({name: value for name, value in sample.items() if previous.get(name) != value}),
+            flush=True,
+        )
         previous |= sample
 
 

@@ -72,7 +72,7 @@ run_node() {
 # An option replaces the one of the same name in `defaults`.
 generate_load() {
   local options=("--shard=$1" "${@:2}") default
-  defaults+=(--threads=2 --routing=leader --streams-per-connection=10000 "--streams=$((20000000 / divisor))")
+  defaults+=(--threads=1 --routing=leader --streams-per-connection=10000 "--streams=$((20000000 / divisor))")
   for default in "${defaults[@]}"; do
     [[ " ${options[*]}" == *" ${default%%=*}="* ]] || options+=("$default")
   done

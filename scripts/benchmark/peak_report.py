@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Attributes a run's slow deliveries to nodes, seconds and stages.
 
-Reads the merged report of `tailwater bench`, and each node's output of monitor_node.py. See docs/benchmarking.md.
+Reads the merged report of `tailwater bench`, and the output of monitor_node.py. See docs/benchmarking.md.
 """
 
 import argparse
@@ -19,7 +19,9 @@ Column = Callable[[Sample, Sample], float]
 
 
 def build_rate(*names: str, factor: float = 1) -> Column:
-    return lambda first, last: factor * sum(last[name] - first[name] for name in names) / (last["time"] - first["time"])
+    return lambda first, last: (
+        factor * sum(last[name] - first[name] for name in names) / (last["time"] - first["time"])
+    )
 
 
 def build_mean_ms(name: str) -> Column:
@@ -77,7 +79,10 @@ def print_header(title: str) -> None:
 
 def print_row(label: str, slow_count: int, latency: dict[str, float], values: list[float]) -> None:
     percentiles = "".join(f"{latency[name]:7.0f}" if latency else " " * 7 for name in ("p50_ms", "p99_ms"))
-    print(f"{label:24}{slow_count:8}{percentiles}" + "".join(f" {value:7.{int(value < 100)}f}" for value in values))
+    print(
+        f"{label:24}{slow_count:8}{percentiles}"
+        + "".join(f" {value:7.{int(value < 100)}f}" for value in values)
+    )
 
 
 def main() -> None:
@@ -92,7 +97,9 @@ def main() -> None:
     report = json.loads(options.report.read_text())
     paths = dict(monitor.split("=", 1) for monitor in options.monitors)
     nodes = {node: load_samples(Path(path), options.start_at) for node, path in paths.items()}
-    measured = range(int(report["warmup_seconds"]), int(report["warmup_seconds"] + report["duration_seconds"]))
+    measured = range(
+        int(report["warmup_seconds"]), int(report["warmup_seconds"] + report["duration_seconds"])
+    )
     first_slow_index = LATENCY_BOUNDS_MS.index(options.slow_ms) + 1
 
     def count_slow(node: str, seconds: range) -> int:

@@ -155,7 +155,7 @@ pub struct WorkloadOptions {
     /// Separate words with underscores, for servers that drop leading spaces in SSE
     #[arg(long)]
     pub(crate) no_spaces: bool,
-    /// Unacknowledged appends per producer [default: 64 for zipf, 4 with --batch-interval, otherwise 1]
+    /// Unacknowledged appends per producer [default: 64 for zipf and with --batch-interval, otherwise 1]
     #[arg(long)]
     pub(crate) max_in_flight: Option<NonZeroU32>,
     /// Send each thread's appends of this interval as one POST /v1/batch; the wait counts as latency
@@ -359,9 +359,8 @@ impl WorkloadOptions {
     pub(crate) fn get_max_in_flight(&self) -> u32 {
         match self.max_in_flight {
             Some(count) => count.get(),
-            None if self.workload == Workload::Zipf => 64,
-            // Batches stand for the client libraries, whose producers pipeline or merge their appends.
-            None if self.batch_interval.is_some() => 4,
+            // Batches stand for the client libraries. This is the Rust producer's window; the others merge a backlog.
+            None if self.workload == Workload::Zipf || self.batch_interval.is_some() => 64,
             None => 1,
         }
     }
