@@ -15,11 +15,12 @@ use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::local_directory::LocalDirectory;
+use crate::paced_put::PacingConnector;
 
 /// Callers set shorter deadlines for each request. This one also covers credential requests.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Below the timeout of a read's first GET, so that its retry finds no connection that a NAT has forgotten since.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `object_store.*` settings.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -83,7 +84,7 @@ pub enum BackendError {
 /// Returns a client whose successful PUTs are durable and which never retries by itself.
 /// Sends no request.
 pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_options(config, ClientOptions::new())
+    build_store_with_connector(config, PacingConnector { resolver: None })
 }
 
 /// Like [`build_object_store`], with `resolver` for host names.
@@ -91,12 +92,12 @@ pub fn build_store_with_resolver(
     config: &ObjectStoreConfig,
     resolver: Arc<dyn DnsResolver>,
 ) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_options(config, ClientOptions::new().with_dns_resolver(resolver))
+    build_store_with_connector(config, PacingConnector { resolver: Some(resolver) })
 }
 
-fn build_store_with_options(
+fn build_store_with_connector(
     config: &ObjectStoreConfig,
-    options: ClientOptions,
+    connector: PacingConnector,
 ) -> Result<Arc<dyn ObjectStore>, BackendError> {
     let invalid_url = || BackendError::Url(config.url.clone());
     let url = Url::parse(&config.url).map_err(|_| invalid_url())?;
@@ -110,9 +111,9 @@ fn build_store_with_options(
     let prefix = Path::from_url_path(url.path()).map_err(|_| invalid_url())?;
     install_tls_provider();
     let store = match url.scheme() {
-        "s3" => build_s3(config, bucket, options)?,
-        "gs" => build_gcs(config, bucket, options)?,
-        "az" => build_azure(config, bucket, options)?,
+        "s3" => build_s3(config, bucket, connector)?,
+        "gs" => build_gcs(config, bucket, connector)?,
+        "az" => build_azure(config, bucket, connector)?,
         _ => return Err(invalid_url()),
     };
     Ok(Arc::new(PrefixStore::new(store, prefix)))
@@ -148,7 +149,7 @@ fn apply_setting<B>(builder: B, value: &Option<String>, setter: impl FnOnce(B, S
 fn build_s3(
     config: &ObjectStoreConfig,
     bucket: &str,
-    options: ClientOptions,
+    connector: PacingConnector,
 ) -> Result<Box<dyn ObjectStore>, BackendError> {
     require_credential(config, "access_key_id", &config.access_key_id)?;
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
@@ -162,7 +163,8 @@ fn build_s3(
     builder = apply_setting(builder, &config.access_key_id, AmazonS3Builder::with_access_key_id);
     builder = apply_setting(builder, &config.secret_access_key, AmazonS3Builder::with_secret_access_key);
     builder = builder
-        .with_client_options(build_client_options(config, "AWS_", options)?)
+        .with_client_options(build_client_options(config, "AWS_", &connector)?)
+        .with_http_connector(connector)
         .with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
@@ -170,7 +172,7 @@ fn build_s3(
 fn build_gcs(
     config: &ObjectStoreConfig,
     bucket: &str,
-    options: ClientOptions,
+    connector: PacingConnector,
 ) -> Result<Box<dyn ObjectStore>, BackendError> {
     type Builder = GoogleCloudStorageBuilder;
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
@@ -178,7 +180,8 @@ fn build_gcs(
     builder = apply_setting(builder, &config.endpoint, |builder, endpoint| builder.with_base_url(&endpoint));
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_service_account_key);
     builder = builder
-        .with_client_options(build_client_options(config, "GOOGLE_", options)?)
+        .with_client_options(build_client_options(config, "GOOGLE_", &connector)?)
+        .with_http_connector(connector)
         .with_retry(build_retry_config());
     Ok(Box::new(builder.with_bucket_name(bucket).build()?))
 }
@@ -186,7 +189,7 @@ fn build_gcs(
 fn build_azure(
     config: &ObjectStoreConfig,
     container: &str,
-    options: ClientOptions,
+    connector: PacingConnector,
 ) -> Result<Box<dyn ObjectStore>, BackendError> {
     type Builder = MicrosoftAzureBuilder;
     require_credential(config, "access_key_id", &config.access_key_id)?;
@@ -196,7 +199,8 @@ fn build_azure(
     builder = apply_setting(builder, &config.access_key_id, Builder::with_account);
     builder = apply_setting(builder, &config.secret_access_key, Builder::with_access_key);
     builder = builder
-        .with_client_options(build_client_options(config, "AZURE_", options)?)
+        .with_client_options(build_client_options(config, "AZURE_", &connector)?)
+        .with_http_connector(connector)
         .with_retry(build_retry_config());
     Ok(Box::new(builder.with_container_name(container).build()?))
 }
@@ -218,9 +222,11 @@ fn require_credential(
 fn build_client_options(
     config: &ObjectStoreConfig,
     variable_prefix: &str,
-    options: ClientOptions,
+    connector: &PacingConnector,
 ) -> Result<ClientOptions, BackendError> {
-    let mut options = options.with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+    let mut options =
+        ClientOptions::new().with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+    options = connector.resolver.iter().cloned().fold(options, ClientOptions::with_dns_resolver);
     for (name, value) in std::env::vars_os().filter(|_| config.use_ambient_credentials) {
         if let Some(name) = name.to_str().and_then(|name| name.strip_prefix(variable_prefix))
             && let Ok(key) = name.to_ascii_lowercase().parse::<ClientConfigKey>()

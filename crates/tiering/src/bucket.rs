@@ -9,15 +9,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryError};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, RetryError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 use tokio::time::Instant;
 
+use crate::AdjustableRate;
 use crate::metrics::{RequestDurations, measure_request};
 
-const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a listing, a batch DELETE, or a reference list.
 pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The transfer rate below which a request for a whole object times out.
@@ -191,11 +192,11 @@ impl Bucket {
         &self,
         path: &Path,
         payload: PutPayload,
-        mode: PutMode,
+        options: impl Into<PutOptions>,
         timeout: Duration,
     ) -> Result<(), RequestError> {
         let byte_count = payload.content_length() as u64;
-        let request = send_request(timeout, self.store.put_opts(path, payload, mode.into()));
+        let request = send_request(timeout, self.store.put_opts(path, payload, options.into()));
         let result = measure_request(&self.durations.put, request).await;
         if result.is_err() {
             self.failed_put_bytes.fetch_max(byte_count, Ordering::Relaxed);
@@ -247,13 +248,14 @@ impl Bucket {
             .size)
     }
 
-    /// Uploads `bytes` under a key that has never been used, and returns that key.
+    /// Uploads `bytes` under a key that has never been used, and returns that key. The body leaves at `rate`.
     pub async fn put_object(
         &self,
         group: GroupId,
         epoch: u32,
         term: Term,
         bytes: Bytes,
+        rate: Option<&AdjustableRate>,
     ) -> Result<LiveKey<'_>, RequestError> {
         let live_key = {
             let attempts = &mut *self.attempts.lock();
@@ -262,13 +264,18 @@ impl Bucket {
             LiveKey { key: ObjectKey { epoch, term, attempt: attempts.last_attempt }, group, bucket: self }
         };
         let path = format_object_path(self.cluster_id, group, live_key.key);
-        self.create_object(&path, bytes).await?;
+        self.create_object(&path, bytes, rate).await?;
         Ok(live_key)
     }
 
     /// Fails if `path` exists, because a snapshot of this process's memory allocates the same keys.
     /// A HEAD replaces the condition for a store that has recently refused it as unsupported.
-    async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<(), RequestError> {
+    async fn create_object(
+        &self,
+        path: &Path,
+        bytes: Bytes,
+        rate: Option<&AdjustableRate>,
+    ) -> Result<(), RequestError> {
         let refusal_time = *self.create_refusal_time.lock();
         let mode = if refusal_time.is_none_or(|time| time.elapsed() >= CREATE_RETRY_INTERVAL) {
             PutMode::Create
@@ -279,7 +286,11 @@ impl Bucket {
             PutMode::Overwrite
         };
         let timeout = get_transfer_timeout(bytes.len() as u64);
-        let result = self.put_bytes(path, bytes.into(), mode, timeout).await;
+        let mut options = PutOptions::from(mode);
+        if let Some(rate) = rate {
+            options.extensions.insert(rate.pace_body(bytes.clone()));
+        }
+        let result = self.put_bytes(path, bytes.into(), options, timeout).await;
         if result.as_ref().is_err_and(RequestError::is_create_unsupported) {
             *self.create_refusal_time.lock() = Some(Instant::now());
         }
@@ -504,7 +515,7 @@ mod tests {
         ] {
             let bucket = Bucket::new(build_object_store(&config).unwrap(), ClusterId(1), 0);
             let is_upload_conditional = async || {
-                let upload = bucket.put_object(GroupId(0), 0, Term(1), Bytes::new());
+                let upload = bucket.put_object(GroupId(0), 0, Term(1), Bytes::new(), None);
                 tokio::join!(upload, answer_request(&listener, status, code)).1.contains("if-none-match: *")
             };
             assert!(is_upload_conditional().await);

@@ -29,6 +29,7 @@ mod metrics;
 mod missing_objects;
 mod monitored_store;
 mod ownership;
+mod paced_put;
 mod pacing;
 mod phase;
 mod read;

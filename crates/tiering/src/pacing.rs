@@ -1,15 +1,19 @@
 //! Applies the rates that the node's pacer allows to late uploads, merges and scans. See `journal/background-pacing.md`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Counter;
+use crate::paced_put::PacedBody;
 
 /// A timer fires up to this late, which must not lower the rate. So a transfer may start this early.
-const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
+pub(crate) const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 
 /// What tiering and the node's pacer tell each other.
 #[derive(Default)]
@@ -26,6 +30,8 @@ pub struct TieringPacing {
 
 /// A limit in bytes a second that can change while a transfer waits. Idle time earns no burst.
 pub struct AdjustableRate {
+    /// Changes only while `state` is locked.
+    bytes_per_second: Arc<AtomicU64>,
     state: Mutex<RateState>,
     rate_changed: Notify,
     /// Orders the waiters. A cancelled one has charged nothing.
@@ -33,7 +39,6 @@ pub struct AdjustableRate {
 }
 
 struct RateState {
-    bytes_per_second: u64,
     /// Invariant: at least `passed_bytes`. The next transfer starts when they are about equal.
     charged_bytes: f64,
     passed_bytes: f64,
@@ -43,26 +48,32 @@ struct RateState {
 impl Default for AdjustableRate {
     /// Has no limit.
     fn default() -> Self {
-        let state = RateState {
-            bytes_per_second: u64::MAX,
-            charged_bytes: 0.0,
-            passed_bytes: 0.0,
-            update_time: Instant::now(),
-        };
-        Self { state: Mutex::new(state), rate_changed: Notify::new(), turn: Default::default() }
+        let state = RateState { charged_bytes: 0.0, passed_bytes: 0.0, update_time: Instant::now() };
+        Self {
+            bytes_per_second: Arc::new(u64::MAX.into()),
+            state: Mutex::new(state),
+            rate_changed: Notify::new(),
+            turn: Default::default(),
+        }
     }
 }
 
 impl AdjustableRate {
     /// Also applies to the bytes that are charged and have not passed.
     pub fn set_bytes_per_second(&self, bytes_per_second: u64) {
-        self.advance_state().bytes_per_second = bytes_per_second.max(1);
+        let _state = self.advance_state();
+        self.bytes_per_second.store(bytes_per_second.max(1), Ordering::Relaxed);
         self.rate_changed.notify_waiters();
     }
 
     /// Returns the current limit.
     pub fn get_bytes_per_second(&self) -> u64 {
-        self.state.lock().bytes_per_second
+        self.bytes_per_second.load(Ordering::Relaxed)
+    }
+
+    /// Returns a body that leaves at this rate. It charges nothing.
+    pub(crate) fn pace_body(&self, bytes: Bytes) -> PacedBody {
+        PacedBody { bytes, bytes_per_second: self.bytes_per_second.clone() }
     }
 
     /// Returns the total of all transfers, each spread over the time that the limit gives it.
@@ -84,7 +95,7 @@ impl AdjustableRate {
             let delay = {
                 let state = self.advance_state();
                 Duration::from_secs_f64(
-                    (state.charged_bytes - state.passed_bytes) / state.bytes_per_second as f64,
+                    (state.charged_bytes - state.passed_bytes) / self.get_bytes_per_second() as f64,
                 )
             };
             let delay = delay.saturating_sub(TIMER_TOLERANCE);
@@ -97,7 +108,7 @@ impl AdjustableRate {
 
     fn advance_state(&self) -> parking_lot::MutexGuard<'_, RateState> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let allowed_bytes = (now - state.update_time).as_secs_f64() * state.bytes_per_second as f64;
+        let allowed_bytes = (now - state.update_time).as_secs_f64() * self.get_bytes_per_second() as f64;
         (state.passed_bytes, state.update_time) =
             (state.charged_bytes.min(state.passed_bytes + allowed_bytes), now);
         state

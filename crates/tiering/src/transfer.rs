@@ -13,6 +13,18 @@ use crate::{LedGroup, TieringContext, TieringHost, WriteAccess};
 pub(crate) const MAX_PUT_ATTEMPTS: u32 = 16;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Selects the rate of an upload.
+#[derive(Clone, Copy)]
+pub(crate) enum UploadClass {
+    /// An attempt at or after `late_time` belongs to a backlog, and waits for its rate.
+    Flush {
+        late_time: Instant,
+    },
+    /// It has waited for its rate before its downloads.
+    Merge,
+    Unpaced,
+}
+
 /// An object that is in the bucket and not yet known to be committed.
 pub(crate) struct UploadedObject<'a> {
     pub descriptor: ObjectDescriptor,
@@ -24,17 +36,16 @@ pub(crate) struct UnverifiedObject<'a>(UploadedObject<'a>);
 
 impl TieringContext {
     /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_cancelled` holds.
-    /// An attempt at or after `late_time` belongs to a backlog, and waits for its rate.
     pub(crate) async fn upload_object(
         &self,
         host: &impl TieringHost,
         led_group: LedGroup,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
-        late_time: Option<Instant>,
+        class: UploadClass,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<UnverifiedObject<'_>, RequestError> {
-        let live_key = self.upload_bytes(host, led_group, &segment.bytes, late_time, is_cancelled).await?;
+        let live_key = self.upload_bytes(host, led_group, &segment.bytes, class, is_cancelled).await?;
         let descriptor = describe_object(live_key.key, identity, segment);
         Ok(UnverifiedObject(UploadedObject { descriptor, _live_key: live_key }))
     }
@@ -45,20 +56,29 @@ impl TieringContext {
         host: &impl TieringHost,
         LedGroup { group, term, status }: LedGroup,
         bytes: &Bytes,
-        late_time: Option<Instant>,
+        class: UploadClass,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<LiveKey<'_>, RequestError> {
         let (mut attempt, byte_count) = (1, bytes.len() as u64);
         loop {
             let slot = self.upload_window.acquire_slot().await;
-            if late_time.is_some_and(|time| Instant::now() >= time) {
-                self.pacing.backlog_uploads.wait_for_turn(byte_count).await;
-            }
+            let rate = match class {
+                UploadClass::Flush { late_time } if Instant::now() >= late_time => {
+                    self.pacing.backlog_uploads.wait_for_turn(byte_count).await;
+                    Some(&self.pacing.backlog_uploads)
+                }
+                UploadClass::Merge => {
+                    // The pacer raises only a rate that is in use.
+                    self.pacing.rewrites.charge_unpaced_bytes(byte_count);
+                    Some(&self.pacing.rewrites)
+                }
+                UploadClass::Flush { .. } | UploadClass::Unpaced => None,
+            };
             if is_cancelled() || host.get_write_access() < WriteAccess::Upload {
                 return Err(RequestError::Cancelled);
             }
             let start_time = Instant::now();
-            let result = self.bucket.put_object(group, status.epoch, term, bytes.clone()).await;
+            let result = self.bucket.put_object(group, status.epoch, term, bytes.clone(), rate).await;
             self.upload_window.release_slot(slot, start_time.elapsed(), get_transfer_timeout(byte_count));
             match result {
                 Ok(live_key) => return Ok(live_key),

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed};
 use crate::budget::ConcurrencyLimit;
 use crate::host::propose_command;
-use crate::transfer::MAX_PUT_ATTEMPTS;
+use crate::transfer::{MAX_PUT_ATTEMPTS, UploadClass};
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
 
 const MAX_COMMIT_ATTEMPTS: u32 = 3;
@@ -27,7 +27,7 @@ const MIN_BUDGET_BYTES: usize = 8 << 10;
 const BUDGET_SHARES_PER_OBJECT: usize = 8;
 /// An upload that has waited or failed for this long is paced, because many others are then ready too.
 const MAX_UNPACED_DELAY: Duration = Duration::from_secs(2);
-/// A PUT is sent at the link's speed, so an object of a backlog takes only what the paced rate allows in this time.
+/// Not every store's client can pace a body, so an object of a backlog takes only what the paced rate allows in this time.
 const BURST_DURATION: Duration = Duration::from_millis(250);
 /// It may always take this much, so that small segments share a request.
 const MIN_BURST_BYTES: usize = 512 << 10;
@@ -96,7 +96,14 @@ impl Uploader {
                 // A second copy with a key above a reference list's fence could hold erased bytes.
                 let is_cancelled = || is_committed(context, led_group.group, identity.first_segment);
                 let object = context
-                    .upload_object(host, led_group, *identity, segment, Some(late_time), is_cancelled)
+                    .upload_object(
+                        host,
+                        led_group,
+                        *identity,
+                        segment,
+                        UploadClass::Flush { late_time },
+                        is_cancelled,
+                    )
                     .await
                     .ok()?;
                 // Permits that were held for a second round trip would halve the rate at which a backlog drains.

@@ -24,6 +24,7 @@ use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor, PreparedRewrite};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::phase::get_phase_delay;
+use crate::transfer::UploadClass;
 
 /// A round starts early if it rewrites at most this many live bytes for each removed byte.
 const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 4;
@@ -218,10 +219,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.context.pacing.rewrites.charge_unpaced_bytes(input_bytes);
         if inputs.len() == 1 {
             let create_eraser = |mut segments: Vec<StoredSegment>| Eraser::new(segments.remove(0), erasures);
-            self.prepare_rewrite(inputs, create_eraser).await
+            self.prepare_rewrite(inputs, UploadClass::Unpaced, create_eraser).await
         } else {
             let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS).with_erasures(erasures);
-            self.prepare_rewrite(inputs, create_merger).await
+            self.prepare_rewrite(inputs, UploadClass::Unpaced, create_merger).await
         }
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
+use crate::transfer::UploadClass;
 
 const MAX_INPUT_COUNT: usize = 64;
 /// Objects that total at most this size always merge: the requests cost more than the bytes.
@@ -91,7 +92,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 if task.context.is_disk_full.load(Ordering::Relaxed) {
                     return Err(MaintenanceError::DeletionSuspended);
                 }
-                task.prepare_rewrite(inputs, create_merger).await
+                task.prepare_rewrite(inputs, UploadClass::Merge, create_merger).await
             };
             (inputs, prepare_merge.await)
         });

@@ -6,7 +6,7 @@ use tailwater_types::{ObjectKey, Priority, SegmentId};
 use super::Result;
 use super::rewrite::{ManifestEditor, PreparedRewrite};
 use crate::flush::rebuild_object;
-use crate::transfer::describe_object;
+use crate::transfer::{UploadClass, describe_object};
 use crate::{TieringHost, WriteAccess};
 
 /// Returns the first segment from which erasure has removed nothing, or will remove it again.
@@ -50,7 +50,9 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 irreplaceable_keys.push(object.key);
                 continue;
             };
-            let rewrite = PreparedRewrite::Changed(Some(task.upload_object(identity, &segment).await?));
+            let rewrite = PreparedRewrite::Changed(Some(
+                task.upload_object(identity, &segment, UploadClass::Unpaced).await?,
+            ));
             self.commit_rewrite(&[object], rewrite, self.erasure.clone()).await?;
             tracing::info!(%group, ?object.key, "replaced a missing object with its local segments");
         }

@@ -24,6 +24,7 @@ use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
 use crate::catalog::{build_catalog_path, load_partitioning};
+use crate::transfer::UploadClass;
 use crate::{OwnerRecords, TieringContext, TieringHost, WriteAccess, format_object_path};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -181,7 +182,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             (input, EncodedSegment { bytes, byte_count, footer_byte_count, footer_checksum })
         };
         let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
-        let upload = self.upload_object(identity, &segment);
+        let upload = self.upload_object(identity, &segment, UploadClass::Unpaced);
         let (uploaded, run_count) = futures::try_join!(
             upload,
             self.restore_runs(bucket, object, input, first_run_index, restored_end)

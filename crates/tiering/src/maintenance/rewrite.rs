@@ -9,7 +9,7 @@ use tailwater_types::{ObjectDescriptor, Priority};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
-use crate::transfer::{UploadedObject, decode_footer};
+use crate::transfer::{UploadClass, UploadedObject, decode_footer};
 
 /// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
 pub(super) const MAX_REWRITES_PER_GROUP: usize = 8;
@@ -116,6 +116,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     pub async fn prepare_rewrite<R: Rewriter + Send + 'static>(
         &self,
         inputs: &[ObjectDescriptor],
+        class: UploadClass,
         create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
     ) -> Result<PreparedRewrite<'_>> {
         let GroupTask { limits, context, led_group, .. } = *self;
@@ -140,7 +141,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 let _disk_reservation =
                     (context.disk_space.try_reserve_bytes(segment.byte_count, input_bytes))
                         .ok_or(MaintenanceError::DiskFull(segment.byte_count))?;
-                let uploaded = self.upload_object(identity, &segment).await?;
+                let uploaded = self.upload_object(identity, &segment, class).await?;
                 context.metrics.rewritten_bytes.add(segment.byte_count);
                 PreparedRewrite::Changed(Some(uploaded))
             }
@@ -167,9 +168,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         &self,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
+        class: UploadClass,
     ) -> Result<UploadedObject<'_>> {
         let object =
-            self.context.upload_object(self.host, self.led_group, identity, segment, None, || false).await?;
+            self.context.upload_object(self.host, self.led_group, identity, segment, class, || false).await?;
         Ok(self.context.verify_upload(self.host, self.led_group.group, object).await?)
     }
 

@@ -14,6 +14,7 @@ use super::scanner::RecordScanner;
 use crate::TieringHost;
 use crate::maintenance::memory::StageReservation;
 use crate::maintenance::{GroupTask, MaintenanceError, Result};
+use crate::transfer::UploadClass;
 
 /// Keeps an entry of index pages as small as a large append that is not paced as bulk work.
 const MAX_PAGE_BATCH_BYTES: usize = 48 << 10;
@@ -118,7 +119,8 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
             return Ok(());
         };
         let (run_id, byte_count) = (self.run.run_id, encoded.bytes.len() as u64);
-        let live_key = context.upload_bytes(host, led_group, &encoded.bytes, None, || false).await?;
+        let live_key =
+            context.upload_bytes(host, led_group, &encoded.bytes, UploadClass::Unpaced, || false).await?;
         context.verify_bucket(host, led_group.group, byte_count).await?;
         let table = TableDescriptor { key: live_key.key, byte_count };
         let result = self.task.commit_archive_command(ArchiveCommand::AddTable(run_id, table)).await;
