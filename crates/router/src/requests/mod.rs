@@ -282,13 +282,12 @@ impl Requests {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
         self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
-        let session = Some(self.begin_session_request(group));
         // A producer tuple deduplicates attempts only within one incarnation.
         let has_implicit_condition = operation.get_producer().is_some() && condition.is_none();
         let known_index = self.routes[group.0 as usize].known_index;
         let condition = condition
             .or(has_implicit_condition.then_some(IncarnationCondition::NotRemovedAfter(known_index)));
-        let request = Request::Write(StreamCommand { name, session, condition, operation });
+        let request = Request::Write(StreamCommand { name, session: None, condition, operation });
         let work_class =
             if class == ClientClass::LowRate { RequestClass::LowRateWrite } else { RequestClass::Standard };
         let context = RequestContext::new(ClientId::default(), work_class).limit_remaining_time(timeout);
@@ -383,6 +382,13 @@ impl Requests {
     }
 
     fn send_attempt(&mut self, slot: usize, node: NodeId) {
+        // Every replica keeps a session's outcomes from its oldest unfinished request, so a queued write has no tag.
+        if matches!(self.entries[slot].request, Request::Write(StreamCommand { session: None, .. })) {
+            let tag = self.begin_session_request(self.entries[slot].group);
+            if let Request::Write(command) = &mut self.entries[slot].request {
+                command.session = Some(tag);
+            }
+        }
         self.last_attempt_number += 1;
         let number = self.last_attempt_number;
         let entry = &mut self.entries[slot];

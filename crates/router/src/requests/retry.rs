@@ -144,7 +144,7 @@ impl Requests {
                 self.finish_client_request::<Outcome>(slot, Err(RouteError::Unknown));
             }
             Outcome::Rejected(StreamError::SessionExpired) => {
-                self.replace_session_tag(slot);
+                self.discard_session_tag(slot);
                 self.retry_request(slot);
             }
             Outcome::Rejected(StreamError::PossiblyRecreated(stream_id)) => {
@@ -167,15 +167,13 @@ impl Requests {
         }
     }
 
-    /// Makes a write that was never executed a new request of the session.
-    fn replace_session_tag(&mut self, slot: usize) {
-        let entry = &self.entries[slot];
-        let Request::Write(StreamCommand { session: Some(expired_tag), .. }) = entry.request else { return };
-        let group = entry.group;
-        self.routes[group.0 as usize].finish_session_request(expired_tag.sequence);
-        let new_tag = self.begin_session_request(group);
-        if let Request::Write(command) = &mut self.entries[slot].request {
-            command.session = Some(new_tag);
+    /// Makes the next attempt of a write that was never executed a new request of the session.
+    fn discard_session_tag(&mut self, slot: usize) {
+        let entry = &mut self.entries[slot];
+        if let Request::Write(StreamCommand { session, .. }) = &mut entry.request
+            && let Some(expired_tag) = session.take()
+        {
+            self.routes[entry.group.0 as usize].finish_session_request(expired_tag.sequence);
         }
     }
 

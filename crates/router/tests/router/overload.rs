@@ -340,3 +340,19 @@ fn share_little_page_memory_between_two_scans() {
     let page_sizes: Vec<_> = reads.iter().map(|(_, request)| request.get_read().max_bytes).collect();
     assert!(page_sizes.iter().all(|&byte_count| byte_count >= 128 << 10), "{page_sizes:?}");
 }
+
+/// Each replica keeps the outcomes from the lowest unfinished sequence number, which a queued write must not hold.
+#[test]
+fn number_session_requests_when_they_leave_the_queue() {
+    let mut harness = Harness::new();
+    let _writes = start_writes(&harness, WINDOW_SIZE);
+    // Streams take turns, so the later write to "other" overtakes the second one to "deep".
+    let _queued_writes = ["deep", "deep", "other"].map(|name| start_write(&harness, name, 1));
+    harness.take_requests().iter().for_each(|request| acknowledge_request(&harness, request));
+    let get_sequence = |sent: &SentRequest| match &sent.request {
+        Request::Write(command) => command.session.unwrap().sequence,
+        other => panic!("expected a write: {other:?}"),
+    };
+    let sequences: Vec<_> = harness.take_requests().iter().map(get_sequence).collect();
+    assert!(sequences.len() == 3 && sequences.is_sorted(), "{sequences:?}");
+}
