@@ -16,6 +16,7 @@ use crate::budgets::FIRST_READ_BYTES;
 use crate::load_sampler::LoadSampler;
 use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
+use crate::service::ReadGate;
 use crate::{ClientBudgets, GatewayMetrics};
 
 const MAX_FIRST_READ_COUNT: usize = 256;
@@ -24,6 +25,7 @@ const MAX_FIRST_READ_COUNT: usize = 256;
 pub struct WorkerResources {
     pub metrics: Arc<GatewayMetrics>,
     pub scheduler: Scheduler,
+    pub read_gate: ReadGate,
     pub load_sampler: LoadSampler,
     pub page_cache: Backlog,
     /// Unsent output and incomplete input.

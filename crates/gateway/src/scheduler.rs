@@ -41,6 +41,8 @@ pub enum WorkClass {
     Delivery,
     /// The input of high-rate connections that carry only reads, such as resumes and long-polls.
     Read,
+    /// The first pages of catch-up reads, whose time is estimated.
+    CatchUp,
     /// TLS handshakes.
     Handshake,
     /// The verification of new tokens with a public key.
@@ -50,14 +52,21 @@ pub enum WorkClass {
 }
 
 impl WorkClass {
-    const ALL: [Self; 6] =
-        [Self::Append, Self::Delivery, Self::Read, Self::Handshake, Self::Signature, Self::Bulk];
+    const ALL: [Self; 7] = [
+        Self::Append,
+        Self::Delivery,
+        Self::Read,
+        Self::CatchUp,
+        Self::Handshake,
+        Self::Signature,
+        Self::Bulk,
+    ];
 
     const fn get_weight(self) -> u32 {
         match self {
             Self::Append => 4,
             Self::Handshake => 3,
-            Self::Delivery | Self::Read => 2,
+            Self::Delivery | Self::Read | Self::CatchUp => 2,
             Self::Signature | Self::Bulk => 1,
         }
     }
@@ -173,12 +182,27 @@ impl Scheduler {
 
     /// Charges `class` for a turn that began at `start`.
     pub fn end_turn(&self, class: WorkClass, start: Instant) {
+        self.charge_time(class, start, start.elapsed());
+    }
+
+    /// Waits for a turn of `class`, and charges `duration` for the work that it causes outside the turn.
+    pub async fn charge_turn(&self, class: WorkClass, duration: Duration) {
+        let mut ticket = Ticket::default();
+        poll_fn(|context| match self.try_begin_turn(class, &mut ticket, context.waker()) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        })
+        .await;
+        self.charge_time(class, Instant::now(), duration);
+    }
+
+    fn charge_time(&self, class: WorkClass, start: Instant, duration: Duration) {
         let queue = &mut *self.0.queues[class as usize].borrow_mut();
         // Below half of the thread's time, nothing has to wait.
         if queue.waiting_tasks.is_empty() && start > queue.slice_start + 2 * queue.slice_time {
             queue.begin_slice(self.compute_slice_time(class, Duration::ZERO), start);
         }
-        queue.used_time += start.elapsed();
+        queue.used_time += duration;
     }
 
     /// `other_time` is what the rest of the worker's latest cycle took.
@@ -187,9 +211,13 @@ impl Scheduler {
         match class {
             // The excess of an overload must not stay in the sockets, where the router cannot measure it.
             WorkClass::Append => other_time.clamp(slice_time, MAX_SLICE_TIME),
-            WorkClass::Handshake | WorkClass::Signature | WorkClass::Bulk if !self.has_live_traffic() => {
+            WorkClass::CatchUp | WorkClass::Handshake | WorkClass::Signature | WorkClass::Bulk
+                if !self.has_live_traffic() =>
+            {
                 IDLE_BULK_FACTOR * slice_time
             }
+            // A cycle can be long for the sake of batching, which must not starve reads.
+            WorkClass::CatchUp => (other_time / 4).clamp(slice_time, MAX_SLICE_TIME),
             _ => slice_time,
         }
     }

@@ -126,9 +126,9 @@ impl Problem {
         matches!(self.0.code, ErrorCode::Overloaded)
     }
 
-    /// Lengthens the retry delay by the result of `get_seconds`, if storage is unavailable.
-    pub fn delay_storage_retry(mut self, get_seconds: impl FnOnce() -> u16) -> Self {
-        if matches!(self.0.code, ErrorCode::StorageUnavailable) {
+    /// Lengthens the retry delay by the result of `get_seconds`, if the problem has `code`.
+    pub fn delay_retry(mut self, code: ErrorCode, get_seconds: impl FnOnce() -> u16) -> Self {
+        if self.0.code == code {
             self.0.head.retry_delay_seconds = get_seconds();
         }
         self

@@ -21,7 +21,6 @@ use super::bulk_write::convert_append;
 use super::deadline::{Deadline, refuse_queued_write};
 use super::delays::report_delays;
 use super::dispatch::RequestDispatcher;
-use super::shedding::refuse_shed_write;
 use super::write::CompleteAppend;
 use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::backlog::HeldBytes;
@@ -66,7 +65,8 @@ impl RequestDispatcher {
         let budget = if class == ClientClass::LowRate { &budgets.uploads } else { &budgets.bulk_uploads };
         let Some(reservation) = budget.try_reserve_bytes((items.len() + 1) * RESULT_BYTES) else {
             self.report_delayed_items(&items);
-            return Err(Problem::new(ErrorCode::Overloaded, "too many batches are in progress"));
+            let problem = Problem::new(ErrorCode::Overloaded, "too many batches are in progress");
+            return Err(self.service.delay_write_retry(problem));
         };
         let (reservation, (sender, mut lines)) =
             (Rc::new(RefCell::new(reservation)), mpsc::unbounded_channel());
@@ -152,13 +152,14 @@ impl RequestDispatcher {
         let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
         std::future::poll_fn(|context| {
             if !shed_indexes.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
-                shed_indexes
-                    .drain(..)
-                    .for_each(|index| self.record_result(index, Err(refuse_shed_write()), &mut lines));
+                shed_indexes.drain(..).for_each(|index| {
+                    self.record_result(index, Err(self.service.refuse_shed_write()), &mut lines)
+                });
             }
             // Results arrive in a few bursts, so polling all items is cheaper than a waker for each.
             appends.retain_mut(|(index, append)| {
-                let poll = append.poll_unpin(context);
+                let poll =
+                    append.poll_unpin(context).map_err(|problem| self.service.delay_write_retry(problem));
                 poll.map(|result| self.record_result(*index, result, &mut lines)).is_pending()
             });
             let hold_lines = |lines: Vec<u8>| {

@@ -13,7 +13,7 @@ use super::authorization::{authorize_batch, authorize_route, is_public_route};
 use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
 use super::routes::{ROUTES_PATH, parse_base_version};
-use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
+use super::shedding::{MIN_REFUSAL_DELAY, classify_client};
 use super::timing::TraceOptions;
 use super::token_queue::Verification;
 use super::write::CompleteAppend;
@@ -222,7 +222,8 @@ impl RequestDispatcher {
         if let Some(delay) = request.refusal_delay {
             return Box::pin(async move {
                 dispatcher.service.wait_before_refusal(delay).await;
-                let mut response = dispatcher.finish_response(Err(refuse_shed_write()), None, options);
+                let mut response =
+                    dispatcher.finish_response(Err(dispatcher.service.refuse_shed_write()), None, options);
                 response.head.needs_refusal_delay = false;
                 response
             });
@@ -249,6 +250,8 @@ impl RequestDispatcher {
                                 .service
                                 .submit_append(append, classify_client(write_count, 1), Duration::MAX)
                                 .await;
+                            let result =
+                                result.map_err(|problem| dispatcher.service.delay_write_retry(problem));
                             dispatcher.finish_response(result.map(Response::from), group, options)
                         });
                     }

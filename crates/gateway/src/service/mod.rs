@@ -22,6 +22,7 @@ mod multi_tail;
 mod page_reader;
 mod page_stream;
 mod read_ahead;
+mod read_gate;
 mod response_timer;
 mod retry;
 mod retry_schedule;
@@ -49,10 +50,11 @@ pub use self::delays::DELAY_REPORT_INTERVAL;
 pub use self::event_stream::EventStream;
 use self::multi_tail::MultiTailStream;
 use self::page_stream::PageStream;
+pub use self::read_gate::ReadGate;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
 use crate::fair_share::FairBudget;
-use crate::protocol::problem::Problem;
+use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{ReadMode, ReadQuery, StreamRequest, WriteConditions};
 use crate::protocol::response::ResponseHead;
 use crate::scheduler::Scheduler;
@@ -77,7 +79,7 @@ pub struct StreamService {
     copy_limiter: fork::CopyLimiter,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
-    read_retries: retry_schedule::RetrySchedule,
+    retries: retry_schedule::RetrySchedule,
 }
 
 impl StreamService {
@@ -89,6 +91,7 @@ impl StreamService {
             worker: Rc::new(WorkerResources {
                 metrics: metrics.clone(),
                 scheduler: Scheduler::new(),
+                read_gate: ReadGate::new(&metrics.budgets),
                 load_sampler: Default::default(),
                 page_cache,
                 backlog,
@@ -102,7 +105,7 @@ impl StreamService {
             copy_limiter: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
-            read_retries: Default::default(),
+            retries: Default::default(),
             guard: AccessGuard::new(&config.access),
             config,
             metrics,
@@ -112,7 +115,9 @@ impl StreamService {
 
     /// Spreads the retries of the reads that have found storage unavailable.
     fn delay_read_retry(&self, problem: Problem) -> Problem {
-        problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
+        problem.delay_retry(ErrorCode::StorageUnavailable, || {
+            self.retries.reserve_read_slot(tokio::time::Instant::now())
+        })
     }
 
     /// Executes `request`. `body` is empty unless the request uses one.

@@ -22,10 +22,10 @@ use super::deadline::Deadline;
 use super::read_ahead::{Page, PageSource, ReadAhead};
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
-use crate::budgets::{FIRST_READ_BYTES, REQUEST_BYTES};
-use crate::client::Client;
-use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::ReadQuery;
+use crate::budgets::FIRST_READ_BYTES;
+use crate::client::{Client, WorkerResources};
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{ReadMode, ReadQuery};
 
 /// The page size after an eviction. Each page that the client takes promptly doubles it.
 const MIN_PAGE_BYTES: usize = 32 << 10;
@@ -53,13 +53,17 @@ impl InitialReader<'_> {
         let max_bytes = max_bytes.min(MAX_READ_PAGE_BYTES as u64) as u32;
         let request =
             ReadRequest { name: query.name.clone(), start, max_bytes, renews_ttl: true, subscribes: false };
-        let _reservation = (client.get_budgets().queued_reads.try_reserve_bytes(REQUEST_BYTES))
-            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
-        let read = async {
-            let context = deadline.build_read_context(client.get_client_id(query));
-            router.submit_client_read(request, context, || ()).await
-        };
-        Ok(start_read(client, read).await??)
+        let (WorkerResources { read_gate, scheduler, .. }, client_id) =
+            (&*client.worker, client.get_client_id(query));
+        let _reservation = read_gate.reserve_memory(client_id)?;
+        if query.mode == ReadMode::CatchUp {
+            read_gate.wait_for_turn(scheduler, client_id).await?;
+        }
+        let read =
+            async { router.submit_client_read(request, deadline.build_read_context(client_id), || ()).await };
+        let page = start_read(client, read).await??;
+        read_gate.record_page(page.data.len());
+        Ok(page)
     }
 }
 

@@ -1,34 +1,69 @@
-//! Tells readers when to return while the object store is unavailable.
+//! Tells refused clients when to return.
 //!
-//! Refused readers accumulate for as long as an outage lasts. With a fixed delay, their retries would grow until they
-//! saturate the cluster. So each gets the next free slot of a fixed rate. See `journal/cold-reads.md`.
+//! They accumulate for as long as an outage or an overload lasts. With a fixed delay, their retries would grow until
+//! refusing them takes all CPU time. So each gets the next free slot of a bounded rate. See `journal/cold-reads.md` and
+//! `journal/overload-throughput.md`.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The time between two slots of one worker.
-const SLOT_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between two slots of one worker for readers that have found the object store unavailable.
+const READ_SLOT_INTERVAL: Duration = Duration::from_millis(10);
 /// Clients add up to half as jitter, so the last reader returns within 5 minutes of the outage's end.
-const MAX_DELAY: Duration = Duration::from_secs(200);
+const MAX_READ_DELAY: Duration = Duration::from_secs(200);
+/// The last writer returns within 10 s of an overload's end.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(6_500);
+/// Refusing this many writes a second costs a worker nothing.
+const MIN_WRITE_SLOT_RATE: u32 = 2_000;
+const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct RetrySchedule {
+struct SlotQueue {
     /// Since when a slot has been pending without interruption, and the last slot.
     backlog: Cell<Option<(Instant, Instant)>>,
 }
 
-impl RetrySchedule {
+impl SlotQueue {
     /// Returns the whole seconds until the next slot. That is at most half of the backlog's age, so clients that
     /// ignore it cannot delay others for longer than the outage would justify.
-    pub fn reserve_slot(&self, now: Instant) -> u16 {
+    fn reserve_slot(&self, now: Instant, interval: Duration, max_delay: Duration) -> u16 {
         let (start_time, last_slot) =
             self.backlog.get().filter(|(_, slot)| *slot >= now).unwrap_or((now, now));
-        let max_delay = ((now - start_time) / 2).clamp(Duration::from_millis(500), MAX_DELAY);
-        let slot = (last_slot + SLOT_INTERVAL).min(now + max_delay);
+        let max_delay = ((now - start_time) / 2).clamp(Duration::from_millis(500), max_delay);
+        let slot = (last_slot + interval).min(now + max_delay);
         self.backlog.set(Some((start_time, slot)));
         (slot - now).as_secs() as u16
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RetrySchedule {
+    reads: SlotQueue,
+    writes: SlotQueue,
+    /// A time, the worker's stored appends at that time, and their rate before it.
+    rate_sample: Cell<Option<(Instant, u64, u32)>>,
+}
+
+impl RetrySchedule {
+    /// Returns the seconds that a reader must wait for the object store.
+    pub fn reserve_read_slot(&self, now: Instant) -> u16 {
+        self.reads.reserve_slot(now, READ_SLOT_INTERVAL, MAX_READ_DELAY)
+    }
+
+    /// Returns the seconds that a writer must wait in an overload. Writers return as fast as `stored_count` grows.
+    pub fn reserve_write_slot(&self, now: Instant, stored_count: u64) -> u16 {
+        let mut sample @ (time, count, _) = self.rate_sample.get().unwrap_or((now, stored_count, 0));
+        if now >= time + RATE_SAMPLE_INTERVAL {
+            sample = (now, stored_count, ((stored_count - count) as f64 / (now - time).as_secs_f64()) as u32);
+        }
+        self.rate_sample.set(Some(sample));
+        self.writes.reserve_slot(
+            now,
+            Duration::from_secs(1) / sample.2.max(MIN_WRITE_SLOT_RATE),
+            MAX_WRITE_DELAY,
+        )
     }
 }
 
@@ -46,7 +81,7 @@ mod tests {
         let mut requests: BinaryHeap<_> = arrivals.map(Reverse).collect();
         let (mut refusal_count, mut max_seconds) = (0, 0);
         while let Some(Reverse(time)) = requests.pop().filter(|Reverse(time)| time.as_secs() < 600) {
-            let seconds = schedule.reserve_slot(start_time + time);
+            let seconds = schedule.reserve_read_slot(start_time + time);
             (refusal_count, max_seconds) =
                 (refusal_count + usize::from(time.as_secs() >= 500), max_seconds.max(seconds));
             requests.push(Reverse(time + Duration::from_secs(seconds.into()) + Duration::from_millis(200)));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tailwater_router::ClientClass;
 use tailwater_types::StreamName;
+use tokio::time::Instant;
 
 use super::StreamService;
 use crate::budgets::REFUSAL_BYTES;
@@ -28,11 +29,21 @@ pub(super) fn classify_client(write_count: usize, item_count: usize) -> ClientCl
     if is_low_rate { ClientClass::LowRate } else { ClientClass::Busy }
 }
 
-pub(super) fn refuse_shed_write() -> Problem {
-    Problem::new(ErrorCode::Overloaded, "more writes arrive than the cluster can store")
-}
-
 impl StreamService {
+    pub(super) fn refuse_shed_write(&self) -> Problem {
+        self.delay_write_retry(Problem::new(
+            ErrorCode::Overloaded,
+            "more writes arrive than the cluster can store",
+        ))
+    }
+
+    /// Spreads the retries of the writes that are refused in an overload.
+    pub(super) fn delay_write_retry(&self, problem: Problem) -> Problem {
+        let reserve_slot =
+            || self.retries.reserve_write_slot(Instant::now(), self.metrics.appends.get_value());
+        problem.delay_retry(ErrorCode::Overloaded, reserve_slot)
+    }
+
     /// Returns the delay of its refusal if `request` is shed. Reads and deletions never are: they add no data,
     /// and their budgets bound them.
     pub(super) fn shed_request(&self, request: &StreamRequest, class: ClientClass) -> Option<Duration> {

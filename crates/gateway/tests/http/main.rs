@@ -12,6 +12,7 @@ mod flow_control;
 mod limits;
 mod live;
 mod multi_tail;
+mod overload;
 mod positions;
 mod reads;
 mod server;

@@ -4,7 +4,7 @@
 //! hot ones, and all reads leave a part to writes.
 
 use rustc_hash::FxHashMap;
-use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::limits::{MAX_READ_PAGE_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{ClientId, ReadRequest, Request, RequestClass, RequestContext};
 
 use super::fair_queue::FairQueue;
@@ -12,8 +12,11 @@ use super::{Entry, MAX_ADMITTED_COUNT, Owner, REQUEST_OVERHEAD_BYTES, Requests, 
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
 
-/// The page size limit while more than [`FULL_PAGE_PERCENT`] of the budget is in use.
+/// The page size limit of a read that waits for a leader.
 const REDUCED_PAGE_BYTES: usize = 8 << 10;
+/// While more than [`FULL_PAGE_PERCENT`] of the budget is in use, a page gets the budget divided by this, but at most
+/// [`SMALL_BODY_BYTES`]. Smaller pages would double the work of small responses just when the node is saturated.
+const SMALL_PAGE_DIVISOR: usize = 1024;
 const FULL_PAGE_PERCENT: usize = 50;
 /// While cold reads hold more of the budget, a client with more than an equal share of that starts no further one.
 const UNSHARED_COLD_PERCENT: usize = 54;
@@ -158,16 +161,21 @@ impl Requests {
         self.config.get_request_budget_bytes() / 100 * percent
     }
 
+    fn get_small_page_bytes(&self) -> usize {
+        (self.config.get_request_budget_bytes() / SMALL_PAGE_DIVISOR)
+            .clamp(REDUCED_PAGE_BYTES, SMALL_BODY_BYTES)
+    }
+
     fn has_memory_for_read(&self) -> bool {
         self.reads.reserved_bytes <= self.get_budget_share(READ_PERCENT)
-            && self.check_admission(REQUEST_OVERHEAD_BYTES + REDUCED_PAGE_BYTES).is_ok()
+            && self.check_admission(REQUEST_OVERHEAD_BYTES + self.get_small_page_bytes()).is_ok()
     }
 
     /// Reserves the page size, which is reduced under memory pressure, and sends the read.
     fn start_read(&mut self, slot: usize) {
         let free_bytes = self.get_budget_share(FULL_PAGE_PERCENT).saturating_sub(self.reserved_bytes);
         // A scan that took all of `free_bytes` for each page would keep concurrent scans at the reduced size.
-        let page_bytes = (free_bytes / 4 * 3).clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES);
+        let page_bytes = (free_bytes / 4 * 3).clamp(self.get_small_page_bytes(), MAX_READ_PAGE_BYTES);
         self.resize_read(slot, page_bytes, false);
         self.entries[slot].state = State::Waiting;
         self.dispatch_request(slot);

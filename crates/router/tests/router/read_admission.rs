@@ -101,3 +101,12 @@ fn pass_the_client_and_the_remaining_time_to_the_leader() {
     };
     assert_eq!((context.client_id, context.get_remaining_time()), (ClientId(2), Duration::from_secs(18)));
 }
+
+#[test]
+fn keep_small_responses_in_one_page_when_reads_fill_their_share() {
+    let mut harness = Harness::with_config(1, 128 << 20, 1);
+    let _reads: Vec<_> = (0..2000).map(|_| start_read(&harness, 1, RequestClass::InitialRead)).collect();
+    let requests = harness.take_requests();
+    assert!(requests.iter().all(|request| request.get_read().max_bytes >= 64 << 10));
+    assert!((256..2000).contains(&requests.len()), "{} reads have started", requests.len());
+}
