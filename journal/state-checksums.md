@@ -4,10 +4,12 @@
 
 Followers execute commands, and nothing in production compared the results. A rule of apply that changed without a
 [version gate](version-gate.md) would have diverged silently during a rolling upgrade, and shown only after a failover.
-The simulator compared checkpoints by scanning all rows, which a node with 15 million rows in a group cannot do.
+The simulator compared checkpoints by scanning all rows, which a node with 5 million streams in a group cannot do.
 
 A false alarm stops a replica, so the checksum must not depend on checkpoints, caches or snapshots. And it must cost
 under 1% of an append, which is about 55 ns on each of three replicas.
+
+The mechanism is commit 2804883a.
 
 ## The checksum
 
@@ -52,7 +54,41 @@ applying the retained log again would repeat a deterministic fault. A forced rec
 **A delta snapshot hid a divergence.** Seed 94 of the new scenario `divergence` ended with different rows and equal
 checksums. The faulty follower had lagged before a majority had reported. It fetched the changed rows and the source's
 header, and kept its own wrong row. The first design had one sum. Now the values have their own, and a receiver computes it
-from its own sum and the rows that the delta replaces. That costs one row read for each stream and session in the delta.
+from its own sum and the rows that the delta replaces. That costs one row read for each stream and session in the delta, whose effect on catch-up is not measured.
+
+**The first test of released data failed in 2 of 20 runs, for another reason.** Concurrent copies of one archive found each
+other at the archive's saved addresses, and exited as duplicates. The older tests of released data had the same race (d474fda1).
+
+## Cost
+
+Three nodes of one worker shared three cores of a busy machine, with 384 groups and 30,000 appends a second (`tailwater bench
+--routing leader --batch-interval 5ms`). `perf` took 55,000 stack samples in one run of 50 s for each workload, which were attributed with their inlined frames.
+
+| Workload | Appended bytes | Rows at loads and checkpoints | Comparisons | Share of all CPU time | Of user time | For each append, on three nodes |
+|---|---|---|---|---|---|---|
+| Chat | 0.16% | 0.02% | 0.08% | 0.25% | 0.74% | 230 ns |
+| Spread over 400,000 streams | 0.20% | 0.06% | 0.25% | 0.51% | 1.27% | 470 ns |
+
+Those nodes needed about 90 µs for each append, mostly in the kernel. Against the 17-20 µs of a saturated cluster, the 230 ns would
+be 1.2-1.4%, which misses the aim. That is probably too high: comparisons do not grow with the rate, and the hash takes the cache miss on
+the bytes that their copy took before. No saturated cluster was profiled.
+
+`cargo bench -p tailwater-streams --bench apply` could not resolve the difference. In five alternating runs on a separate machine, apply took
+712-1,057 ns without checksums and 821-1,191 ns with them, for 40,000 streams. A cached row has 8 more bytes, and so does a heartbeat, at most.
+
+## False alarms
+
+| Test | Result |
+|---|---|
+| Swarm, seeds 700,000 to 703,999, at 2804883a | 644,609 checksums compared, no mismatch |
+| Swarm, seeds 710,000 to 713,999, at d474fda1, where a fifth of the seeds use the row archive | 653,738 compared, no mismatch |
+| 100 seeds each of 13 scenarios with the archive, restores, forced recoveries, forks, upgrades and moves | No mismatch |
+| The fault harness with all faults, for 100 s each with three and five replicas | No mismatch |
+| The archives of three releases, and release 0.2 killed under load | No mismatch after the upgrade |
+| `divergence`, seeds 1,000 to 2,999 | All passed. In the 1,196 that inject before the faults, exactly the faulty replica was rebuilt: 348 leaders and 848 followers |
+
+Three planted bugs each failed a test: summing producer rows and markers by value, counting the rows that were dirty at the activation, and
+answering as a diverged leader. The scenario `divergence` has no faults that lose data, because the diverged replica already is the faulty minority.
 
 ## What it detects
 
@@ -71,3 +107,10 @@ It does not detect:
   beyond what rows say about them.
 - Wrong bytes on the disk or in the bucket, which have CRCs.
 - Anything in a group with one replica. With two, or with a voter down, a mismatch raises the alert and stops nobody.
+
+## Next leads
+
+- Let followers confirm a segment's checksum before its object is committed. A diverged leader could then not make wrong bytes permanent.
+- Give the operator a command that names the correct replica. Today an outvoted correct one can only be saved.
+- Save a diverged replica's state when a move removes it, and count it as unhealthy in placement.
+- Hash only the first 240 bytes of an append, where XXH3 has a shorter path, if a saturated profile shows over 1%. That needs a cluster version.
