@@ -64,6 +64,13 @@ fn list_peer_queue_delays(shards: &[ShardHealth]) -> Vec<Duration> {
     delays
 }
 
+/// Returns whether a third of the peers have shed leaderships. The ceiling then does not apply: where each machine is slow
+/// now and then, all ceilings would keep falling, and the last nodes with a high weight would lead everything.
+fn is_shedding_common(shards: &[ShardHealth]) -> bool {
+    let sum = |select: fn(&ShardHealth) -> usize| shards.iter().map(select).sum::<usize>();
+    3 * sum(|shard| shard.shedding_peer_count) >= sum(|shard| shard.peer_count).max(1)
+}
+
 impl WeightController {
     pub fn get_capacity(&self) -> LeaderCapacity {
         self.capacity
@@ -98,7 +105,7 @@ impl WeightController {
         if self.ratio > DECREASE_RATIO {
             self.decrease_weight();
         } else if self.ratio < INCREASE_RATIO && self.capacity.weight < LeaderCapacity::MAX_WEIGHT {
-            self.increase_weight(window.duration, peer_delays.is_empty());
+            self.increase_weight(window.duration, peer_delays.is_empty(), is_shedding_common(shards));
         }
     }
 
@@ -112,11 +119,11 @@ impl WeightController {
         (self.ratio, self.fast_time) = (INCREASE_RATIO, Duration::ZERO);
     }
 
-    fn increase_weight(&mut self, elapsed: Duration, is_cluster_idle: bool) {
+    fn increase_weight(&mut self, elapsed: Duration, is_cluster_idle: bool, is_shedding_common: bool) {
         let interval = match self.ceiling {
             _ if is_cluster_idle => STARTUP_INTERVAL / 4,
             LeaderCapacity::MAX_WEIGHT => STARTUP_INTERVAL,
-            ceiling if self.capacity.weight < ceiling => RECOVERY_INTERVAL,
+            ceiling if self.capacity.weight < ceiling || is_shedding_common => RECOVERY_INTERVAL,
             _ => PROBE_INTERVAL,
         };
         self.fast_time = self.fast_time.min(interval) + elapsed;
@@ -181,6 +188,29 @@ mod tests {
             run_windows(&mut create_started_controller(), 200, build_window).into_iter().min()
         };
         assert_eq!([get_min_weight(30), get_min_weight(5)], [Some(32), Some(MIN_WEIGHT)]);
+    }
+
+    #[test]
+    fn recover_between_slow_episodes_while_peers_shed_too() {
+        let get_final_weight = |shedding_peer_count| {
+            let peer_delay = CommitWindow::create(8.0, 2).delay.unwrap();
+            let peer_commit_delays = (1..7).map(|id| (NodeId(id), peer_delay)).collect();
+            let shards = [ShardHealth {
+                peer_commit_delays,
+                peer_count: 6,
+                shedding_peer_count,
+                ..Default::default()
+            }];
+            let mut controller = create_started_controller();
+            // The host takes the CPU for one second in twenty.
+            for index in 0..3000 {
+                let window = CommitWindow::create(if index % 200 < 10 { 30.0 } else { 8.0 }, 2);
+                controller.update_weight(window, &shards, false);
+            }
+            controller.capacity.weight
+        };
+        assert!(get_final_weight(1) < 12);
+        assert_eq!(get_final_weight(2), LeaderCapacity::MAX_WEIGHT);
     }
 
     #[test]

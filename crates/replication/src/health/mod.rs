@@ -175,6 +175,13 @@ impl FailureDetector {
         self.find_live_heartbeat(node).map(|heartbeat| heartbeat.leader_capacity).unwrap_or_default()
     }
 
+    fn count_shedding_peers(&self) -> usize {
+        self.peers
+            .keys()
+            .filter(|&&node| self.get_leader_capacity(node).weight < LeaderCapacity::MAX_WEIGHT)
+            .count()
+    }
+
     fn list_commit_delays(&self) -> Vec<(NodeId, CommitDelay)> {
         self.peers
             .keys()

@@ -17,6 +17,8 @@ pub struct ShardHealth {
     pub commits: CommitTotals,
     /// What each live and busy peer reports about its commits.
     pub peer_commit_delays: Vec<(NodeId, CommitDelay)>,
+    /// The live peers that accept only a part of their groups.
+    pub shedding_peer_count: usize,
     /// Size of the entries that the shard has sent to lagging followers since the start.
     pub catch_up_bytes: u64,
     /// The longest acknowledgement delay among the followers that now receive such entries.
@@ -69,6 +71,7 @@ impl Shard {
             slowness_votes: context.health.list_slowness_votes(),
             commits: context.proposals.get_totals(),
             peer_commit_delays: context.health.list_commit_delays(),
+            shedding_peer_count: context.health.count_shedding_peers(),
             catch_up_bytes: context.catch_up_budget.get_total_bytes(),
             catch_up_delay: context
                 .health
