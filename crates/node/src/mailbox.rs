@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_types::{Message, NodeId, WorkerIndex};
@@ -56,17 +57,32 @@ struct Mailbox(Mutex<Queue>);
 
 /// The input queues of all workers of one node.
 #[derive(Clone)]
-pub struct Mailboxes(Arc<[Mailbox]>);
+pub struct Mailboxes {
+    mailboxes: Arc<[Mailbox]>,
+    cycle_length: Arc<Mutex<Duration>>,
+}
 
 impl Mailboxes {
     /// Creates one empty queue for each worker.
     pub fn new(worker_count: usize) -> Self {
-        Self((0..worker_count).map(|_| Mailbox::default()).collect())
+        Self {
+            mailboxes: (0..worker_count).map(|_| Mailbox::default()).collect(),
+            cycle_length: Arc::default(),
+        }
     }
 
     /// Returns the number of workers.
     pub fn get_worker_count(&self) -> usize {
-        self.0.len()
+        self.mailboxes.len()
+    }
+
+    /// Notes that all workers let events accumulate for `length` before they take them.
+    pub fn set_cycle_length(&self, length: Duration) {
+        *self.cycle_length.lock() = length;
+    }
+
+    pub(crate) fn get_cycle_length(&self) -> Duration {
+        *self.cycle_length.lock()
     }
 
     /// Tells `worker` that some of its messages to `destination` may have been lost.
@@ -84,7 +100,7 @@ impl Mailboxes {
     ) -> Option<Instant> {
         debug_assert!(events.is_empty());
         events.shrink_to(RETAINED_EVENT_COUNT);
-        let mut queue = self.0[usize::from(worker)].0.lock();
+        let mut queue = self.mailboxes[usize::from(worker)].0.lock();
         std::mem::swap(&mut queue.events, events);
         queue.byte_count = 0;
         queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
@@ -93,7 +109,7 @@ impl Mailboxes {
 
     /// Returns whether `worker` has input that it has not taken.
     pub fn has_events(&self, worker: WorkerIndex) -> bool {
-        !self.0[usize::from(worker)].0.lock().events.is_empty()
+        !self.mailboxes[usize::from(worker)].0.lock().events.is_empty()
     }
 
     pub(crate) fn push_event(&self, worker: usize, event: Event) {
@@ -115,11 +131,11 @@ impl Mailboxes {
     }
 
     pub(crate) fn get_queued_byte_count(&self, worker: usize) -> usize {
-        self.0[worker].0.lock().byte_count
+        self.mailboxes[worker].0.lock().byte_count
     }
 
     fn update_queue<T>(&self, worker: usize, update: impl FnOnce(&mut Queue) -> T) -> T {
-        let mut queue = self.0[worker].0.lock();
+        let mut queue = self.mailboxes[worker].0.lock();
         let result = update(&mut queue);
         queue.first_event_time.get_or_insert_with(Instant::now);
         let waker = queue.waker.take();

@@ -81,7 +81,7 @@ impl Admission {
         self.load.low_rate_write_count += usize::from(is_low_rate);
     }
 
-    pub(crate) fn handle_tick(&mut self) {
+    pub(crate) fn handle_tick(&mut self, cycle_length: Duration) {
         let load = std::mem::take(&mut self.load);
         let has_low_rate_minority =
             (1..=load.write_count / LOW_RATE_SHARE_DIVISOR).contains(&load.low_rate_write_count);
@@ -91,16 +91,17 @@ impl Admission {
             self.low_rate_tick_count.saturating_sub(1)
         };
         let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT;
-        let credit =
-            if !self.waiting_writes.is_empty() || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY) {
-                self.credit - self.credit / 4
-            } else if !is_loaded || self.low_rate_tick_count == 0 {
-                self.credit + self.credit / 8
-            } else if load.total_queue_delay > LOW_RATE_TARGET_QUEUE_DELAY * load.turn_count {
-                self.credit - self.credit / 16
-            } else {
-                self.credit + self.credit / 16
-            };
+        let credit = if !self.waiting_writes.is_empty()
+            || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY + cycle_length)
+        {
+            self.credit - self.credit / 4
+        } else if !is_loaded || self.low_rate_tick_count == 0 {
+            self.credit + self.credit / 8
+        } else if load.total_queue_delay > (LOW_RATE_TARGET_QUEUE_DELAY + cycle_length) * load.turn_count {
+            self.credit - self.credit / 16
+        } else {
+            self.credit + self.credit / 16
+        };
         self.credit = credit.clamp(LeaderFeedback::MIN_CREDIT, LeaderFeedback::MAX_CREDIT);
     }
 
@@ -189,7 +190,7 @@ mod tests {
         for _ in 0..50 {
             admission.load = TickLoad { write_count, low_rate_write_count, ..TickLoad::default() };
             admission.load.record_turn(Duration::from_millis(delay_ms));
-            admission.handle_tick();
+            admission.handle_tick(Duration::ZERO);
         }
         admission.credit
     }
@@ -200,6 +201,21 @@ mod tests {
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 5000, 5), LeaderFeedback::MAX_CREDIT);
         assert!(run_mixed_ticks(&mut admission, 5000, 1, 5) < 256);
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 0, 5), LeaderFeedback::MAX_CREDIT);
+    }
+
+    #[test]
+    fn take_long_cycle_for_no_queue() {
+        for (delay_ms, expected_credit) in
+            [(25, LeaderFeedback::MAX_CREDIT), (35, LeaderFeedback::MIN_CREDIT)]
+        {
+            let mut admission = Admission::default();
+            for _ in 0..50 {
+                admission.load = TickLoad { write_count: 400, ..TickLoad::default() };
+                admission.load.record_turn(Duration::from_millis(delay_ms));
+                admission.handle_tick(Duration::from_millis(20));
+            }
+            assert_eq!(admission.credit, expected_credit);
+        }
     }
 
     #[test]

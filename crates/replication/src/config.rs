@@ -69,11 +69,17 @@ pub struct LoadLimits {
     pub leader_capacity: LeaderCapacity,
     /// The rate at which each shard reduces the lag of another node.
     pub catch_up_bytes_per_second: u64,
+    /// For how long the workers collect input on purpose, which is no queue.
+    pub cycle_length: Duration,
 }
 
 impl Default for LoadLimits {
     fn default() -> Self {
-        Self { leader_capacity: LeaderCapacity::default(), catch_up_bytes_per_second: u64::MAX }
+        Self {
+            leader_capacity: LeaderCapacity::default(),
+            catch_up_bytes_per_second: u64::MAX,
+            cycle_length: Duration::ZERO,
+        }
     }
 }
 

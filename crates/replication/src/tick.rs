@@ -23,7 +23,7 @@ impl Shard {
         context.catch_up_budget.handle_tick(context.condition.limits.catch_up_bytes_per_second);
         context.parking_budget.handle_tick();
         context.postponement_budget.handle_tick();
-        context.admission.handle_tick();
+        context.admission.handle_tick(context.condition.limits.cycle_length);
         // The duration of a stored read proves nothing, because it may wait for the object store.
         if context.has_stored_reads() {
             self.wal.probe_disk(now);

@@ -102,8 +102,8 @@ impl BatchClock {
     }
 
     /// `count_operations` returns the node's requests, appends, events and received entries since its start. Unlike its
-    /// messages, they include no heartbeats.
-    pub fn update_pressure(&self, now: Instant, count_operations: impl FnOnce() -> u64) {
+    /// messages, they include no heartbeats. Returns whether a sample was due.
+    pub fn update_pressure(&self, now: Instant, count_operations: impl FnOnce() -> u64) -> bool {
         if let Some((pressure, meter)) = self.pressure.try_lock().as_deref_mut()
             && pressure.is_sample_due(now)
         {
@@ -113,7 +113,9 @@ impl BatchClock {
                 PressureSample { wait_time, operation_count },
                 meter.get_thread_count(),
             ));
+            return true;
         }
+        false
     }
 
     pub fn set_pressure(&self, pressure: f64) {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
 use tailwater_gateway::{Gateway, WriteDelay};
-use tailwater_node::WalProgress;
+use tailwater_node::{Mailboxes, WalProgress};
 use tokio::task::LocalSet;
 
 use crate::batch_clock::{BatchClock, CycleEnd};
@@ -108,6 +108,7 @@ pub(crate) struct Pacing {
     pub barrier: Arc<CycleBarrier>,
     pub worker_index: usize,
     pub wal: WalProgress,
+    pub mailboxes: Mailboxes,
     pub gateway: Gateway,
     pub links: Arc<LinkTable>,
 }
@@ -198,9 +199,12 @@ pub(crate) async fn run_cycles(
     poll_fn(|context| {
         let start = Instant::now();
         clock.update_level(start, || count_operations().node_count);
-        clock.update_pressure(start, || {
+        let has_new_pressure = clock.update_pressure(start, || {
             count_operations().client_count + phases.pacing.wal.get_received_entry_count()
         });
+        if has_new_pressure {
+            phases.pacing.mailboxes.set_cycle_length(clock.get_long_cycle().unwrap_or_default());
+        }
         let write_delay = clock.get_write_delay();
         let (has_more_work, cycle_end) = match clock.join_long_cycle(start) {
             Some((length, end)) => {

@@ -184,7 +184,9 @@ fn start_worker_thread(
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1, &clock));
             let wal = worker.get_wal_progress();
             let worker = worker.run(TcpPeerSender::new(links.clone()));
-            let pacing = Pacing { clock, barrier, worker_index: index.into(), wal, gateway, links };
+            let mailboxes = server.node.get_mailboxes().clone();
+            let pacing =
+                Pacing { clock, barrier, worker_index: index.into(), wal, mailboxes, gateway, links };
             run_cycles(tasks, worker, pacing, || count_operations(&server)).await;
         });
     })?;

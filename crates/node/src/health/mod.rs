@@ -99,7 +99,10 @@ impl HealthMonitor {
     }
 
     pub(crate) fn get_limits(&self) -> LoadLimits {
-        self.state.lock().load.get_limits(self.node.config.worker_count)
+        self.state
+            .lock()
+            .load
+            .get_limits(self.node.config.worker_count, self.node.workers.mailboxes.get_cycle_length())
     }
 
     pub(crate) fn mark_stopping(&self) {
