@@ -25,7 +25,7 @@ readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
   read-cost-hot-8000 read-cost-cold-2500
-  spread-20000 rebuild-27000
+  spread-20000 rebuild-27000 no-feed-20000 feed-20000
 )
 readonly overload_scenarios=(
   outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
@@ -55,7 +55,7 @@ readonly jq_functions='
   def format_main: (.main | if .delivery.count > 0 then .delivery else .acknowledgement end) as $latency
     | "\(get_rate)/s \($latency | format_latency), \(format_outcome)";'
 
-for part in "$(dirname "$0")"/benchmark/{control,interfaces,overload,rebuild,spread,stall}.sh; do
+for part in "$(dirname "$0")"/benchmark/{control,feeds,interfaces,overload,rebuild,spread,stall}.sh; do
   # shellcheck disable=SC1090 # Each part is checked by itself.
   source "$part"
 done
@@ -210,6 +210,8 @@ run_scenario() {
     overload-batches) measure_overload "$number" --max-in-flight 5 --readers none --batch-interval 2ms ;;
     overload-hot-stream) measure_overload "$number" --workload shared --writers 20000 ;;
     overload-large) measure_overload "$number" --workload zipf --streams 100 --append-bytes 1MiB --fixed-size ;;
+    no-feed) measure_feed 0 "$number" ;;
+    feed) measure_feed 4 "$number" ;;
     stall) measure_stall "$number" ;;
     *)
       echo "unknown scenario; expected one of these, with any number: ${default_scenarios[*]} ${feature_scenarios[*]}" \

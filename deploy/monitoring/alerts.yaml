@@ -26,6 +26,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} groups have a voter that is down, unverified or catching up."
+      - alert: TailwaterFeedDelayed
+        expr: tailwater_feed_delay_seconds > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been unable to deliver a feed's events for {{ $value | humanizeDuration }}."
       - alert: TailwaterDiskSpaceLow
         expr: tailwater_disk_headroom_bytes < 0.25 * (tailwater_disk_headroom_bytes + tailwater_row_bytes + tailwater_untiered_bytes)
         for: 15m

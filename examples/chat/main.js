@@ -1,4 +1,5 @@
 import { createServer } from "node:http";
+import { startNotifier } from "./notifier.js";
 import { generateResponse } from "./scripted-model.js";
 import { createRequestHandler } from "./server.js";
 
@@ -15,3 +16,6 @@ createServer(createRequestHandler({ endpoints, generateResponse, keysPath })).li
     console.log(`The nodes need the setting http.cors_origins=http://127.0.0.1:${port}`);
   },
 );
+
+const { completion } = await startNotifier({ endpoints, keysPath });
+await completion;

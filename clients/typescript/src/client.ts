@@ -1,5 +1,7 @@
 import { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
+import { hasErrorCode } from "./errors.js";
+import { createFeed, deleteFeed, type Feed, type FeedOptions, listFeeds } from "./feeds.js";
 import {
   type ListOptions,
   listNewestStreams,
@@ -43,12 +45,29 @@ export class Client {
     return listNewestStreams(new Connection(prefix, this.#transport), options);
   }
 
-  /** Purges every stream whose name starts with `prefix`. Stop their writers first. */
+  /** Creates the feed, or confirms its options. Every later change of a stream has its event. */
+  createFeed(id: string, options: FeedOptions): Promise<Feed> {
+    return createFeed(new Connection("", this.#transport), id, options);
+  }
+
+  listFeeds({ signal }: { signal?: AbortSignal } = {}): Promise<Feed[]> {
+    return listFeeds(new Connection("", this.#transport), signal);
+  }
+
+  /** Deletes the feed and its streams, if it exists. */
+  deleteFeed(id: string, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return deleteFeed(new Connection("", this.#transport), id, signal);
+  }
+
+  /** Purges every stream whose name starts with `prefix`, except a feed's. Stop their writers first. */
   async purgePrefix(prefix: string): Promise<void> {
     if (!prefix) throw new TypeError("prefix is empty, which would purge every stream");
     const entries = listStreams(new Connection(prefix, this.#transport), {}, { include_deleted: "true" });
+    const ignoreFeedStream = (error: unknown) => {
+      if (!hasErrorCode(error, "owned_by_feed")) throw error;
+    };
     const purgeEntries = async () => {
-      for await (const { name } of entries) await this.getStream(name).purge();
+      for await (const { name } of entries) await this.getStream(name).purge().catch(ignoreFeedStream);
     };
     // The first failure ends `entries`. No purge is still running when it is reported.
     for (const result of await Promise.allSettled(

@@ -6,6 +6,7 @@ export {
   StreamClosedError,
   TailwaterError,
 } from "./errors.js";
+export type { Feed, FeedEvent, FeedEventKind, FeedOptions } from "./feeds.js";
 export type { ListOptions, NewestOptions, NewestStreams, StreamEntry, StreamMetadata } from "./metadata.js";
 export type { MetadataPatch, UpdateOptions } from "./metadata-patch.js";
 export type { ClientOptions, ConnectionState, LiveReadMode, TokenProvider } from "./options.js";

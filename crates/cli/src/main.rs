@@ -37,6 +37,8 @@ enum Command {
     ObjectStore(commands::object_store::Args),
     #[command(flatten)]
     Stream(commands::stream::Command),
+    /// Report creations, closures, deletions and expiries in streams of events
+    Feed(commands::feed::Args),
     /// Generate open-loop load and verify every byte
     Bench(Box<commands::bench::Args>),
     /// Create or inspect a cluster
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Server(args) => commands::server::run_node(args),
         Command::ObjectStore(args) => commands::object_store::run_object_store(args),
         Command::Stream(command) => commands::stream::run_stream_command(command),
+        Command::Feed(args) => commands::feed::run_feed_command(args),
         Command::Bench(args) => commands::bench::run_benchmark(*args),
         Command::Cluster(args) => commands::cluster::run_cluster_command(args),
         Command::Keys(args) => commands::keys::run_keys_command(args),

@@ -53,6 +53,16 @@ pub fn apply_patch(attributes: &str, body: &[u8]) -> Option<tailwater_types::Byt
     protocol::attributes::patch_attributes(attributes, &patch.attributes?).ok()
 }
 
+/// Returns the settings of a valid `PUT` of a feed, and its description. The entry point of a fuzz target.
+#[doc(hidden)]
+pub fn decode_feed(path: &str, body: &[u8]) -> Option<(tailwater_types::FeedConfig, serde_json::Value)> {
+    use protocol::feeds::{FeedRequest, describe_feed, parse_feed_config};
+    let FeedRequest::Create(id) = FeedRequest::parse("PUT", path)?.ok()? else { return None };
+    let config = parse_feed_config(body, u32::MAX, u32::MAX).ok()?;
+    let description = serde_json::json!(describe_feed(&id, &config));
+    Some((config, description))
+}
+
 /// Returns the size of a valid read's first page. The entry point of a fuzz target.
 #[doc(hidden)]
 pub fn decode_read(query: &str, accept_encoding: &[u8]) -> Option<u64> {

@@ -16,7 +16,7 @@ use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{
     NodeCondition, RecoveredGroup, STATE_CHECK_INTERVAL, Shard, ShardConfig, TICK_INTERVAL,
 };
-use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
+use tailwater_router::{FeedLimits, FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
@@ -172,6 +172,7 @@ pub struct Worker {
     context: ShardContext,
     wal: WorkerWal,
     pending_tasks: PendingTaskRunner,
+    feed_tasks: FeedTaskRunner,
     start_time: Instant,
     /// Whether the shard's condition says that the cluster is superseded.
     is_superseded: bool,
@@ -240,6 +241,7 @@ impl Worker {
             context,
             wal,
             pending_tasks: PendingTaskRunner::default(),
+            feed_tasks: FeedTaskRunner::default(),
             start_time,
             is_superseded: false,
         };
@@ -297,6 +299,7 @@ impl Worker {
                 outbox.forwarding.handle_tick(now, self.node.addresses.get_topology(), &outbox.remote);
             }
             self.pending_tasks.poll_releases(task);
+            self.feed_tasks.poll_tasks(task);
             self.flush_output(now, &mut events, &mut outbox);
             let queue_delay = first_event_time.unwrap_or(turn_time).elapsed();
             self.context.shard.record_queue_delay(queue_delay);
@@ -314,6 +317,11 @@ impl Worker {
         let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         self.is_superseded = permit == ServingPermit::Denied;
+        self.context.router.set_feed_limits(FeedLimits {
+            is_version_current: self.node.versions.is_version_current(),
+            cluster_version: self.node.versions.get_cluster_version(),
+            max_retention_seconds: self.node.config.lifecycle.get_max_feed_retention_seconds(),
+        });
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || disk_space.is_full(),
             is_disk_full: disk_space.is_full(),
@@ -337,6 +345,10 @@ impl Worker {
         self.context.router.handle_tick(now);
         self.pending_tasks
             .handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_pending_tasks());
+        let (time, limits) = (self.node.get_wall_time(), self.context.router.get_feed_limits());
+        self.feed_tasks.handle_tick(now, &self.context.router, |visit| {
+            self.context.shard.visit_feed_tasks(time, limits.max_retention_seconds, visit)
+        });
     }
 
     fn flush_output(

@@ -8,7 +8,9 @@ use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
-use tailwater_types::{Bytes, LatencyHistogram, LogIndex, StreamCommand, VersionRange};
+use tailwater_types::{
+    Bytes, ClusterVersion, LatencyHistogram, LogIndex, Operation, StreamCommand, VersionRange,
+};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -167,6 +169,10 @@ impl Group {
     /// Appends `write` to the log of a replica that accepts proposals.
     pub(crate) fn propose_write(&mut self, write: ProposedWrite, context: &mut Context) {
         self.activate_version(context.proposals.accepted_versions.oldest, context);
+        if matches!(write.command.operation, Operation::Feed(_)) {
+            // The sender has heard of the finalization, which this node may not have.
+            self.activate_version(ClusterVersion::FEEDS, context);
+        }
         context.machines.prefetch_write_rows(self.id, &write.command);
         let time = self.assign_entry_time(true, context);
         self.append_proposal(Proposed::Write(time, write), context);

@@ -1,10 +1,10 @@
-//! Queries of a group's metadata. Like a read, each waits for a quorum round that began after it arrived.
+//! Queries of a group's metadata. Like a read, each but that of an outbox waits for a quorum round that began after it arrived.
 
 use std::sync::Arc;
 
 use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{QueryPlan, RowMiss};
-use tailwater_types::{Answer, GroupId, LogIndex, Query, Reply, Term, Unavailability};
+use tailwater_types::{Answer, FeedTask, GroupId, LogIndex, Query, Reply, Term, Unavailability, UnixMillis};
 
 use crate::archive_lookups::LookupRequest;
 use crate::group::{Context, Group};
@@ -47,7 +47,12 @@ impl Group {
         if self.leader.queries.0.len() >= MAX_PENDING_QUERY_COUNT {
             return context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
         }
-        match self.replica.request_read() {
+        // Applied entries are committed, and a delivery is judged at apply, so it needs no quorum round.
+        let read_position = match *query {
+            Query::ReadOutbox { .. } if self.replica.is_leader() => Some((0, LogIndex::ZERO)),
+            _ => self.replica.request_read(),
+        };
+        match read_position {
             Some((round, mut index)) => {
                 if query.is_listing() {
                     index = index.max(self.save_time_for_listing(context));
@@ -81,7 +86,10 @@ impl Group {
         // A worker bounds these queries itself. Other reads could keep them out of the budget indefinitely.
         let is_exempt = matches!(
             *pending.query,
-            Query::ListPendingTasks { .. } | Query::ListReleases | Query::FindForkRelease(_)
+            Query::ListPendingTasks { .. }
+                | Query::ListReleases
+                | Query::FindForkRelease(_)
+                | Query::ReadOutbox { .. }
         );
         let reserved_bytes = if is_exempt { 0 } else { pending.query.estimate_answer_bytes() };
         let requester = pending.requester;
@@ -165,6 +173,22 @@ impl Shard {
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = group.build_lookup_failure_reply(failure, &mut self.context);
         self.context.send_reply(ticket.requester, reply);
+    }
+
+    /// Passes what the led groups must do for the feeds at the wall-clock `time` to `visit`.
+    pub fn visit_feed_tasks(
+        &self,
+        time: UnixMillis,
+        max_retention_seconds: u32,
+        mut visit: impl FnMut(GroupId, FeedTask<'_>),
+    ) {
+        for group in self.groups.iter().filter(|group| group.get_led_term().is_some()) {
+            // The metadata group has no streams.
+            if group.id.0 < self.context.config.group_count && !self.context.is_restoring(group.id) {
+                let header = self.context.machines.get_header(group.id);
+                header.visit_feed_tasks(time, max_retention_seconds, |task| visit(group.id, task));
+            }
+        }
     }
 
     /// Returns the led groups that have timers or queued pin releases.

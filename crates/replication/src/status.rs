@@ -46,6 +46,8 @@ pub struct ShardStats {
     pub leader_count: usize,
     /// Streams in all replicas.
     pub stream_count: u64,
+    /// Entries in the outboxes of the led groups.
+    pub outbox_entry_count: u64,
     /// Current subscriptions, one for each stream and node.
     pub subscription_count: usize,
     /// Current memory of log entries.
@@ -113,6 +115,9 @@ impl Shard {
             stats.unverified_replica_count += usize::from(!group.replica.is_verified());
             stats.stream_count += self.context.machines.get_header(group.id).stream_count;
             stats.leader_count += usize::from(group.replica.is_leader());
+            if group.replica.is_leader() {
+                stats.outbox_entry_count += self.context.machines.get_header(group.id).count_outbox_entries();
+            }
         }
         stats.diverged_replica_count = self.groups.iter().filter(|group| group.is_diverged()).count();
         stats.subscription_count = self.context.subscriber_counts.get_total();

@@ -32,8 +32,9 @@ pub use hints::{RouteHint, format_route_key};
 pub use page_check::check_page;
 pub use page_queue::PageQueue;
 pub use procedures::{
-    AppendResult, BarrierResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing,
-    MAX_LISTING_COUNT, NewestStreams, PendingTaskRunner, ProcedureError, PurgeResult, SortError,
+    AppendResult, BarrierResult, CreateResult, DeleteResult, FeedCreation, FeedError, FeedLimits,
+    FeedTaskRunner, ForkRequest, FromOutcome, Listing, MAX_LISTING_COUNT, NewestStreams, PendingTaskRunner,
+    ProcedureError, PurgeResult, SortError,
 };
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;

@@ -31,6 +31,8 @@ pub struct RouterStats {
     pub open_tail_count: usize,
     /// Bytes in the subscriptions' windows.
     pub window_bytes: usize,
+    /// The longest time for which an outbox of a led group has had events without a delivery.
+    pub feed_delay_seconds: u64,
 }
 
 pub(crate) struct Router {
@@ -39,6 +41,8 @@ pub(crate) struct Router {
     pub tail_policy: TailPolicy,
     pub hints: Hints,
     pub saved_scans: SavedScans,
+    pub feed_limits: crate::FeedLimits,
+    pub feed_delay_seconds: u64,
     pub node_waker: Option<Waker>,
     /// Whether `node_waker` has been woken since the last flush.
     pub is_flush_requested: bool,
@@ -55,6 +59,8 @@ impl Router {
             tail_policy: TailPolicy::Keep,
             hints: Hints::default(),
             saved_scans: SavedScans::default(),
+            feed_limits: crate::FeedLimits::default(),
+            feed_delay_seconds: 0,
             node_waker: None,
             is_flush_requested: false,
             tick_wakers: Vec::new(),
@@ -170,6 +176,7 @@ impl Router {
             tail_count: self.tails.get_tail_count(),
             open_tail_count: self.tails.get_open_tail_count(),
             window_bytes: self.tails.get_window_bytes(),
+            feed_delay_seconds: self.feed_delay_seconds,
         }
     }
 }

@@ -166,6 +166,16 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("streams", "Streams in those replicas.", sum_shards(|s| s.stream_count)),
         ("leaders", "Groups that this node leads.", sum_shards(|s| s.leader_count as u64)),
         (
+            "feed_outbox_events",
+            "Events in the outboxes of those groups, for about 10 s after their delivery too.",
+            sum_shards(|s| s.outbox_entry_count),
+        ),
+        (
+            "feed_delay_seconds",
+            "The longest time for which one of those outboxes has had events without a delivery.",
+            stats.routers.iter().map(|router| router.feed_delay_seconds).max().unwrap_or(0),
+        ),
+        (
             "unverified_replicas",
             "Replicas that must rejoin before they vote.",
             stats.missing_voter_count as u64,

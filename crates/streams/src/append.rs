@@ -6,8 +6,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, BarrierIndex, ClusterVersion, Outcome, ProducerFence, ProducerIdentity,
-    ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
+    Acknowledgement, Append, BarrierIndex, ClusterVersion, EventKind, Outcome, ProducerFence,
+    ProducerIdentity, ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
 };
 
 use crate::buffer::BufferId;
@@ -166,7 +166,7 @@ impl Transition<'_> {
     }
 
     #[inline]
-    fn store_append(&mut self, stream: &mut StreamRow, append: &Append<impl AppendData>) {
+    pub fn store_append(&mut self, stream: &mut StreamRow, append: &Append<impl AppendData>) {
         let offset = stream.tail_offset;
         stream.lifecycle.close_reason = append.close;
         stream.record_activity(self.time);
@@ -185,6 +185,9 @@ impl Transition<'_> {
         }
         self.record_update(stream);
         self.record_change(stream, &append.data);
+        if append.close.is_some() {
+            self.emit_event(EventKind::Closed, stream);
+        }
     }
 
     #[inline]

@@ -4,7 +4,7 @@
 //! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{CloseReason, StreamId, StreamInfo, Visibility};
+use tailwater_types::{CloseReason, EventKind, StreamId, StreamInfo, Visibility};
 
 use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
 use crate::rows::StreamRow;
@@ -80,6 +80,7 @@ impl Transition<'_> {
         }
         stream.lifecycle.close_reason = Some(CloseReason::Failed);
         self.record_change(stream, &[]);
+        self.emit_event(EventKind::Closed, stream);
         self.update_timer(stream);
     }
 }

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    BarrierIndex, Bytes, CloseReason, Expiry, Incarnation, Lineage, MessagePosition, MetadataVersion,
-    Outcome, StreamError, StreamOffset, TailEvent, UnixMillis, Visibility,
+    BarrierIndex, Bytes, CloseReason, EventKind, Expiry, Incarnation, Lineage, MessagePosition,
+    MetadataVersion, Outcome, StreamError, StreamOffset, TailEvent, UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
@@ -204,6 +204,7 @@ impl Transition<'_> {
                 let event =
                     TailEvent::Appended { offset: stream.tail_offset, data: Bytes::new(), close_reason };
                 self.event = Some((stream.stream_id, event));
+                self.emit_event(EventKind::Closed, stream);
             }
         }
         self.update_timer(stream);

@@ -2,6 +2,7 @@
 
 mod archive;
 mod checksum;
+mod feeds;
 mod metadata;
 
 use std::mem;
@@ -19,6 +20,7 @@ use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
+use crate::feeds::is_client_write;
 use crate::header::GroupHeader;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
@@ -44,7 +46,7 @@ struct CommandSlots {
 /// What an unfinished checkpoint keeps in memory, besides its buffers.
 struct Capture {
     slots: Vec<Slot>,
-    /// The changes of the attributes, the timer index, the release queue, the extent pages and the tombstones, for queries.
+    /// The changes of the attributes, the outboxes, the timer index, the release queue, the extent pages and the tombstones, for queries.
     task_writes: RowWrites,
     byte_count: usize,
 }
@@ -321,6 +323,7 @@ impl Group {
         let mut task_writes = RowWrites::default();
         let queried_tags = [
             keys::ATTRIBUTES_TAG,
+            keys::OUTBOX_TAG,
             keys::TIMER_TAG,
             keys::RELEASE_TAG,
             keys::EXTENT_PAGE_TAG,
@@ -393,6 +396,10 @@ impl Group {
         let session = command.session.as_ref().zip(slots.sessions);
         let tuple = command.operation.get_producer();
         Ok(self.apply_once(cache, position.index, time, session, tuple, |group, cache| {
+            if group.is_feed_stream(cache, slots.stream, &command.name) && is_client_write(&command.operation)
+            {
+                return Applied { result: Err(StreamError::OwnedByFeed).into(), event: None };
+            }
             group.enforce_condition(cache, &slots, &command.name, time, command.condition).unwrap_or_else(
                 || {
                     let applied = group.apply_operation(cache, &slots, time, command);
@@ -417,7 +424,8 @@ impl Group {
         self.buffers.prefetch_arena_end(2 * append.data.len());
         let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
-        if self.may_be_archived(cache.get_row(slots.stream)) {
+        if self.may_be_archived(cache.get_row(slots.stream)) || self.is_feed_stream(cache, slots.stream, name)
+        {
             // `apply_record` takes the entry instead.
             return Err(RowMiss);
         }
@@ -561,6 +569,7 @@ impl Group {
                 })
             }
             Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),
+            Operation::Feed(step) => self.apply_feed_step(cache, slots, name, time, step),
         }
     }
 

@@ -77,6 +77,9 @@ pub struct GroupHeader {
     /// directly after [`crate::StateMachines::compute_state_checksum`].
     #[serde(skip)]
     pub content_sum: ContentSum,
+    /// The feeds. Encoded from [`ClusterVersion::FEEDS`] on.
+    #[serde(skip)]
+    pub feeds: Option<Box<crate::FeedState>>,
     /// The row archive. Encoded from [`ClusterVersion::ROW_ARCHIVE`] on.
     #[serde(skip)]
     pub archive: Option<Box<crate::archive::ArchiveState>>,
@@ -92,13 +95,16 @@ struct BorrowedBaseFields<'a>(#[serde(with = "GroupHeader")] &'a GroupHeader);
 /// The fields of each active cluster version follow the [`BaseFields`].
 impl Serialize for GroupHeader {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let gated_fields = (BorrowedBaseFields(self), self.last_update_time, self.content_sum);
         match self.is_active(ClusterVersion::FIRST_GATED) {
-            true if self.is_active(ClusterVersion::ROW_ARCHIVE) => {
-                (BorrowedBaseFields(self), self.last_update_time, self.content_sum, &self.archive)
-                    .serialize(serializer)
-            }
-            true => (BorrowedBaseFields(self), self.last_update_time, self.content_sum).serialize(serializer),
             false => BorrowedBaseFields(self).serialize(serializer),
+            true if self.is_active(ClusterVersion::ROW_ARCHIVE) => {
+                (gated_fields, &self.feeds, &self.archive).serialize(serializer)
+            }
+            true if self.is_active(ClusterVersion::FEEDS) => {
+                (gated_fields, &self.feeds).serialize(serializer)
+            }
+            true => gated_fields.serialize(serializer),
         }
     }
 }
@@ -124,6 +130,9 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         if header.is_active(ClusterVersion::FIRST_GATED) {
             header.last_update_time = parts.next_element()?.ok_or_else(report_end)?;
             header.content_sum = parts.next_element()?.ok_or_else(report_end)?;
+        }
+        if header.is_active(ClusterVersion::FEEDS) {
+            header.feeds = parts.next_element()?.ok_or_else(report_end)?;
         }
         if header.is_active(ClusterVersion::ROW_ARCHIVE) {
             header.archive = parts.next_element()?.ok_or_else(report_end)?;

@@ -24,6 +24,7 @@ pub(crate) const PRODUCER_TAG: u8 = b'p';
 pub(crate) const SEQUENCE_PAGE_TAG: u8 = b'q';
 pub(crate) const RETENTION_TAG: u8 = b'r';
 pub(crate) const RELEASE_TAG: u8 = b'u';
+pub(crate) const OUTBOX_TAG: u8 = b'v';
 pub(crate) const TIMER_TAG: u8 = b'w';
 pub(crate) const STREAM_TAG: u8 = b's';
 pub(crate) const TOMBSTONE_TAG: u8 = b't';

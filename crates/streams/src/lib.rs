@@ -23,6 +23,7 @@ mod descriptor;
 mod epoch;
 mod expiry;
 mod extension;
+mod feeds;
 mod fork;
 mod garbage;
 mod group;
@@ -55,6 +56,7 @@ pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::{MAX_EPOCH, choose_epoch_start_id};
 pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME, TtlHold};
+pub use feeds::FeedState;
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
     list_objects, list_queued_deletions, list_referenced_keys, list_tombstones,

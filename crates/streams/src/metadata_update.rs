@@ -109,7 +109,7 @@ impl Transition<'_> {
         }
     }
 
-    fn set_attributes(&mut self, stream: &mut StreamRow, attributes: RunAttributes) {
+    pub fn set_attributes(&mut self, stream: &mut StreamRow, attributes: RunAttributes) {
         self.store_attributes(stream, &attributes);
         self.header.open_byte_count += attributes.text.len() as u64;
         self.buffers.open_byte_count += size_of::<RunAttributes>() + attributes.text.len();

@@ -14,6 +14,7 @@ use tailwater_types::{
 
 use crate::archive::ArchiveScan;
 use crate::changes::RowWrites;
+use crate::feeds::find_outbox_range;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, visit_pages};
@@ -52,6 +53,8 @@ enum StoredQueryKind {
     ListReleases,
     FindForkRelease(StreamId),
     FindRemoval(RemovalFilter),
+    /// The key range has this many entries.
+    ReadOutbox(usize),
 }
 
 /// A query that must be finished off the shard, on a view that is opened after it was planned.
@@ -143,6 +146,11 @@ pub(crate) fn plan_query(
             let kind = StoredQueryKind::ListPendingTasks { has_releases: !header.release_queue.is_empty() };
             (kind, build_bound(now.saturating_sub(*lookback_ms).max(*first_time))..build_bound(now + 1))
         }
+        (Query::ListFeeds, _) => return QueryPlan::Ready(Answer::Feeds(header.get_feed_set())),
+        (Query::ReadOutbox { serial, start }, _) => match find_outbox_range(header, *serial, *start) {
+            Some((key_range, entry_count)) => (StoredQueryKind::ReadOutbox(entry_count), key_range),
+            None => return QueryPlan::Ready(Answer::OutboxEntries(Vec::new())),
+        },
         (Query::ListReleases, _) => (StoredQueryKind::ListReleases, build_release_range(header)),
         (Query::FindForkRelease(fork_id), _) => {
             (StoredQueryKind::FindForkRelease(*fork_id), build_release_range(header))
@@ -248,6 +256,9 @@ impl StoredQuery {
             StoredQueryKind::ListReleases => {
                 decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?).map(Answer::Releases)
             }
+            StoredQueryKind::ReadOutbox(entry_count) => {
+                decode_values(&scan.scan_rows(rows, entry_count)?).map(Answer::OutboxEntries)
+            }
             StoredQueryKind::FindForkRelease(fork_id) => {
                 Ok(Answer::Releases(Vec::from_iter(scan.find_fork_release(rows, fork_id)?)))
             }
@@ -255,6 +266,14 @@ impl StoredQuery {
                 filter.search_rows(rows, &scan.key_range).map(Answer::Removal)
             }
         }
+    }
+
+    /// Returns the answer to a [`Query::ReadOutbox`] if none of its entries is checkpointed, which is usual.
+    pub(crate) fn find_unsaved_entries(&self) -> Option<Answer> {
+        let entries = self.scan.unsaved_rows.iter_puts().map(|(_, value)| decode_value(value).ok());
+        let entries: Vec<_> = entries.collect::<Option<_>>()?;
+        matches!(self.kind, StoredQueryKind::ReadOutbox(entry_count) if entry_count == entries.len())
+            .then_some(Answer::OutboxEntries(entries))
     }
 
     /// Returns whether this is a [`Query::FindRemoval`] that `writes` already answers.

@@ -91,6 +91,7 @@ impl Transition<'_> {
         });
         if stream.stream_id == run.stream_id {
             self.extend_restored_stream(stream, run, &descriptor);
+            self.restore_feeds(&descriptor);
         }
         true
     }

@@ -1,8 +1,8 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
 use tailwater_types::{
-    CloseReason, ClusterVersion, Create, Expiry, GroupId, MediaType, OffsetToken, Outcome, StreamError,
-    StreamId, StreamName, TailEvent, Visibility,
+    CloseReason, ClusterVersion, Create, EventKind, Expiry, GroupId, MediaType, OffsetToken, Outcome,
+    StreamError, StreamId, StreamName, TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -179,6 +179,10 @@ impl Transition<'_> {
         self.add_expiry_row(stream);
         self.record_change(stream, data).is_deleted = false;
         self.update_timer(stream);
+        self.emit_event(EventKind::Created, stream);
+        if close.is_some() {
+            self.emit_event(EventKind::Closed, stream);
+        }
     }
 
     pub fn trim_stream(
@@ -200,13 +204,18 @@ impl Transition<'_> {
     pub fn remove_if_expired(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
         let is_expired = row.as_ref().is_some_and(|stream| stream.is_expired(self.time, retention_ms));
         if is_expired {
-            self.remove_stream(row);
+            self.remove_with_event(row, EventKind::Expired);
         }
         is_expired
     }
 
     /// Removes the stream, or soft-deletes it if it has forks.
     pub fn remove_stream(&mut self, row: &mut Option<StreamRow>) -> Outcome {
+        self.remove_with_event(row, EventKind::Deleted)
+    }
+
+    fn remove_with_event(&mut self, row: &mut Option<StreamRow>, kind: EventKind) -> Outcome {
+        row.iter().for_each(|stream| self.emit_event(kind, stream));
         if row.as_mut().is_some_and(|stream| self.soft_delete_if_pinned(stream)) {
             return Outcome::Deleted;
         }

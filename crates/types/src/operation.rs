@@ -5,8 +5,8 @@ use bytestring::ByteString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    BarrierIndex, CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, MetadataUpdate,
-    Mutation, OffsetToken, Precondition, ShortString, StreamName, UnixMillis,
+    BarrierIndex, CloseReason, Expiry, FeedStep, ForkStep, GroupId, IncarnationCondition, LogIndex,
+    MediaType, MetadataUpdate, Mutation, OffsetToken, Precondition, ShortString, StreamName, UnixMillis,
 };
 
 /// An idempotent producer's identity for one append.
@@ -106,6 +106,8 @@ pub enum Operation {
     ProducerKeepAlive(ProducerIdentity),
     /// See [`MetadataUpdate`].
     UpdateMetadata(MetadataUpdate),
+    /// See [`FeedStep`]. Only for a cluster at [`crate::ClusterVersion::FEEDS`].
+    Feed(Box<FeedStep>),
 }
 
 impl Operation {
@@ -114,6 +116,7 @@ impl Operation {
         match self {
             Self::Create(create) => create.data.len(),
             Self::Append(append) => append.data.len(),
+            Self::Feed(step) => step.get_byte_count(),
             Self::Fork(step) => match &**step {
                 ForkStep::Copy { data, .. }
                 | ForkStep::Complete { data, .. }
@@ -166,6 +169,7 @@ impl Operation {
                 }
                 _ => 0,
             },
+            Self::Feed(step) => size_of_val(step.get_feeds()),
             Self::FenceProducer(fence) => fence.id.len(),
             Self::ProducerKeepAlive(identity) => identity.id.len(),
             Self::UpdateMetadata(update) => update.attributes.as_deref().map_or(0, str::len),
@@ -178,7 +182,7 @@ impl Operation {
     pub fn can_restart_timers(&self) -> bool {
         match self {
             Self::Conditional(_, mutation) => !matches!(**mutation, Mutation::Delete),
-            _ => !matches!(self, Self::Delete | Self::CheckTimer),
+            _ => !matches!(self, Self::Delete | Self::CheckTimer | Self::Feed(_)),
         }
     }
 
@@ -190,6 +194,18 @@ impl Operation {
             Self::Fork(step) if matches!(**step, ForkStep::Begin(_)) => true,
             Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
             _ => self.get_byte_count() > 0,
+        }
+    }
+
+    /// Returns the group of an operation whose name does not select one.
+    #[inline]
+    pub fn get_addressed_group(&self) -> Option<GroupId> {
+        if let Self::Feed(step) = self
+            && let FeedStep::Group(group, _) = **step
+        {
+            Some(group)
+        } else {
+            None
         }
     }
 

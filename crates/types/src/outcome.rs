@@ -52,6 +52,8 @@ pub enum Outcome {
     BarrierApplied(Acknowledgement, BarrierIndex),
     /// The version after a [`crate::Operation::UpdateMetadata`].
     MetadataUpdated(MetadataVersion),
+    /// A [`crate::FeedStep`] took effect, now or earlier.
+    FeedStepApplied,
 }
 
 /// Why an operation or a read was refused, decided on up-to-date state.
@@ -116,4 +118,6 @@ pub enum StreamError {
     BarrierIndexTooHigh(BarrierIndex),
     /// The metadata has another version than the update expects. The value is the current one.
     StaleMetadataVersion(MetadataVersion),
+    /// The name belongs to a feed, whose streams clients cannot change or fork.
+    OwnedByFeed,
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_HEADER_VALUE_BYTES;
 use crate::{
-    GroupId, Incarnation, ListedStream, ListingOrder, NameState, NodeId, NodeList, PinRelease, ProducerTuple,
-    RemovalSearch, StreamError, StreamId, StreamInfo, StreamName, StreamOffset, TombstonePosition,
-    UnixMillis,
+    EventPosition, FeedSerial, FeedSet, GroupId, Incarnation, ListedStream, ListingOrder, NameState, NodeId,
+    NodeList, OutboxEntry, PinRelease, ProducerTuple, RemovalSearch, StreamError, StreamId, StreamInfo,
+    StreamName, StreamOffset, TombstonePosition, UnixMillis,
 };
 
 /// Most entries in the answer to a [`Query`].
@@ -81,6 +81,16 @@ pub enum Query {
     FindForkRelease(StreamId),
     /// Answered by [`Answer::Metadata`].
     ReadMetadata(StreamName),
+    /// Answered by [`Answer::Feeds`].
+    ListFeeds,
+    /// Answered by [`Answer::OutboxEntries`], which is empty if the group is not in the epoch of `start`.
+    /// It may lack the latest entries.
+    ReadOutbox {
+        /// The feed.
+        serial: FeedSerial,
+        /// Skips the entries with a lower index.
+        start: EventPosition,
+    },
 }
 
 impl Query {
@@ -107,6 +117,8 @@ impl Query {
             | Self::ListPendingTasks { .. }
             | Self::ReadMetadata(_)
             | Self::ListReleases
+            | Self::ListFeeds
+            | Self::ReadOutbox { .. }
             | Self::FindRelease(_)
             | Self::FindForkRelease(_)
             | Self::FindRemoval { .. } => 4096,
@@ -143,6 +155,10 @@ pub enum Answer {
     Metadata(Result<ListedStream, StreamError>),
     /// Replaces [`Self::Streams`] if more than [`crate::MAX_SORTED_STREAM_COUNT`] streams would have to be sorted.
     TooManyStreams,
+    /// The feeds that the group has installed.
+    Feeds(FeedSet),
+    /// Consecutive entries of an outbox.
+    OutboxEntries(Vec<OutboxEntry>),
 }
 
 /// Whether clients can access a stream.

@@ -131,6 +131,15 @@ pub enum CloseReason {
     Failed,
 }
 
+/// Returns the value of `Stream-Close-Reason` for `reason`.
+pub fn get_close_reason_name(reason: CloseReason) -> &'static str {
+    match reason {
+        CloseReason::Completed => "completed",
+        CloseReason::Cancelled => "cancelled",
+        CloseReason::Failed => "failed",
+    }
+}
+
 /// A stream's metadata at one log index.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamInfo {

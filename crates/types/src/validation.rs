@@ -85,6 +85,10 @@ fn is_operation_valid(operation: &Operation) -> bool {
     if let Some((id, epoch)) = operation.get_producer_epoch() {
         return is_producer_valid(id, epoch);
     }
+    if let Operation::Feed(step) = operation {
+        return step.get_byte_count() <= MAX_APPEND_BYTES
+            && step.get_feeds().iter().all(|feed| feed.config.is_well_formed());
+    }
     if let Operation::UpdateMetadata(update) = operation {
         return update.attributes.as_ref().is_none_or(|text| text.len() <= MAX_ATTRIBUTE_BYTES);
     }

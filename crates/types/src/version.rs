@@ -15,6 +15,8 @@ impl ClusterVersion {
     pub const RELEASE_0_2: Self = Self(2);
     /// The first version that nodes negotiate. A cluster of an earlier release has it from its first start.
     pub const FIRST_GATED: Self = Self(3);
+    /// Adds feeds.
+    pub const FEEDS: Self = Self(4);
     /// Moves the rows of idle streams to the bucket. No release supports it, and it gets its number with the first that
     /// does. Only tests turn it on, because of the open work in `journal/row-archive.md`.
     pub const ROW_ARCHIVE: Self = Self(1000);
@@ -43,8 +45,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this build.
-    pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::FIRST_GATED };
+    pub const SUPPORTED: Self = Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::FEEDS };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {

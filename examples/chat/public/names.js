@@ -10,3 +10,13 @@ export const getConversationName = (userId, conversationId) =>
 /** A turn's response is a text stream. Its own prefix keeps it out of the listing of conversations. */
 export const getResponseName = (conversationName, turnId) =>
   `${conversationName.replace("/~/chat/", "/~/response/")}/${turnId}`;
+
+/** Returns `undefined` for any other stream than a response. */
+export function parseResponseName(name) {
+  const [, userId, conversationId, turnId] =
+    /^user\/([^/]+)\/~\/response\/([^/]+)\/([^/]+)$/.exec(name) ?? [];
+  return turnId && { userId, conversationName: getConversationName(userId, conversationId), turnId };
+}
+
+/** A JSON stream with one message `{ conversationName, turnId }` for each completed response. */
+export const getNoticesName = (userId) => `${getUserPrefix(userId)}notices`;

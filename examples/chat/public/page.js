@@ -239,3 +239,4 @@ if (unsentMessage) input.value = unsentMessage.prompt;
 updatePage();
 followConversation().catch(showError);
 sidebar.followListing().catch(showError);
+sidebar.followNotices().catch(showError);

@@ -1,6 +1,6 @@
 // The user's newest conversations, each with the live state of its last response. All readers share one connection.
 
-import { getConversationName, getResponseName } from "/names.js";
+import { getConversationName, getNoticesName, getResponseName } from "/names.js";
 import { sleep } from "/server-api.js";
 
 const MAX_CONVERSATION_COUNT = 50;
@@ -15,11 +15,12 @@ const [list, readyNotice, template] = ["nav ul", "#ready", "#entry"].map((select
 export class Sidebar {
   /** By stream name. Each has its `element`, and a `controller` that ends its readers. */
   #entries = new Map();
-  /** The newest update in the first listing. An answer that was ready by then gets no notice. */
-  #startTime;
+  /** The responses in other conversations whose notices this page has received. */
+  #readyResponseNames = new Set();
 
   constructor(client, userId, currentName) {
     Object.assign(this, { client, currentName, prefix: getConversationName(userId, "") });
+    this.notices = client.getStream(getNoticesName(userId));
   }
 
   async followListing() {
@@ -31,25 +32,44 @@ export class Sidebar {
 
   async refreshList() {
     const { streams } = await this.client.listNewestStreams(this.prefix, { limit: MAX_CONVERSATION_COUNT });
-    this.#startTime ??= streams[0]?.updatedAt ?? 0;
     const names = new Set(streams.map(({ name }) => name));
     for (const name of this.#entries.keys()) if (!names.has(name)) this.#removeEntry(name);
-    for (const [index, { name, attributes, updatedAt }] of streams.entries()) {
-      const { element } = this.#entries.get(name) ?? this.#addEntry(name, updatedAt > this.#startTime);
+    for (const [index, { name, attributes }] of streams.entries()) {
+      const { element } = this.#entries.get(name) ?? this.#addEntry(name);
       element.querySelector(".title").textContent = attributes.title ?? "Untitled";
       // Moving an element would take the focus from it.
       if (list.children[index] !== element) list.insertBefore(element, list.children[index] ?? null);
     }
   }
 
-  #addEntry(name, isNew) {
+  /** Continues after the last notice that any page of this browser has received. */
+  async followNotices() {
+    const { name } = this.notices;
+    for (;;) {
+      try {
+        const offset = localStorage.getItem(name) ?? undefined;
+        for await (const chunk of this.notices.readMessages({ offset, waitForCreation: true })) {
+          localStorage.setItem(name, chunk.offset);
+          await this.#showNotices(
+            chunk.data.filter((notice) => notice.conversationName !== this.currentName),
+          );
+        }
+      } catch (error) {
+        if (error.status !== 404 && error.status !== 410) throw error;
+      }
+      localStorage.removeItem(name);
+      await sleep(LIST_INTERVAL_MS);
+    }
+  }
+
+  #addEntry(name) {
     const element = template.content.firstElementChild.cloneNode(true);
     const entry = { name, element, controller: new AbortController() };
     element.querySelector("a").href = `/c/${name.slice(this.prefix.length)}`;
     if (name === this.currentName) element.querySelector("a").setAttribute("aria-current", "page");
     this.#entries.set(name, entry);
     // The next listing adds the conversation again, unless it was deleted.
-    this.#followTurns(entry, isNew).catch(() => entry.controller.signal.aborted || this.#removeEntry(name));
+    this.#followTurns(entry).catch(() => entry.controller.signal.aborted || this.#removeEntry(name));
     return entry;
   }
 
@@ -60,45 +80,54 @@ export class Sidebar {
     this.#entries.delete(name);
   }
 
-  async #followTurns(entry, isNew) {
+  async #followTurns(entry) {
     const [stream, { signal }] = [this.client.getStream(entry.name), entry.controller];
     const { data, offset } = await stream.readMessagePage({ tailMessages: 1, signal });
-    if (data.length > 0) void this.#followResponse(entry, data[0].turnId, isNew);
+    if (data.length > 0) void this.#followResponse(entry, data[0].turnId);
     for await (const { data } of stream.readMessages({ offset, signal })) {
       if (data.length === 0) continue;
       list.prepend(entry.element);
-      void this.#followResponse(entry, data.at(-1).turnId, true);
+      void this.#followResponse(entry, data.at(-1).turnId);
     }
   }
 
   /** The cluster also reports a closure by the writer timeout, which the server could not announce. */
-  async #followResponse(entry, turnId, isNew) {
+  async #followResponse(entry, turnId) {
     const stream = this.client.getStream(getResponseName(entry.name, turnId));
-    const showState = (text) => {
-      if (entry.turnId === turnId) entry.element.querySelector(".state").textContent = text;
-    };
-    entry.turnId = turnId;
-    let needsNotice = isNew;
+    const response = { name: stream.name, label: "" };
+    entry.response = response;
     try {
       for await (const { closeReason } of stream.readBytes({
         offset: "now",
         signal: entry.controller.signal,
       })) {
-        needsNotice ||= !closeReason;
-        const isReady = needsNotice && closeReason === "completed" && entry.name !== this.currentName;
-        showState(isReady ? "Ready" : (STATE_LABELS[closeReason] ?? "Answering…"));
-        if (isReady) this.#showNotice(entry);
+        response.label = STATE_LABELS[closeReason] ?? "Answering…";
+        this.#showState(entry);
       }
     } catch {
       // The response has expired, or the entry is gone.
-      showState("");
+      response.label = "";
+      this.#showState(entry);
     }
   }
 
-  #showNotice({ element }) {
-    const link = document.createElement("a");
-    link.href = element.querySelector("a").href;
-    link.textContent = element.querySelector(".title").textContent;
-    readyNotice.replaceChildren("Your answer is ready: ", link);
+  #showState({ element, response }) {
+    const isReady = this.#readyResponseNames.has(response?.name);
+    element.querySelector(".state").textContent = isReady ? "Ready" : (response?.label ?? "");
+  }
+
+  async #showNotices(notices) {
+    if (notices.some(({ conversationName }) => !this.#entries.has(conversationName)))
+      await this.refreshList();
+    for (const { conversationName, turnId } of notices) {
+      this.#readyResponseNames.add(getResponseName(conversationName, turnId));
+      const entry = this.#entries.get(conversationName);
+      if (!entry) continue;
+      this.#showState(entry);
+      const link = document.createElement("a");
+      link.href = entry.element.querySelector("a").href;
+      link.textContent = entry.element.querySelector(".title").textContent;
+      readyNotice.replaceChildren("Your answer is ready: ", link);
+    }
   }
 }

@@ -5,7 +5,8 @@ import { join } from "node:path";
 import { Client } from "@tailwater/client";
 import { generateKeys, waitUntil } from "../../../clients/typescript/test/support.js";
 import { startHaproxy } from "../../../tests/official-client/haproxy.js";
-import { getConversationName, getResponseName } from "../public/names.js";
+import { startNotifier } from "../notifier.js";
+import { getConversationName, getNoticesName, getResponseName } from "../public/names.js";
 import { RESPONSE_TEXT, RESPONSE_WORDS } from "../scripted-model.js";
 import { createRequestHandler } from "../server.js";
 import { createTokenSigner } from "../tokens.js";
@@ -30,6 +31,19 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
     keysPath,
     tokenLifetimeSeconds: 15,
   });
+  const runNotifier = async () => {
+    const controller = new AbortController();
+    const { completion } = await startNotifier({
+      endpoints: [proxyUrl],
+      keysPath,
+      signal: controller.signal,
+    });
+    return () => {
+      controller.abort();
+      return completion;
+    };
+  };
+  let stopNotifier = await runNotifier();
   let [tokenCount, cookie] = [0];
   server.on("request", (request, response) => {
     if (request.url === "/api/token") [tokenCount, cookie] = [tokenCount + 1, request.headers.cookie];
@@ -92,6 +106,26 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
     assert.deepEqual(await getTexts(page, ".response"), [RESPONSE_TEXT, RESPONSE_TEXT]);
     await waitForStates("Failed", 1);
     await waitForStates("Ready", 0);
+  });
+
+  await context.test("announces an answer that was completed while no page and no notifier ran", async () => {
+    const notices = client.getStream(getNoticesName(userId));
+    const pageUrl = page.url();
+    await page.goto("about:blank");
+    await stopNotifier();
+    const { nextOffset: offset } = await notices.getMetadata();
+    await startTurn("other-2", "second", "Again");
+    await waitUntil(
+      "it is complete",
+      async () => (await getResponse("other-2", "second").getMetadata()).closeReason,
+    );
+    stopNotifier = await runNotifier();
+    await page.goto(pageUrl);
+    await waitForText(page, "#ready", "Your answer is ready: <i>Topic</i> 2");
+    await waitForStates("Ready", 1);
+    const { data } = await notices.readMessagePage({ offset });
+    assert.deepEqual(data, [{ conversationName: getConversationName(userId, "other-2"), turnId: "second" }]);
+    await stopNotifier();
   });
 
   await context.test("removes a deleted conversation", async () => {

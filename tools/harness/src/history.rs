@@ -34,6 +34,12 @@ pub enum Entry {
         end_us: u64,
     },
     Recovery(Recovery),
+    /// A feed reports the changes of all streams.
+    FeedCreated {
+        retention_us: u64,
+    },
+    FeedEvent(FeedEvent),
+    FeedGap(FeedGap),
     /// A fault or phase, for diagnosis only.
     Note {
         time_us: u64,
@@ -55,6 +61,71 @@ pub struct Recovery {
     pub epoch: u64,
     pub start_us: u64,
     pub end_us: u64,
+}
+
+/// A message that a consumer has received at `time_us`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FeedEvent {
+    pub stream: u64,
+    pub partition: usize,
+    pub partition_incarnation: u64,
+    pub time_us: u64,
+    pub kind: EventKind,
+    pub offset: Offset,
+    pub close_reason: String,
+}
+
+impl FeedEvent {
+    /// The keys of one stream's changes ascend.
+    pub fn get_key(&self) -> (u64, Stage) {
+        (self.offset.incarnation, self.kind.get_stage())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Created,
+    Closed,
+    Deleted,
+    Expired,
+}
+
+impl EventKind {
+    pub fn get_stage(self) -> Stage {
+        match self {
+            Self::Created => Stage::Created,
+            Self::Closed => Stage::Closed,
+            Self::Deleted | Self::Expired => Stage::Removed,
+        }
+    }
+}
+
+/// The steps of an incarnation, in their order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Created,
+    Closed,
+    Removed,
+}
+
+/// At `time_us`, a consumer has learned that it may have missed events.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FeedGap {
+    pub partition: usize,
+    pub time_us: u64,
+    pub cause: GapCause,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapCause {
+    /// The partition has a `gap` event.
+    Reported,
+    /// The partition has a new incarnation.
+    Replaced,
+    /// The partition has lost events that were appended after `read_us`.
+    Trimmed { read_us: u64 },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -324,7 +395,9 @@ pub fn print_stream_entries(path: &Path, stream: u64) -> anyhow::Result<()> {
         let entry = entry?;
         let time_us = match &entry {
             Entry::Operation(operation) if operation.stream == stream => operation.start_us,
+            Entry::FeedEvent(event) if event.stream == stream => event.time_us,
             Entry::Note { time_us, .. }
+            | Entry::FeedGap(FeedGap { time_us, .. })
             | Entry::Unreachable { start_us: time_us, .. }
             | Entry::Recovery(Recovery { start_us: time_us, .. }) => *time_us,
             Entry::Start { .. } => 0,

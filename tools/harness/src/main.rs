@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use clap::Parser;
 
-use crate::record::{Recorder, WorkloadOptions};
+use crate::record::{Feed, Recorder, WorkloadOptions};
 
 #[derive(Parser)]
 #[command(about, version)]
@@ -55,9 +55,9 @@ fn main() -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match command {
         Command::Record { endpoint, duration, history, workload } => runtime.block_on(async {
-            Recorder::create(&endpoint, workload, &history)?
-                .record_history(tokio::time::sleep(duration))
-                .await
+            let recorder = Recorder::create(&endpoint, workload, &history)?;
+            let feed = Feed::create(&recorder).await?;
+            recorder.record_history(feed, tokio::time::sleep(duration)).await
         }),
         Command::Check { history } => check::check_history(&history),
         Command::Show { history, stream } => history::print_stream_entries(&history, stream),

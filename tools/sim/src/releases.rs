@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 
 use tailwater_types::{ClusterVersion, NodeId, VersionRange};
 
-/// The newest version of the next release, which differs from this one only in its range.
-pub(crate) const NEXT_VERSION: ClusterVersion = ClusterVersion(VersionRange::SUPPORTED.newest.0 + 1);
+/// Returns the newest version of the release after the one with `range`. The two differ only in their ranges.
+pub(crate) fn get_next_version(range: VersionRange) -> ClusterVersion {
+    ClusterVersion(range.newest.0 + 1)
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Releases {
@@ -29,7 +31,7 @@ impl Releases {
     /// `current_range` is that of this release.
     pub fn get_supported_versions(&self, node: NodeId, current_range: VersionRange) -> VersionRange {
         match self.is_upgraded(node) {
-            true => VersionRange { oldest: VersionRange::SUPPORTED.newest, newest: NEXT_VERSION },
+            true => VersionRange { newest: get_next_version(current_range), ..current_range },
             false => current_range,
         }
     }

@@ -26,6 +26,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "erased_objects",
     "erasure_rounds",
     "expired_streams",
+    "feed event: request",
     "file corrupted",
     "hedged_gets",
     "hot_reads",
@@ -350,6 +351,35 @@ fn update_and_list_metadata_under_faults() {
         "attributes searched in the bucket",
     ];
     assert_seeds_reach("metadata", 0..40, &paths);
+}
+
+#[test]
+fn deliver_each_feed_event_once() {
+    let paths = [
+        "feed event: expiry",
+        "feed event: writer timeout",
+        "feed creation interrupted",
+        "feed restored",
+        "feed outbox overflow",
+        "feed trimmed",
+        "feed delay reported",
+        "feed refused for a client's stream",
+    ];
+    assert_seeds_reach("feeds", 0..60, &paths);
+}
+
+#[test]
+fn report_feed_gaps_after_forced_recovery() {
+    assert_seeds_reach("feeds-recovery", 0..20, &["feed gap"]);
+}
+
+#[test]
+fn create_feed_only_after_finalized_upgrade() {
+    assert_seeds_reach(
+        "feeds-upgrade",
+        0..15,
+        &["feed refused before the finalization", "feed event: request"],
+    );
 }
 
 #[test]

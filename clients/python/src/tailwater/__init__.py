@@ -3,6 +3,7 @@
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionState
 from ._errors import FencedError, ResponseError, RetryTimeoutError, StreamClosedError, TailwaterError
+from ._feeds import Feed, FeedEvent, FeedOptions
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import CloseReason, Closure, MetadataPatch, StreamInfo
@@ -20,6 +21,9 @@ __all__ = [
     "CloseReason",
     "Closure",
     "ConnectionState",
+    "Feed",
+    "FeedEvent",
+    "FeedOptions",
     "FencedError",
     "MetadataPatch",
     "Page",

@@ -17,6 +17,7 @@ from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
+from ._feeds import Feed, FeedOptions, create_feed, delete_feed, list_feeds
 from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
 from ._metadata import send_conditional_patch, send_patch
 from ._pages import Page, PageOptions, read_page, read_text_page
@@ -356,7 +357,7 @@ class AsyncClient:
         return [info async for info in self._iterate_listing(prefix, {"order": "-updated", "limit": limit})]
 
     async def purge_prefix(self, prefix: str) -> None:
-        """Purges every stream whose name starts with `prefix`. Stop their writers first."""
+        """Purges every stream whose name starts with `prefix`, except a feed's. Stop their writers first."""
         if not prefix:
             raise ValueError("prefix is empty, which would purge every stream")
         listing = self._iterate_listing(prefix, {"include_deleted": "true"})
@@ -365,7 +366,7 @@ class AsyncClient:
         async def purge_names() -> None:
             purges = (self.get_stream(name).purge() for name in names)
             for result in await asyncio.gather(*purges, return_exceptions=True):
-                if result:
+                if result and not (isinstance(result, ResponseError) and result.code == "owned_by_feed"):
                     raise result
             names.clear()
 
@@ -374,6 +375,17 @@ class AsyncClient:
             if len(names) == MAX_CONCURRENT_PURGES:
                 await purge_names()
         await purge_names()
+
+    async def create_feed(self, feed_id: str, **options: Unpack[FeedOptions]) -> Feed:
+        """Creates the feed, or confirms its options. Every later change of a stream has its event."""
+        return await create_feed(Connection("", self._cluster, self._token), feed_id, options)
+
+    async def list_feeds(self) -> list[Feed]:
+        return await list_feeds(Connection("", self._cluster, self._token))
+
+    async def delete_feed(self, feed_id: str) -> None:
+        """Deletes the feed and its streams, if it exists."""
+        await delete_feed(Connection("", self._cluster, self._token), feed_id)
 
     async def _iterate_listing(
         self, prefix: str, parameters: Mapping[str, object], after: str | None = None

@@ -13,6 +13,7 @@ from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
 from ._executor import DaemonExecutor
+from ._feeds import Feed, FeedOptions
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, MetadataPatch, StreamInfo
@@ -273,6 +274,15 @@ class Client:
 
     def purge_prefix(self, prefix: str) -> None:
         self._thread.run_operation(lambda: self._client.purge_prefix(prefix))
+
+    def create_feed(self, feed_id: str, **options: Unpack[FeedOptions]) -> Feed:
+        return self._thread.run_operation(lambda: self._client.create_feed(feed_id, **options))
+
+    def list_feeds(self) -> list[Feed]:
+        return self._thread.run_operation(self._client.list_feeds)
+
+    def delete_feed(self, feed_id: str) -> None:
+        self._thread.run_operation(lambda: self._client.delete_feed(feed_id))
 
     def close(self) -> None:
         """Closes the connections, and cancels the calls of other threads. Flush the producers first."""

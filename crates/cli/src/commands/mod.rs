@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod cluster;
 pub mod dev;
+pub mod feed;
 pub mod keys;
 pub mod object_store;
 pub mod server;

@@ -82,6 +82,10 @@ fn require_exactly_the_documented_action_for_each_request() {
         ("GET /metrics", &[], "", &["admin", "metrics"]),
         ("GET /v1/routes", &[], "", &["routes"]),
         ("GET /v1/cluster/status", &[], "", &["admin"]),
+        ("PUT /v1/feeds/a", &[], r#"{"prefix":"chat/1/","destination":"chat/1/feed"}"#, &["admin"]),
+        ("GET /v1/feeds", &[], "", &["admin"]),
+        ("GET /v1/feeds/a", &[], "", &["admin"]),
+        ("DELETE /v1/feeds/a", &[], "", &["admin"]),
     ];
     let tokens = ACTIONS.map(|action| (action, cluster.keys.sign_token(&format!("--all --allow {action}"))));
     let other_token =

@@ -14,6 +14,7 @@ mod dev;
 mod disk_faults;
 mod divergence;
 mod elasticity;
+mod feeds;
 mod forced_recovery;
 mod forks;
 mod http2;

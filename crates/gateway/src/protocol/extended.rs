@@ -10,6 +10,7 @@ use tailwater_types::{
     ProducerFence, ReadStart, StreamId, StreamName,
 };
 
+use super::feeds::FeedRequest;
 use super::patch::PatchHead;
 use super::problem::{ErrorCode, Problem};
 use super::request::{
@@ -56,6 +57,7 @@ pub enum ExtendedRequest {
     List(ListRequest),
     Patch(PatchHead),
     ReadMetadata(StreamName),
+    Feed(FeedRequest),
 }
 
 /// The parameters of a listing.
@@ -80,6 +82,9 @@ impl ExtendedRequest {
         query: &str,
         headers: &RequestHeaders<'_>,
     ) -> Option<Result<Self, Problem>> {
+        if let Some(request) = FeedRequest::parse(method, path) {
+            return Some(request.map(Self::Feed));
+        }
         match method {
             "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query, headers)),
             "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),
@@ -192,7 +197,7 @@ pub fn parse_fork(
     Ok(Some(ForkRequest {
         offset: headers.fork_offset.map(parse_offset).transpose()?,
         sub_offset: headers.fork_sub_offset.map_or(Ok(0), parse_sub_offset)?,
-        content_type: headers.parse_content_type()?.map(ByteString::from),
+        content_type: headers.parse_stream_content_type()?.map(ByteString::from),
         expiry: Some(create.expiry).filter(|&expiry| expiry != Expiry::Retention),
         close: create.close,
         writer_timeout_seconds: create.writer_timeout_seconds,

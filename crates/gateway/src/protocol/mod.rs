@@ -6,6 +6,7 @@ pub mod cursor;
 pub mod entity_tag;
 pub mod event_source;
 pub mod extended;
+pub mod feeds;
 pub mod gzip;
 pub mod json;
 pub mod metadata;

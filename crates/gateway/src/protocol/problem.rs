@@ -46,6 +46,7 @@ define_error_codes! {
     InvalidJson = 400 "invalid_json",
     InvalidBatch = 400 "invalid_batch",
     InvalidPatch = 400 "invalid_patch",
+    InvalidFeed = 400 "invalid_feed",
     TooManyStreams = 400 "too_many_streams",
     EmptyAppend = 400 "empty_append",
     IncompleteBody = 400 "incomplete_body",
@@ -62,6 +63,7 @@ define_error_codes! {
     StaleEpoch = 403 "stale_epoch",
     StreamNotFound = 404 "stream_not_found",
     PathNotFound = 404 "path_not_found",
+    FeedNotFound = 404 "feed_not_found",
     MethodNotAllowed = 405 "method_not_allowed",
     BodyTimeout = 408 "body_timeout",
     ConfigurationMismatch = 409 "configuration_mismatch",
@@ -71,6 +73,10 @@ define_error_codes! {
     SequenceGap = 409 "producer_seq_gap",
     StaleBarrierIndex = 409 "stale_barrier_index",
     HeldByForks = 409 "held_by_forks",
+    OwnedByFeed = 409 "owned_by_feed",
+    DestinationInUse = 409 "destination_in_use",
+    TooManyFeeds = 409 "too_many_feeds",
+    UpgradeNotFinalized = 409 "upgrade_not_finalized",
     SoftDeleted = 410 "stream_soft_deleted",
     StreamRecreated = 410 "stream_recreated",
     OffsetTrimmed = 410 "offset_trimmed",
@@ -85,6 +91,7 @@ define_error_codes! {
     StorageCorrupt = 500 "storage_corrupt",
     NotImplemented = 501 "not_implemented",
     NotInitialized = 503 "not_initialized",
+    NotReady = 503 "not_ready",
     NoLeader = 503 "no_leader",
     HotBudgetExhausted = 503 "hot_budget_exhausted",
     Overloaded = 503 "overloaded",
@@ -275,6 +282,9 @@ impl From<StreamError> for Problem {
                 format!("Stream-Metadata-Version is not the current {}", version.0),
             )
             .update_head(|head| head.metadata_version = Some(version)),
+            StreamError::OwnedByFeed => {
+                Self::new(Code::OwnedByFeed, "the stream belongs to a feed, and can only be read")
+            }
             StreamError::SessionExpired | StreamError::PossiblyRecreated(_) => RouteError::Unknown.into(),
         }
     }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
+use super::feeds::{FeedRequest, MAX_FEED_BODY_BYTES};
 use super::json;
 use super::patch::{MAX_PATCH_BYTES, PatchHead};
 use super::problem::{ErrorCode, Problem};
@@ -203,6 +204,7 @@ impl StreamRequest {
                 | ExtendedRequest::Fence { .. }
                 | ExtendedRequest::Barrier { .. } => Some(MAX_APPEND_BYTES),
                 ExtendedRequest::Patch(_) => Some(MAX_PATCH_BYTES),
+                ExtendedRequest::Feed(FeedRequest::Create(_)) => Some(MAX_FEED_BODY_BYTES),
                 _ => None,
             },
             _ => matches!(self, Self::Create { .. } | Self::Append(_)).then_some(MAX_APPEND_BYTES),
@@ -302,7 +304,7 @@ fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
     headers.reject_incarnation("is not supported on a PUT; send Stream-Creation-Token")?;
     let default_type = ByteString::from_static("application/octet-stream");
     let create = Create {
-        content_type: headers.parse_content_type()?.map_or(default_type, ByteString::from),
+        content_type: headers.parse_stream_content_type()?.map_or(default_type, ByteString::from),
         expiry: headers.parse_expiry()?,
         data: Bytes::new(),
         close: headers.parse_close()?,

@@ -131,6 +131,16 @@ impl<'a> RequestHeaders<'a> {
         }
     }
 
+    /// Returns the `Content-Type` of a new stream. A feed could replace a stream that has the type of its partitions.
+    pub fn parse_stream_content_type(&self) -> Result<Option<&'a str>, Problem> {
+        match self.parse_content_type()? {
+            Some(tailwater_types::FEED_CONTENT_TYPE) => {
+                Err(reject_header("Content-Type", "has a profile that is reserved for feeds"))
+            }
+            content_type => Ok(content_type),
+        }
+    }
+
     /// Returns the close reason if the request closes the stream.
     pub fn parse_close(&self) -> Result<Option<CloseReason>, Problem> {
         let is_closing = self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"));

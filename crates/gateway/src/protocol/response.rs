@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
+pub use tailwater_types::get_close_reason_name;
 use tailwater_types::{
     BarrierIndex, ByteString, CloseReason, ClusterId, Expiry, MetadataVersion, NameState, OffsetToken,
     StreamId, StreamInfo, StreamOffset,
@@ -332,13 +333,4 @@ fn write_number(sink: &mut impl HeaderSink, header: Header, number: Option<u64>)
 /// Returns the token of byte position `offset` in the stream that `info` describes.
 pub fn build_token(info: &StreamInfo, offset: StreamOffset) -> OffsetToken {
     info.build_token(offset)
-}
-
-/// Returns the value of `Stream-Close-Reason`.
-pub fn get_close_reason_name(reason: CloseReason) -> &'static str {
-    match reason {
-        CloseReason::Completed => "completed",
-        CloseReason::Cancelled => "cancelled",
-        CloseReason::Failed => "failed",
-    }
 }

@@ -153,6 +153,8 @@ fn authorize_extended_request(
             head.allows_earlier_expiry = grant.authorize_action(head.name.as_str(), Action::Delete).is_ok();
             grant.authorize_action(head.name.as_str(), Action::Write)
         }
+        // A feed reveals the names under any prefix.
+        ExtendedRequest::Feed(_) => grant.authorize_prefix("", Action::Admin),
         ExtendedRequest::ReadMetadata(name) => grant.authorize_action(name.as_str(), Action::Read),
     }
 }

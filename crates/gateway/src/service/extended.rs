@@ -110,6 +110,7 @@ impl StreamService {
                 let client_id = request.subject_id.unwrap_or(client.connection_id);
                 self.list_streams(request, client_id, deadline).await
             }
+            ExtendedRequest::Feed(request) => self.execute_feed_request(request, &body, deadline).await,
             ExtendedRequest::Patch(head) => Ok(self.patch_metadata(&head, &body, deadline).await?.into()),
             ExtendedRequest::ReadMetadata(name) => {
                 Ok(respond_with_json(&describe_entry(&self.router.read_metadata(&name).await?, true)))

@@ -14,6 +14,7 @@ mod event_stream;
 mod extended;
 mod fair_semaphore;
 pub mod fan_out;
+mod feeds;
 mod fork;
 mod listing;
 mod live;

@@ -139,6 +139,7 @@ impl ClusterAgent {
         let is_from_coordinator =
             source == Some(coordinator.node) && self.cluster.find_live_coordinator() == Some(coordinator);
         if is_from_coordinator && !has_gap {
+            self.node.versions.record_confirmation();
             self.reporter.confirm_map();
         }
         if is_new || (is_from_coordinator && has_gap) {

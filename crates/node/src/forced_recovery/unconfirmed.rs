@@ -83,6 +83,7 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
             _ => json!({ "operation": "fork" }),
         },
         Operation::CheckTimer => json!({ "operation": "timeout" }),
+        Operation::Feed(_) => json!({ "operation": "feed" }),
         Operation::FenceProducer(fence) => json!({ "operation": "fence", "producer": fence }),
         Operation::Barrier(index) => json!({ "operation": "barrier", "barrier_index": index }),
         Operation::ProducerKeepAlive(identity) => json!({ "operation": "keep_alive", "producer": identity }),

@@ -3,7 +3,7 @@
 //! Each version is the name of an empty file. So the record has no format that could change, and never decreases.
 
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use tailwater_storage::Disk;
 use tailwater_types::{ClusterVersion, VersionRange};
@@ -37,6 +37,8 @@ pub struct VersionGate {
     saved_version: AtomicU32,
     announced_version: AtomicU32,
     announced: Notify,
+    /// Whether the coordinator has announced its version to this process.
+    is_confirmed: AtomicBool,
 }
 
 impl VersionGate {
@@ -81,6 +83,17 @@ impl VersionGate {
             self.announced_version.store(version.0, Ordering::Release);
             self.announced.notify_one();
         }
+    }
+
+    /// Notes that the last announcement was the coordinator's.
+    pub(crate) fn record_confirmation(&self) {
+        self.is_confirmed.store(true, Ordering::Release);
+    }
+
+    /// Returns whether this node has saved the version that the coordinator has last announced.
+    pub(crate) fn is_version_current(&self) -> bool {
+        self.is_confirmed.load(Ordering::Acquire)
+            && self.announced_version.load(Ordering::Acquire) <= self.get_cluster_version().0
     }
 
     pub(super) async fn wait_for_announcement(&self) -> ClusterVersion {

@@ -22,7 +22,7 @@ pub(super) struct TransferId {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum SnapshotMessage {
     Request { transfer_id: TransferId, page_index: u64, request: Request },
-    Response { transfer_id: TransferId, page_index: u64, response: Response },
+    Response { transfer_id: TransferId, page_index: u64, response: Box<Response> },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -98,8 +98,10 @@ impl SnapshotServer {
             }
             Request::Close => return drop(self.sessions.remove(&key)),
         };
-        let encode =
-            move |response| SnapshotMessage::Response { transfer_id: key.1, page_index, response }.encode();
+        let encode = move |response| {
+            SnapshotMessage::Response { transfer_id: key.1, page_index, response: Box::new(response) }
+                .encode()
+        };
         let (view, start) = match result {
             Ok(start) => start,
             Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),

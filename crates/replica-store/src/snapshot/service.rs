@@ -150,7 +150,7 @@ impl SnapshotService {
                     waiters.extract_if(key..=key, |_, w| w.page_index == page_index).next()
                 {
                     // The fetch may have been cancelled just now.
-                    let _ = waiter.sender.send(response);
+                    let _ = waiter.sender.send(*response);
                 }
             }
             Err(error) => tracing::warn!(%from, %error, "ignored an invalid snapshot message"),

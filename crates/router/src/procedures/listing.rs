@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailwater_types::{
-    Answer, ByteString, GroupId, ListedStream, ListingOrder, MAX_QUERY_ENTRY_COUNT, Query, StreamError,
-    StreamName,
+    Answer, ByteString, FEED_REGISTRY_NAME, GroupId, ListedStream, ListingOrder, MAX_QUERY_ENTRY_COUNT,
+    Query, StreamError, StreamName,
 };
 
 use super::results::{FromAnswer, GroupListing};
@@ -63,7 +63,8 @@ struct Merge {
 
 impl Merge {
     fn add_group(&mut self, GroupListing { streams, last_visited }: GroupListing) {
-        self.streams.extend(streams.into_iter().map(|stream| (stream.name.clone(), stream)));
+        let streams = streams.into_iter().filter(|stream| stream.name.as_str() != FEED_REGISTRY_NAME);
+        self.streams.extend(streams.map(|stream| (stream.name.clone(), stream)));
         self.lower_bound(last_visited);
         if self.streams.len() > self.limit {
             while self.streams.len() > self.limit {

@@ -1,5 +1,6 @@
 //! Operations that take several requests. Each may be dropped, or its node may crash, at any step.
 
+mod feeds;
 mod fork;
 mod listing;
 mod messages;
@@ -13,6 +14,7 @@ use tailwater_types::{
     RemovalSearch, SourceState, StreamError, StreamId, StreamName, StreamReport,
 };
 
+pub use self::feeds::{FeedCreation, FeedError, FeedLimits, FeedTaskRunner};
 pub use self::fork::ForkRequest;
 pub use self::listing::{Listing, MAX_LISTING_COUNT, NewestStreams, SortError};
 pub(crate) use self::messages::SavedScans;

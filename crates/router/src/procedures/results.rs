@@ -3,9 +3,9 @@
 use std::fmt::Debug;
 
 use tailwater_types::{
-    Acknowledgement, Answer, BarrierIndex, ForkOutcome, Incarnation, ListedStream, MetadataVersion,
-    NameState, Outcome, PinRelease, RemovalSearch, SourceState, StreamError, StreamInfo, StreamName,
-    StreamReport,
+    Acknowledgement, Answer, BarrierIndex, FeedSet, ForkOutcome, Incarnation, ListedStream, MetadataVersion,
+    NameState, OutboxEntry, Outcome, PinRelease, RemovalSearch, SourceState, StreamError, StreamInfo,
+    StreamName, StreamReport,
 };
 
 use super::Result;
@@ -135,6 +135,8 @@ implement_from_answer! {
     Option<StreamReport> { Answer::Report(report) => report }
     std::result::Result<ListedStream, StreamError> { Answer::Metadata(result) => result }
     Vec<Incarnation> { Answer::Pins(forks) => forks }
+    FeedSet { Answer::Feeds(set) => set }
+    Vec<OutboxEntry> { Answer::OutboxEntries(entries) => entries }
     GroupListing { Answer::Streams { streams, last_visited } => Self { streams, last_visited } }
 }
 

@@ -279,7 +279,7 @@ impl Requests {
         class: ClientClass,
         timeout: Duration,
     ) -> Result<usize, RouteError> {
-        let group = self.get_group(&name)?;
+        let group = operation.get_addressed_group().map_or_else(|| self.get_group(&name), Ok)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
         self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
         // A producer tuple deduplicates attempts only within one incarnation.

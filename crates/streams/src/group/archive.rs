@@ -37,6 +37,7 @@ impl Group {
     pub fn needs_lookup(&self, row: &Row, operation: &Operation) -> bool {
         // The name of that step only selects the group.
         self.may_be_archived(row)
+            && operation.get_addressed_group().is_none()
             && !matches!(operation, Operation::Fork(step) if matches!(**step, ForkStep::CompleteReleases(_)))
     }
 

@@ -78,6 +78,10 @@ impl Group {
                     plan
                 });
             }
+            if matches!(query, Query::ReadOutbox { .. }) {
+                stored.scan.unsaved_rows = self.copy_unsaved_writes(|key| stored.scan.covers_key(key));
+                return Ok(stored.find_unsaved_entries().map_or(plan, QueryPlan::Ready));
+            }
             if matches!(
                 query,
                 Query::ListPendingTasks { .. }

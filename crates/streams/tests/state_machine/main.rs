@@ -3,6 +3,7 @@
 mod archive;
 mod checksums;
 mod commands;
+mod feeds;
 mod forks;
 mod metadata;
 mod model;

@@ -256,6 +256,7 @@ impl Model {
             }
             Operation::Fork(_)
             | Operation::CheckTimer
+            | Operation::Feed(_)
             | Operation::Conditional(..)
             | Operation::FenceProducer(_)
             | Operation::Barrier(_)

@@ -7,7 +7,7 @@ use tailwater_streams::*;
 use tailwater_types::*;
 
 use crate::commands::*;
-use crate::replica::{Replica, TERM};
+use crate::replica::{GROUP, Replica, TERM};
 
 fn build_conditional_append() -> Command {
     Command::Stream(StreamCommand {
@@ -36,6 +36,13 @@ fn list_commands() -> Vec<Command> {
     let session = SessionTag { session_id: 11, sequence: 2, low_water: 1, known_index: LogIndex(3) };
     let precondition = Precondition { required: Some(VersionSet::Any), excluded: None };
     let fork = Incarnation { name: parse_name("fork"), stream_id: StreamId(9) };
+    let (prefix, event_kinds, destination) = ("c".into(), vec![EventKind::Deleted], parse_name("out"));
+    let config = FeedConfig { prefix, event_kinds, destination, partition_count: 1, retention_seconds: 60 };
+    let feed = Feed { id: "feed".into(), serial: FeedSerial(0), config, outbox_capacity: 8192 };
+    let (serial, position) = (FeedSerial(10_000_000_000_001), EventPosition { epoch: 1, index: 1 });
+    let run_step = |name, step| build_command(name, None, Operation::Feed(Box::new(step)));
+    let run_group_step = |step| run_step(FEED_REGISTRY_NAME, FeedStep::Group(GROUP, step));
+    let run_partition_step = |step| run_step("out/0", FeedStep::Partition(serial, step));
     vec![
         build_create("a", Expiry::IdleSeconds(60)),
         append_in_epoch(1),
@@ -77,6 +84,18 @@ fn list_commands() -> Vec<Command> {
         write(Operation::Delete),
         Command::ReserveStreamIds(choose_epoch_start_id(1, 1 << 50)),
         build_create("c", Expiry::Retention),
+        Command::ActivateVersion(ClusterVersion::FEEDS),
+        run_step(FEED_REGISTRY_NAME, FeedStep::Register(FeedSet { version: 0, feeds: vec![feed] })),
+        run_group_step(GroupStep::Install { set: FeedSet::default(), epoch: Some(1) }),
+        run_partition_step(PartitionStep::Maintain { gap_message: "gap".into(), max_retention_seconds: 30 }),
+        run_group_step(GroupStep::CompletePropagation(serial.0)),
+        build_command("c", None, Operation::Delete),
+        run_partition_step(PartitionStep::Deliver(vec![EventMessage {
+            group: GROUP,
+            position,
+            data: "event".into(),
+        }])),
+        run_group_step(GroupStep::CompleteDeliveries { serial, end: position }),
     ]
 }
 

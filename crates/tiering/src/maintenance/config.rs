@@ -77,6 +77,11 @@ impl LifecycleConfig {
         self.limit_wait(interval).max(MIN_INTERVAL)
     }
 
+    /// Returns the longest retention of a feed with which the names in its events are erased in time.
+    pub fn get_max_feed_retention_seconds(&self) -> u32 {
+        u32::try_from(self.erasure_deadline.as_secs() / 4).unwrap_or(u32::MAX).max(1)
+    }
+
     /// Returns the longest time between a removal and the start of its erasure round.
     ///
     /// Each round costs requests, so it is as long as the waits and the rewriting allow.

@@ -75,7 +75,10 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         let age = self.task.host.get_time().earliest.abs_diff(oldest.time);
         let garbage_bytes = header.removed_bytes - header.erasure.erased_bytes;
         let live_bytes = header.written_bytes.saturating_sub(header.removed_bytes);
-        Ok(age >= get_phase_delay(group, config.get_erasure_period(), oldest.time.to_duration())
+        // The lower limit applies only if the deadline was shortened after the creation of a feed.
+        let period = config.get_erasure_period();
+        let period = period.saturating_sub(header.get_feed_erasure_delay()).max(period / 4);
+        Ok(age >= get_phase_delay(group, period, oldest.time.to_duration())
             || garbage_bytes >= live_bytes / MAX_LIVE_BYTES_PER_GARBAGE_BYTE
             || header.object_bytes <= SMALL_GROUP_BYTES)
     }

@@ -5,7 +5,7 @@ use super::report::{Promise, Report};
 use crate::history::{Operation, Recovery, Request};
 
 /// How far the nodes' correct clocks may differ. A timeout can start on one and end on another.
-const MAX_CLOCK_SKEW_US: u64 = 500_000;
+pub const MAX_CLOCK_SKEW_US: u64 = 500_000;
 /// The number of an incarnation is its stream ID, which shows the epoch of its creation.
 pub const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 

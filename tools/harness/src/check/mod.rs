@@ -6,6 +6,7 @@
 
 mod closure;
 mod content;
+mod feeds;
 mod forks;
 mod model;
 mod order;
@@ -24,6 +25,7 @@ use std::path::Path;
 
 use anyhow::{bail, ensure};
 
+use self::feeds::FeedFacts;
 use self::model::StreamModel;
 use self::report::{Promise, Report};
 use crate::history::{
@@ -41,6 +43,7 @@ struct RunFacts {
     unreachable_times: HashMap<usize, Vec<Range<u64>>>,
     unfinished_streams: Vec<u64>,
     recoveries: Vec<Recovery>,
+    feed: Option<FeedFacts>,
 }
 
 impl RunFacts {
@@ -80,12 +83,20 @@ fn build_report(path: &Path, partition_bytes: u64) -> anyhow::Result<Report> {
             }
             Entry::Unfinished { stream } => facts.unfinished_streams.push(stream),
             Entry::Recovery(recovery) => facts.recoveries.push(recovery),
+            Entry::FeedCreated { retention_us } => {
+                facts.feed = Some(FeedFacts { retention_us, ..FeedFacts::default() })
+            }
+            Entry::FeedEvent(event) => {
+                facts.feed.get_or_insert_default().events.entry(event.stream).or_default().push(event)
+            }
+            Entry::FeedGap(gap) => facts.feed.get_or_insert_default().gaps.push(gap),
             Entry::End { .. } => has_end = true,
             Entry::Start { .. } | Entry::Note { .. } => {}
         }
     }
     ensure!(has_end, "{path:?} has no end entry: the recorder did not finish");
     let mut report = Report::default();
+    facts.feed.iter().for_each(|feed| feeds::check_gaps(&facts, feed, &mut report));
     for (writer, path) in writers.iter().zip(&paths) {
         writer.finish()?;
         check_partition(path, &facts, &mut report)?;
@@ -158,6 +169,7 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
     producers::check_producer_refusals(model, report);
     order::check_offset_refusals(model, report);
     order::check_lifetime(model, report);
+    facts.feed.iter().for_each(|feed| feeds::check_events(facts, feed, model, report));
     responses::measure_write_pause(model, report);
     check_recovery(facts, model, report);
 }

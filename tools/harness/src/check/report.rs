@@ -31,6 +31,7 @@ pub enum Promise {
     StreamSequence,
     MessageBoundaries,
     Ranges,
+    Feeds,
     BoundedAnswerTime,
     DocumentedResponses,
     Recovery,

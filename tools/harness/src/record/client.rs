@@ -42,6 +42,8 @@ pub struct StreamClient {
     pub recorder: Arc<Recorder>,
     pub stream: u64,
     pub format: StreamFormat,
+    /// Before the first request.
+    pub start_us: u64,
     next_payload_id: AtomicU32,
     greatest_offset: Mutex<Option<Offset>>,
     /// A sample of the responses' offsets. In a JSON stream, each is the start of a message or the tail.
@@ -53,7 +55,17 @@ impl StreamClient {
     pub fn new(recorder: Arc<Recorder>, stream: u64, format: StreamFormat) -> Arc<Self> {
         let rng = Mutex::new(StdRng::seed_from_u64(recorder.options.seed.rotate_left(32) ^ stream));
         let (next_payload_id, greatest_offset, boundaries) = Default::default();
-        Arc::new(Self { recorder, stream, format, next_payload_id, greatest_offset, boundaries, rng })
+        let start_us = recorder.history.get_time_us();
+        Arc::new(Self {
+            recorder,
+            stream,
+            format,
+            start_us,
+            next_payload_id,
+            greatest_offset,
+            boundaries,
+            rng,
+        })
     }
 
     pub fn is_json(&self) -> bool {

@@ -35,8 +35,12 @@ pub fn build_client(uses_http2: bool) -> HttpClient {
     builder.build(connector)
 }
 
+pub fn get_stream_prefix(run_id: u64) -> String {
+    format!("harness/{run_id:x}/")
+}
+
 pub fn get_stream_name(run_id: u64, stream: u64) -> String {
-    format!("harness/{run_id:x}/{stream}")
+    format!("{}{stream}", get_stream_prefix(run_id))
 }
 
 pub fn build_request(

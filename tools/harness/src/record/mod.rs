@@ -2,6 +2,7 @@
 
 mod batch;
 mod client;
+mod feed;
 mod http;
 mod lifecycles;
 mod multi_tail;
@@ -25,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+pub use self::feed::Feed;
 use self::lifecycles::{FinishedStream, StreamKind, list_stream_kinds};
 use crate::history::{Entry, HISTORY_VERSION, HistoryWriter, Request, Response};
 
@@ -104,7 +106,12 @@ impl Recorder {
     }
 
     /// Runs the clients until `stop_signal` resolves, lets them finish, and reads every stream back.
-    pub async fn record_history(self: Arc<Self>, stop_signal: impl Future) -> anyhow::Result<()> {
+    pub async fn record_history(
+        self: Arc<Self>,
+        feed: Option<Arc<Feed>>,
+        stop_signal: impl Future,
+    ) -> anyhow::Result<()> {
+        let feed = feed.map(|feed| (feed.start_consumers(), feed));
         let is_finished = Arc::new(AtomicBool::new(false));
         let monitors: JoinSet<_> = (0..self.endpoints.len())
             .map(|node| self.clone().monitor_node(node, is_finished.clone()))
@@ -121,12 +128,23 @@ impl Recorder {
         for &stream in self.active_streams.lock().iter() {
             self.history.write_entry(&Entry::Unfinished { stream });
         }
+        let stream_clients: Vec<_> =
+            self.finished_streams.lock().iter().map(|stream| stream.client.clone()).collect();
         self.read_back_streams().await;
-        // An attempt that the history lacks could explain an effect that the checker sees.
-        drop(self.attempt_permits.acquire_many(MAX_OPEN_ATTEMPT_COUNT).await?);
+        self.wait_for_attempts().await?;
+        let feed_result = match feed {
+            Some((consumers, feed)) => feed.finish(&stream_clients, consumers).await,
+            None => Ok(()),
+        };
+        self.wait_for_attempts().await?;
         is_finished.store(true, Ordering::Relaxed);
         monitors.join_all().await;
-        self.history.finish()
+        self.history.finish().and(feed_result)
+    }
+
+    /// An attempt that the history lacks could explain an effect that the checker sees.
+    async fn wait_for_attempts(&self) -> anyhow::Result<()> {
+        Ok(self.attempt_permits.acquire_many(MAX_OPEN_ATTEMPT_COUNT).await.map(drop)?)
     }
 
     fn is_stopping(&self) -> bool {

@@ -26,7 +26,7 @@ use self::cluster::{Cluster, ClusterConfig};
 use self::faults::Fault;
 use self::scenarios::Scenario;
 use crate::check::check_history;
-use crate::record::{Recorder, WorkloadOptions};
+use crate::record::{Feed, Recorder, WorkloadOptions};
 
 #[derive(Debug, clap::Args)]
 pub struct RunOptions {
@@ -106,8 +106,9 @@ fn run_cluster(
     };
     let mut cluster = Cluster::start(config, runtime)?;
     let recorder = Recorder::create(&cluster.list_urls(), options.workload.clone(), history_path)?;
+    let feed = runtime.block_on(Feed::create(&recorder))?;
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
-    let recording = runtime.spawn(recorder.clone().record_history(stop_receiver));
+    let recording = runtime.spawn(recorder.clone().record_history(feed, stop_receiver));
 
     let scenario_result = options.scenario.run(&mut cluster, &recorder, options, runtime);
     if let Err(error) = &scenario_result {

@@ -27,6 +27,7 @@ use crate::random::{draw_chance, draw_duration, draw_element, draw_range, draw_s
 use crate::recoveries::STREAM_IDS_PER_EPOCH;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
+use crate::workloads::FeedWorkload;
 
 const CHECK: &str = "forced recovery";
 const APPENDS_PER_STREAM: usize = 12;
@@ -263,6 +264,14 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
 }
 
 pub(super) async fn run_forced_recovery(survivor_copy: SurvivorCopy) {
+    run_recovery(survivor_copy, false).await;
+}
+
+pub(super) async fn run_recovery_with_feeds() {
+    run_recovery(SurvivorCopy::Random, true).await;
+}
+
+async fn run_recovery(survivor_copy: SurvivorCopy, has_feeds: bool) {
     let mut settings = Settings::draw_swarm();
     settings.replica_count = settings.replica_count.max(3);
     settings.node_count = settings.node_count.max(3);
@@ -279,6 +288,7 @@ pub(super) async fn run_forced_recovery(survivor_copy: SurvivorCopy) {
     for _ in 0..draw_range(2..6) {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
+    let feed_workload = has_feeds.then(|| FeedWorkload::start(&cluster));
     let keeps_disks = move |name: &str| {
         let mut words = ["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"]
             .into_iter()
@@ -295,4 +305,7 @@ pub(super) async fn run_forced_recovery(survivor_copy: SurvivorCopy) {
     run_operator(&cluster, &history, &[]).await;
     cluster.verify_recovery().await;
     verify_streams(&cluster, &history).await;
+    if let Some(workload) = feed_workload {
+        workload.verify_events(&cluster).await;
+    }
 }

@@ -6,6 +6,7 @@ mod cluster_settings;
 mod divergence;
 mod duplicate;
 mod fan_out;
+mod feeds;
 mod file_copies;
 mod forced_recovery;
 mod forks;
@@ -74,6 +75,9 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "metadata", run: || metadata::run_metadata().boxed_local() },
+    Scenario { name: "feeds", run: || feeds::run_feeds().boxed_local() },
+    Scenario { name: "feeds-recovery", run: || forced_recovery::run_recovery_with_feeds().boxed_local() },
+    Scenario { name: "feeds-upgrade", run: || upgrade::run_upgrade_to_feeds().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "tail-ttl", run: || tail_ttl::run_tail_ttl().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
@@ -111,6 +115,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "archive-barriers", run: || run_with_archive(swarm::run_barriers()) },
     Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
     Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },
+    Scenario { name: "archive-feeds", run: || run_with_archive(feeds::run_feeds()) },
     Scenario { name: "archive-retention", run: || run_with_archive(lifecycle::run_retention()) },
     Scenario { name: "archive-restore", run: || run_with_archive(lifecycle::run_restore()) },
     Scenario {

@@ -18,7 +18,8 @@ use crate::run_state::count_path;
 use crate::settings::{BulkRate, Settings};
 use crate::signal::FaultGuard;
 use crate::workloads::{
-    append_record, retry_until_answered, run_abandoned_producers, run_fork_tree, start_random_workloads,
+    FeedWorkload, append_record, retry_until_answered, run_abandoned_producers, run_fork_tree,
+    start_random_workloads,
 };
 
 /// How long an append may take when a minority has just failed.
@@ -85,6 +86,7 @@ async fn run_in_cluster(cluster: Rc<Cluster>) {
     if cluster.settings.omits_fork_offsets {
         cluster.spawn_client(run_fork_tree(Client::new(&cluster)));
     }
+    let feed_workload = draw_chance(0.25).then(|| FeedWorkload::start(&cluster));
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     sleep(cluster.settings.fault_duration).await;
     cluster.end_faults().await;
@@ -92,6 +94,9 @@ async fn run_in_cluster(cluster: Rc<Cluster>) {
         verify_availability(&cluster).await;
     }
     cluster.verify_recovery().await;
+    if let Some(workload) = feed_workload {
+        workload.verify_events(&cluster).await;
+    }
 }
 
 /// Checks that every stream accepts appends while a minority stays failed. Random faults end or change

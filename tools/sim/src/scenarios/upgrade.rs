@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tailwater_node::UpgradeError;
+use tailwater_types::ClusterVersion;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
@@ -10,20 +11,41 @@ use crate::faults::{change_membership_randomly, inject_random_faults};
 use crate::machine::Machine;
 use crate::process::Process;
 use crate::random::{draw_chance, draw_duration, draw_element};
-use crate::releases::NEXT_VERSION;
+use crate::releases::get_next_version;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
-use crate::workloads::start_random_workloads;
+use crate::workloads::{FeedWorkload, start_random_workloads};
 
+/// Upgrades from this release to one whose new version changes nothing.
 pub(super) async fn run_upgrade() {
-    let cluster = Cluster::bootstrap(Settings {
+    upgrade_under_faults(&Cluster::bootstrap(draw_settings()).await).await;
+}
+
+/// Upgrades to this release from one without feeds, while a client keeps trying to create one.
+pub(super) async fn run_upgrade_to_feeds() {
+    let mut settings = draw_settings();
+    settings.node.tuning.supported_versions.newest = ClusterVersion::FIRST_GATED;
+    let cluster = Cluster::bootstrap(settings).await;
+    let workload = FeedWorkload::start(&cluster);
+    upgrade_under_faults(&cluster).await;
+    workload.verify_events(&cluster).await;
+}
+
+fn draw_settings() -> Settings {
+    Settings {
         fault_duration: draw_duration(15_000, 30_000),
         // A finalization needs all members at once.
         max_fault_gap: draw_duration(3000, 15_000),
         ..Settings::draw_swarm()
-    })
-    .await;
-    start_random_workloads(&cluster);
+    }
+}
+
+fn get_target_version(cluster: &Cluster) -> ClusterVersion {
+    get_next_version(cluster.settings.node.tuning.supported_versions)
+}
+
+async fn upgrade_under_faults(cluster: &Rc<Cluster>) {
+    start_random_workloads(cluster);
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     cluster.spawn_fault(change_releases_randomly(cluster.clone()));
     cluster.spawn_fault(finalize_repeatedly(cluster.clone()));
@@ -32,7 +54,7 @@ pub(super) async fn run_upgrade() {
     }
     sleep(cluster.settings.fault_duration).await;
     cluster.end_faults().await;
-    complete_upgrade(&cluster).await;
+    complete_upgrade(cluster).await;
     cluster.verify_recovery().await;
 }
 
@@ -74,13 +96,13 @@ async fn finalize_repeatedly(cluster: Rc<Cluster>) {
     }
 }
 
-/// Returns whether the cluster is known to have [`NEXT_VERSION`].
+/// Returns whether the cluster is known to have the next version.
 async fn request_finalization(cluster: &Cluster) -> bool {
     let Some(process) = draw_element(cluster.list_serving_processes()) else { return false };
     let (node, may_be_finalized) =
         (process.get_node().clone(), cluster.releases.may_be_finalized.replace(true));
     match process.run(async move { node.finalize_upgrade().await }).await {
-        Some(Ok(finalization)) if finalization.cluster_version == NEXT_VERSION => return true,
+        Some(Ok(finalization)) if finalization.cluster_version == get_target_version(cluster) => return true,
         None | Some(Err(UpgradeError::Unavailable)) => {}
         Some(_) => {
             count_path("finalization refused");
@@ -99,9 +121,9 @@ async fn complete_upgrade(cluster: &Cluster) {
         sleep(draw_duration(100, 1000)).await;
     }
     let has_activated = |process: &Process| {
-        process
-            .get_sample()
-            .is_some_and(|sample| sample.groups.iter().all(|group| group.cluster_version == NEXT_VERSION))
+        process.get_sample().is_some_and(|sample| {
+            sample.groups.iter().all(|group| group.cluster_version == get_target_version(cluster))
+        })
     };
     cluster.wait_for_processes("activate the next version", has_activated).await;
 }

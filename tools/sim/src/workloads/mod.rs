@@ -2,6 +2,7 @@
 
 mod appends;
 mod barriers;
+mod feeds;
 mod forks;
 mod lifecycle;
 mod producers;
@@ -17,6 +18,7 @@ use tailwater_types::Expiry;
 
 pub(crate) use self::appends::{append_record, run_appender};
 pub(crate) use self::barriers::run_abandoned_producers;
+pub(crate) use self::feeds::FeedWorkload;
 pub(crate) use self::forks::run_fork_tree;
 pub(crate) use self::producers::run_producer;
 pub(crate) use self::read_back::{append_to_every_stream, read_back_every_stream, retry_until_answered};

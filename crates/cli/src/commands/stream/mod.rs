@@ -89,7 +89,7 @@ impl StreamArgs {
 }
 
 impl ClusterArgs {
-    fn run_with_client(
+    pub(super) fn run_with_client(
         &self,
         operation: impl AsyncFnOnce(Client) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {

@@ -41,6 +41,10 @@ async fn purge_stream(client: &Client, ListedStream { name, .. }: ListedStream) 
     match client.get_stream(&name).purge().await {
         // It has expired, or was a fork of another listed stream.
         Err(ClientError::Rejected { code, .. }) if code == "stream_not_found" => {}
+        Err(ClientError::Rejected { code, .. }) if code == "owned_by_feed" => {
+            eprintln!("skipping {name}, which belongs to a feed");
+            return Ok(());
+        }
         result => result.with_context(|| format!("stream {name}"))?,
     }
     Ok(writeln!(io::stdout(), "{name}")?)

@@ -219,9 +219,12 @@ fn list_streams_as_failed_right_after_recovery() {
 #[test]
 fn recover_and_export_many_groups_despite_store_errors() {
     run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(600);
         let machines = Default::default();
         let processes = launcher.start_nodes(&machines);
         processes[0].node.initialize_cluster(128, None).await.unwrap();
+        // A checkpoint during the creations would confirm the earlier ones, and the first has a random phase.
+        wait_until(async || processes[0].node.get_stats().await.checkpoint_count > 0).await;
         create_streams(&processes[0], 0..256).await;
         drop(processes);
         let store = connect_faulty_store(&mut launcher);

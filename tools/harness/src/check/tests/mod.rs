@@ -1,6 +1,7 @@
 //! Each test shows that a valid history passes, and that a small change to it violates one promise.
 
 mod features;
+mod feeds;
 
 use super::*;
 use crate::history::{Cursor, Offset, Payload, ProducerTuple, Response, TailEvent};

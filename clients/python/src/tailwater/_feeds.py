@@ -1,0 +1,79 @@
+"""Creates, describes and deletes feeds. A consumer reads their streams like any other."""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, Required, TypedDict
+from urllib.parse import quote
+
+from ._connection import Connection
+from ._errors import ResponseError
+from ._protocol import CloseReason, InvalidResponseError
+from ._transport import Request
+
+FeedEventKind = Literal["created", "closed", "deleted", "expired"]
+
+
+class FeedOptions(TypedDict, total=False):
+    destination: Required[str]
+    """The feed's streams are `DESTINATION/0` and so on."""
+    prefix: str
+    events: Sequence[FeedEventKind]
+    partitions: int
+    retention: str
+    """How long events are kept, such as `12h`."""
+
+
+class Feed(TypedDict):
+    id: str
+    destination: str
+    prefix: str
+    events: list[FeedEventKind]
+    partitions: int
+    retention: str
+
+
+class FeedEvent(TypedDict):
+    """A message in a feed's stream. In a gap, all fields but `event` and `time` are `None`."""
+
+    event: FeedEventKind | Literal["gap"]
+    stream: str | None
+    incarnation: str | None
+    next_offset: str | None
+    close_reason: CloseReason | None
+    time: str
+
+
+def build_feed_path(feed_id: str) -> str:
+    if not feed_id:
+        raise ValueError("feed_id is empty")
+    return f"/v1/feeds/{quote(feed_id, safe='')}"
+
+
+async def fetch_json(connection: Connection, request: Request) -> Any:
+    def parse_body(_: Mapping[str, str], body: bytes) -> Any:
+        try:
+            return json.loads(body)
+        except ValueError as error:
+            raise InvalidResponseError("the response is not JSON") from error
+
+    return await connection.send_request(request, parse_body)
+
+
+async def create_feed(connection: Connection, feed_id: str, options: FeedOptions) -> Feed:
+    headers, body = {"content-type": "application/json"}, json.dumps(options).encode()
+    feed: Feed = await fetch_json(connection, Request("PUT", build_feed_path(feed_id), headers, body))
+    return feed
+
+
+async def list_feeds(connection: Connection) -> list[Feed]:
+    feeds: list[Feed] = (await fetch_json(connection, Request("GET", "/v1/feeds", {})))["feeds"]
+    return feeds
+
+
+async def delete_feed(connection: Connection, feed_id: str) -> None:
+    request = Request("DELETE", build_feed_path(feed_id), {}, expected_status=204)
+    try:
+        await connection.send_request(request, lambda *_: None)
+    except ResponseError as error:
+        if error.code != "feed_not_found":
+            raise

@@ -1,0 +1,33 @@
+import uuid
+
+import pytest
+
+from tailwater import Client, TailwaterError
+
+
+def test_create_consume_and_delete_a_feed(endpoints):
+    feed_id = uuid.uuid4().hex
+    prefix = f"{feed_id}/"
+    with Client(endpoints) as client:
+        feed = client.create_feed(feed_id, destination=f"{prefix}feed", prefix=prefix, events=["closed"])
+        assert (feed["events"], feed["partitions"]) == (["closed"], 1)
+        assert feed in client.list_feeds()
+        with pytest.raises(TailwaterError, match="configuration_mismatch"):
+            client.create_feed(feed_id, destination="other")
+
+        source, partition = client.get_stream(f"{prefix}é"), client.get_stream(f"{prefix}feed/0")
+        source.create()
+        source.close("cancelled")
+        [event] = next(chunk.data for chunk in partition.read_messages() if chunk.data)
+        assert (event["event"], event["stream"], event["close_reason"]) == (
+            "closed",
+            source.name,
+            "cancelled",
+        )
+
+        client.purge_prefix(prefix)
+        assert [info.name for info in client.list_streams(prefix)] == [partition.name]
+        for _ in range(2):
+            client.delete_feed(feed_id)
+        assert feed not in client.list_feeds()
+        assert partition.get_info() is None

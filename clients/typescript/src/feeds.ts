@@ -1,0 +1,66 @@
+// Creates, describes and deletes feeds. A consumer reads their streams like any other.
+
+import type { Connection } from "./connection.js";
+import { encodeContents } from "./encoding.js";
+import { hasErrorCode } from "./errors.js";
+import type { CloseReason } from "./protocol.js";
+
+export type FeedEventKind = "created" | "closed" | "deleted" | "expired";
+
+export interface Feed {
+  id: string;
+  /** The feed's streams are `DESTINATION/0` and so on. */
+  destination: string;
+  /** The start of the names of the source streams. */
+  prefix: string;
+  events: FeedEventKind[];
+  /** The number of the feed's streams. */
+  partitions: number;
+  /** How long events are kept, such as `12h`. */
+  retention: string;
+}
+
+export interface FeedOptions extends Partial<Omit<Feed, "id">> {
+  destination: string;
+  signal?: AbortSignal;
+}
+
+/** A message in a feed's stream. In a gap, all fields but `event` and `time` are `null`. */
+export interface FeedEvent {
+  event: FeedEventKind | "gap";
+  stream: string | null;
+  incarnation: string | null;
+  next_offset: string | null;
+  close_reason: CloseReason | null;
+  time: string;
+}
+
+/** A change waits for every group. */
+function buildChange(method: string, id: string, signal: AbortSignal | undefined) {
+  if (!id) throw new TypeError("the feed's id is empty");
+  return { method, path: `/v1/feeds/${encodeURIComponent(id)}`, signal, isLongRunning: true };
+}
+
+export async function createFeed(connection: Connection, id: string, options: FeedOptions): Promise<Feed> {
+  const { signal, ...settings } = options;
+  const headers = { "Content-Type": "application/json" };
+  const request = {
+    ...buildChange("PUT", id, signal),
+    headers,
+    body: encodeContents([JSON.stringify(settings)]),
+  };
+  return connection.sendRequest(request, (_, body) => JSON.parse(body));
+}
+
+export function listFeeds(connection: Connection, signal: AbortSignal | undefined): Promise<Feed[]> {
+  const request = { method: "GET", path: "/v1/feeds", signal };
+  return connection.sendRequest(request, (_, body) => JSON.parse(body).feeds);
+}
+
+export async function deleteFeed(connection: Connection, id: string, signal: AbortSignal | undefined) {
+  try {
+    await connection.sendRequest({ ...buildChange("DELETE", id, signal), expectedStatus: 204 }, () => {});
+  } catch (error) {
+    if (!hasErrorCode(error, "feed_not_found")) throw error;
+  }
+}
