@@ -1,7 +1,6 @@
 # The row archive
 
-**State: built, and switched off.** No release supports `ClusterVersion::ROW_ARCHIVE`, so no node archives a row. The tests and the
-simulator's `archive*` scenarios turn it on through `Tuning::supported_versions`. [What remains](#what-remains) lists what must happen first.
+**State: released as cluster version 5.** [The manual](../docs/archive.md) describes its behavior, and [What remains](#what-remains) its limits.
 
 ## The problem
 
@@ -31,7 +30,7 @@ The archiver makes a pass four times in each `tiering.archive_delay` (default `1
 3. It waits for a checkpoint with the run, reads the tables back from the bucket, and proposes `Evict` with a hash of each stream row.
 4. It merges the newest runs by size, so that at most seven remain. It merges all of them once a deletion is half as old as the erasure
    deadline. A merge drops the records of deleted streams, and of streams with local rows.
-5. It purges the merged markers and the dead runs. It deletes their tables after `tiering.gc_grace`.
+5. It purges the merged markers and the dead runs. It deletes their tables after up to a quarter of the erasure deadline.
 
 | Request without a local row | Effect |
 |---|---|
@@ -43,8 +42,8 @@ The archiver makes a pass four times in each `tiering.archive_delay` (default `1
 
 ## What the model found
 
-The first model had eight rules, and neither expiry, forks, recovery nor attribute changes. The present one has 18 rules, and a
-counterexample without each. Its tests visit 624,134 states in 2.3 s. With the bounds of `cargo run -p tailwater-model-check archive/`, the
+The first model had eight rules, and neither expiry, forks, recovery nor attribute changes. The present one has 20 rules, and a
+counterexample without each. Its tests visit about 710,000 states. With the bounds of `cargo run -p tailwater-model-check archive/`, the
 earlier version of c94b8a11 held in 116 million states (5 minutes on up to three cores); that run was not repeated.
 
 - **A row can return to an earlier value.** An unpin undoes a pin, and the first model's patch undid a patch. Run 1 has state A, an open
@@ -54,6 +53,8 @@ earlier version of c94b8a11 held in 116 million states (5 minutes on up to three
   confirms it. Such a fence now also adds an extent. A change counter in each row would have cost bytes and a write for every stream.
 - **A soft deletion must write the marker,** or the record keeps the attributes for as long as a fork exists.
 - **A lookup needs the epoch,** because a forced recovery assigns run IDs again.
+- **A merge without a lost table must also drop the older records of that table's names,** or an outdated state of a stream returns and reuses
+  offsets. Its commit must invalidate earlier lookups, or a stream that has answered 404 is revived. I had both rules before the model, which confirms them.
 
 ## Decisions
 
@@ -68,7 +69,14 @@ earlier version of c94b8a11 held in 116 million states (5 minutes on up to three
 | Replaced tables | The archiver deletes them, and then releases their rows | The delete queue has one writer, whose count of its end decides when erasure drops markers |
 | Filter | Binary fuse filters of 16 and 8 bits from `xorf` | 16 bits alone send one creation in 9,000 to the bucket. 32 bits cost 1.4 B more. The library has no width in between |
 | Directories in the filter | As many levels as fit in one entry for each name, without levels that divide no further | All levels: `user/7/~/chat/` alone triples the entries |
-| A lost table | A merge of all runs, which reads the leader's cache first | A second repair mechanism |
+| A lost table that a voter has cached | It is a missing object like any other, so the existing delegated repair uploads it under its key | A merge of all runs, the first design, used only the leader's cache, and rewrote the whole archive for one table |
+| A lost table without a copy | Refuse its names until `claim-bucket --accept-loss` records its key in the bucket. A merge then skips it | Rebuilding the records reads all of a group's objects (300 GB at the peak), and still lacks fences, pins and renewals. One time of acceptance, in place of keys, would cover later losses too |
+| Older records of a lost table's names | Dropped, by its filter | Closing them as `failed` would bring back replaced attributes, and extents whose bytes are erased |
+| The count of streams after a loss | An upper bound, which each full merge lowers to its number of records | An exact count needs one view for a whole scan, and a flag that survives a crash |
+| A survivor that lacks a merge | Replaced tables stay for up to a quarter of the erasure deadline. A full merge replaces all of a group's tables, so `tiering.gc_grace` risked the whole archive | Asking the voters for their commit index does not cover a backup |
+| A restore | The archiver runs between two objects, and `RestoreRun` carries a lookup | A `Revive` before a plain `RestoreRun` relies on the leader's view, where apply can check |
+| Pacing | A merge by size waits for the pacer between slices of 32 MiB, without memory, for at most half of a pass | Waiting for each chunk holds the rewrite memory that erasure needs |
+| Feed partitions | Never archived | A lost table could take a partition that the header still lists |
 
 ## Measurements
 
@@ -96,6 +104,9 @@ On three real nodes (release build without LTO, one core each on a shared machin
 
 Archiving them took 52 s. All 2 million then read back without a violation, and a listing returned all of them in 71 s.
 
+A restore of 400,000 streams in one group (dev profile, three nodes on four busy cores, no table cache, a pass for each 32,768 new streams) had at most 135,066 local streams, because single objects
+held about 70,000. All of them read back without a violation.
+
 ## Checks
 
 | Check | Result |
@@ -104,7 +115,9 @@ Archiving them took 52 s. All 2 million then read back without a violation, and 
 | Simulator, on 3f85c488 or shortly after | No failure in 500 seeds of `archive`, 280 of `archive-churn`, 280 of `archive-metadata`, 200 each of `archive-recovery` and `archive-retention`, 100 each of `archive-restore` and `archive-outage`, and 60 of `archive-barriers` |
 | The fault harness on a build that supports the version: kills, pauses, cuts, wipes and store faults for 60 s, with `tiering.archive_delay=1s` | No violation in one run without the table cache and one with it |
 
-For such a build, set `Tuning::supported_versions` in `crates/server/src/wiring.rs`, and the range in `crates/server/src/upgrade.rs`.
+Since d6cac11a, directed scenarios cover lost tables, an outdated survivor, punctual expiry, the rows of a restore, fair lookups and the upgrade. Four planted bugs
+each failed its scenario within 16 seeds: one client ID for all lookups, keeping the older record, no longer grace, and taking a silent voter for one without a copy.
+The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the fault harness with `tiering.archive_delay=1s`, with and without the cache.
 
 ## What failed
 
@@ -122,25 +135,23 @@ For such a build, set `Tuning::supported_versions` in `crates/server/src/wiring.
   comparison with a replica that never archives found that.
 - I exempted timer checks from lookups, because a stream with a timer is never archived. But a check also removes an expired stream, so the
   two replicas differed.
+- `archive-forks` failed 3 of 851 seeds before d6cac11a. Two were listings that outlasted 30 s. I had blamed the blocks that each page reads again, but those seeds have no
+  block cache. The causes were one round trip for each table of a run, and two budgets that admitted one request at a time. A page now fetches all its chunks in one turn of a
+  queue for tables, listings have their own budget in the shard, and the cache holds single blocks. In the third, one eviction pinned more rows than the shard's
+  budget, so entries are now sized by it.
+- The next 918 seeds had four failures, with hundreds of tables of one record and a slow store. The cache now downloads small tables together, and a scan fetches at
+  least ten blocks. 1,000 further seeds then passed.
+- A restore first made a pass after a number of runs, and then after a number of local rows. With a limit below the working set, both archived the same streams after
+  each object, and 2 of 24 and 2 of 400 seeds timed out. A pass now follows new streams. Sparing the streams that were restored since the last pass had no
+  effect on a real cluster, where every pass still evicted all of them, so I removed it.
+- A restore first needed delete access for its evictions. It has none for its first seconds, and none for a day after a reboot of all nodes.
 
 ## What remains
 
-In this order. Items 1 to 4 must be done before a release supports the version.
-
-1. **A table that is lost and not cached** (a rolled-back bucket, or a forced recovery from a survivor whose runs the lost voters had merged and
-   deleted). Its streams answer 503, their names cannot be created, listings that need it fail, and no merge that includes it succeeds, so deleted names
-   stay and runs accumulate. `cluster recover` and `cluster claim-bucket` count such a table as a missing object, but no test covers that, and only
-   `cluster restore` helps. Build a way to accept the loss, or to rebuild the records from the segments, and use the caches of followers.
-2. **A restore needs local space for all rows,** because the archiver starts after it. `RestoreRun` needs a lookup, like a write.
-3. **Missing tests:** the fault harness in CI, an upgrade that activates the version, entries in the golden log, a forced recovery from a survivor
-   that lacks a merge, and a bound on how late an archived stream's retention ends. No independent tester has seen any of this.
-   **CI does not run `archive-forks`,** because about one seed in 200 fails. Its last check lists all names within 30 s, and hundreds of archived
-   ones take longer with pages of 15, one stored read at a time and a store with 400 ms. Each page reads again the blocks that the previous one had.
-4. **The release:** give the version its number, add it to `VersionRange::SUPPORTED`, and describe the two settings, the four `archive*` counters, the
-   directory `archive/` and the limits in the manual. A listing without a partition key or a directory prefix reads a block of each run of each group.
-5. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.
-   Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load.
-6. Lookups share one client ID in the queue of cold reads, so one client's lookups can delay another's. A creation looks its name up twice.
-   A listing holds its share of the shard's read budget while it waits for the store.
-7. Merges by size use the rate of erasure, and do not yield to the pacer. A merge holds its share of the rewrite memory until it ends.
-8. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
+1. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.
+   Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load. No test shows how much the pacing of merges helps.
+2. The bytes of streams that were given up stay in the bucket, because erasure starts from tombstones. A scan of the group's objects could write those, or rebuild the streams as closed.
+3. Writes and queries carry no client ID, so one writer's lookups can delay another's. A creation looks its name up twice.
+4. A restore copies a group's objects one at a time, in three round trips each. About one seed in 400 of `archive-restore` has over 200 small objects on a store of 300 to 500 ms, and
+   misses the limit of 120 s without any pass of the archiver. Deleted and expiring streams stay local during a restore.
+5. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.

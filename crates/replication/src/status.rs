@@ -46,6 +46,8 @@ pub struct ShardStats {
     pub leader_count: usize,
     /// Streams in all replicas.
     pub stream_count: u64,
+    /// Those of them that have no local rows.
+    pub archived_stream_count: u64,
     /// Entries in the outboxes of the led groups.
     pub outbox_entry_count: u64,
     /// Current subscriptions, one for each stream and node.
@@ -113,7 +115,9 @@ impl Shard {
             stats.replica_count += 1;
             stats.verified_voter_count += usize::from(is_voter && group.replica.is_verified());
             stats.unverified_replica_count += usize::from(!group.replica.is_verified());
-            stats.stream_count += self.context.machines.get_header(group.id).stream_count;
+            let header = self.context.machines.get_header(group.id);
+            stats.stream_count += header.stream_count;
+            stats.archived_stream_count += header.stream_count - header.count_local_streams();
             stats.leader_count += usize::from(group.replica.is_leader());
             if group.replica.is_leader() {
                 stats.outbox_entry_count += self.context.machines.get_header(group.id).count_outbox_entries();

@@ -164,6 +164,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
     for (name, help, value) in [
         ("replicas", "Replicas on this node.", sum_shards(|s| s.replica_count as u64)),
         ("streams", "Streams in those replicas.", sum_shards(|s| s.stream_count)),
+        (
+            "archived_streams",
+            "Those streams whose rows are only in the row archive.",
+            sum_shards(|s| s.archived_stream_count),
+        ),
         ("leaders", "Groups that this node leads.", sum_shards(|s| s.leader_count as u64)),
         (
             "feed_outbox_events",

@@ -17,9 +17,8 @@ impl ClusterVersion {
     pub const FIRST_GATED: Self = Self(3);
     /// Adds feeds.
     pub const FEEDS: Self = Self(4);
-    /// Moves the rows of idle streams to the bucket. No release supports it, and it gets its number with the first that
-    /// does. Only tests turn it on, because of the open work in `journal/row-archive.md`.
-    pub const ROW_ARCHIVE: Self = Self(1000);
+    /// Moves the rows of idle streams to the bucket.
+    pub const ROW_ARCHIVE: Self = Self(5);
 }
 
 impl Default for ClusterVersion {
@@ -45,7 +44,8 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this build.
-    pub const SUPPORTED: Self = Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::FEEDS };
+    pub const SUPPORTED: Self =
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::ROW_ARCHIVE };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {

@@ -136,6 +136,24 @@ fn serve_other_clients_during_a_flood_of_lookups() {
 }
 
 #[test]
+fn archive_only_after_finalized_upgrade() {
+    assert_seeds_reach(
+        "archive-upgrade",
+        0..15,
+        &["upgrade finalized under faults", "archived stream checked"],
+    );
+}
+
+#[test]
+fn deliver_each_feed_event_of_archived_streams_once() {
+    assert_seeds_reach(
+        "archive-feeds",
+        0..15,
+        &["archived_streams", "feed event: expiry", "feed event: request"],
+    );
+}
+
+#[test]
 fn expire_archived_streams_punctually() {
     assert_seeds_pass("archive-expiry", 0..4);
 }

@@ -87,7 +87,8 @@ enum Operation {
     /// Let this cluster merge and delete objects. Any other copy of it must be stopped, and what only that copy has
     /// acknowledged is lost. A superseded cluster needs `recover` instead
     ClaimBucket {
-        /// Do not check that the bucket has this cluster's objects. The bytes of missing ones are lost
+        /// Do not check that the bucket has this cluster's objects. The bytes of missing ones are lost, and so
+        /// are the archived streams in missing tables
         #[arg(long)]
         accept_loss: bool,
     },

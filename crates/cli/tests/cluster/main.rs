@@ -1,6 +1,7 @@
 //! End-to-end tests. Each one starts real `tailwater` processes and uses only their public interfaces.
 
 mod access;
+mod archive;
 mod bad_requests;
 mod bad_startup;
 mod barriers;

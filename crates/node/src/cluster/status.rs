@@ -429,7 +429,8 @@ impl StatusCollector {
         if missing_objects > 0 {
             remedies.push(format!(
                 "The bucket lacks at least {missing_objects} committed objects, so reads of their bytes can fail. \
-                 Correct object_store.url, or copy the objects from the bucket that the cluster has used before."
+                 Correct object_store.url, or copy the objects from the bucket that the cluster has used before. \
+                 If they are lost, `tailwater cluster claim-bucket --accept-loss` frees the names of archived streams in them."
             ));
         }
         ClusterStatus {

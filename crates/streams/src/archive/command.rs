@@ -9,6 +9,7 @@ use tailwater_types::{
 use super::index::{build_dead_run_key, build_page_prefix, build_table_key};
 use super::{ArchiveLookup, ArchiveRunId, ArchiveState, DueTimes};
 use crate::changes::RowWrites;
+use crate::feeds::OutboxEditor;
 use crate::header::GroupHeader;
 use crate::keys;
 use crate::restore::RestoredRun;
@@ -200,6 +201,8 @@ impl RunEditor<'_> {
         if let Some(archive) = self.header.archive.as_mut().filter(|_| is_accepted) {
             // An earlier lookup could revive a stream that clients have seen to be absent.
             archive.min_lookup_run_id = run.run_id;
+            // The lost streams have no names by which a feed could report them.
+            OutboxEditor { header: self.header, writes: self.writes, time }.interrupt_outboxes(|_| true);
         }
         is_accepted
     }

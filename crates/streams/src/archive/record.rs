@@ -195,6 +195,7 @@ pub(crate) fn is_evictable(header: &GroupHeader, stream: &StreamRow) -> bool {
     header.archive.as_ref().is_none_or(|archive| stream.stream_id <= archive.max_stream_id)
         && stream.check_visibility().is_ok()
         && stream.extension.as_ref().is_none_or(|extension| extension.indexed_timer.is_none())
+        && !stream.has_feed_content_type()
         && stream.indexed_time != SUSPECT_INDEX_TIME
         && last_segment < Some(header.first_uncommitted_segment)
         && !may_await_erasure

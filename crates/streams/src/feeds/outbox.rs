@@ -113,7 +113,7 @@ impl OutboxEditor<'_> {
     }
 
     /// Adds a gap to the selected outboxes. It may exceed their capacity, because it follows an operator's action.
-    fn interrupt_outboxes(&mut self, is_selected: impl Fn(FeedSerial) -> bool) {
+    pub fn interrupt_outboxes(&mut self, is_selected: impl Fn(FeedSerial) -> bool) {
         let gap = self.build_gap();
         let outboxes = self.header.feeds.iter_mut().flat_map(|state| &mut state.outboxes);
         for outbox in outboxes.filter(|outbox| !outbox.is_removed && is_selected(outbox.feed.serial)) {

@@ -57,7 +57,7 @@ impl Partition {
 }
 
 impl StreamRow {
-    pub(super) fn has_feed_content_type(&self) -> bool {
+    pub(crate) fn has_feed_content_type(&self) -> bool {
         self.content_type.get_text() == FEED_CONTENT_TYPE
     }
 }

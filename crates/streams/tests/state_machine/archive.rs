@@ -52,7 +52,7 @@ fn compare_rows_and_runs(left: &Replica, right: &Replica) {
 }
 
 /// Returns the records of all streams in the checkpoint that can be archived.
-fn select_all_streams(replica: &Replica) -> Vec<(StreamName, Bytes)> {
+pub fn select_all_streams(replica: &Replica) -> Vec<(StreamName, Bytes)> {
     let min_due_times =
         DueTimes { retention: UnixMillis::ZERO, idle: UnixMillis::ZERO, deadline: UnixMillis::ZERO };
     let policy = SelectionPolicy {
@@ -614,7 +614,7 @@ fn execute_archive_command(replica: &mut Replica, command: ArchiveCommand) -> bo
 #[test]
 fn reject_runs_before_activation() {
     let mut replica = Replica::new(0);
-    replica.execute_command(Command::ActivateVersion(VersionRange::SUPPORTED.newest));
+    replica.execute_command(Command::ActivateVersion(ClusterVersion::FEEDS));
     assert!(!execute_archive_command(&mut replica, ArchiveCommand::BeginRun(1)));
     assert_eq!(replica.machines.get_header(GROUP).archive, None);
 }
@@ -680,7 +680,7 @@ fn keep_tables_referenced_until_their_dead_run_is_released() {
     assert_eq!([b"m", b"n"].map(|start| find_index_page(rows, 3, start).unwrap().is_some()), [true, false]);
 }
 
-fn build_restored_run(name: &str, stream_id: u64, segment: u64, run_index: u64) -> Box<RestoredRun> {
+pub fn build_restored_run(name: &str, stream_id: u64, segment: u64, run_index: u64) -> Box<RestoredRun> {
     let descriptor = StreamDescriptor {
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,

@@ -3,9 +3,11 @@
 //! A line of `tests/golden/` never changes once it is released, because nodes of two releases must agree on it.
 //! A new cluster version appends its activation and its entries to [`list_commands`].
 
+use tailwater_streams::archive::*;
 use tailwater_streams::*;
 use tailwater_types::*;
 
+use crate::archive::{build_restored_run, select_all_streams};
 use crate::commands::*;
 use crate::replica::{GROUP, Replica, TERM};
 
@@ -99,6 +101,86 @@ fn list_commands() -> Vec<Command> {
     ]
 }
 
+/// Continues [`list_commands`] with the row archive, whose entries hold records from the checkpoint of `replica`.
+fn apply_archive_commands(
+    replica: &mut Replica,
+    apply_command: &mut impl FnMut(&mut Replica, Command) -> bool,
+) {
+    let mut apply_all = |replica: &mut Replica, commands: Vec<Command>| {
+        commands
+            .into_iter()
+            .for_each(|command| assert!(apply_command(replica, command.clone()), "{command:?}"));
+    };
+    let wrap = |command| Command::Archive(Box::new(command));
+    let build_key = |attempt| ObjectKey { epoch: 1, term: TERM, attempt };
+    let build_run = |run_id, record_count| ArchiveRun { run_id, record_count, byte_count: 90 };
+    let append = |name, sequence| {
+        build_command(name, None, Operation::Append(build_append(b"data", Some(("producer", 0, sequence)))))
+    };
+    let (table, last_segment) = (TableDescriptor { key: build_key(2), byte_count: 90 }, SegmentId(2));
+    let object = ObjectDescriptor {
+        key: build_key(1),
+        first_segment: SegmentId(1),
+        last_segment,
+        ..table.describe_object()
+    };
+    apply_all(
+        replica,
+        vec![
+            Command::ActivateVersion(ClusterVersion::ROW_ARCHIVE),
+            build_create("d", Expiry::Retention),
+            append("d", 0),
+            build_command("d", None, build_update(10_000_000_000_000, "{\"d\":1}", Expiry::Retention)),
+            build_create("e", Expiry::IdleSeconds(6000)),
+            build_create("f", Expiry::Retention),
+            Command::Seal { segment_id: last_segment },
+            Command::CommitObject(ObjectDescriptor { footer_byte_count: 40, ..object }),
+            wrap(ArchiveCommand::BeginRun(1)),
+        ],
+    );
+    let mut records = select_all_streams(replica);
+    assert_eq!(records.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>(), ["d", "e", "f"]);
+    let build_eviction =
+        |(name, record): (_, Bytes)| ArchivedStream::decode(name, &record).unwrap().into_eviction();
+    let evictions = records.iter().cloned().map(build_eviction).collect();
+    let version = ArchiveVersion { epoch: 1, run_id: 1 };
+    let mut take_lookup = || ArchiveLookup { version, record: Some(records.remove(0).1) };
+    let Command::Stream(second_append) = append("d", 1) else { unreachable!() };
+    apply_all(
+        replica,
+        vec![
+            wrap(ArchiveCommand::AddTable(1, table)),
+            wrap(ArchiveCommand::AddPages(
+                1,
+                vec![("f".into(), IndexPageRow { table, page: "page".into() })],
+            )),
+            wrap(ArchiveCommand::CommitRun { run: build_run(1, 3), replaced_count: 0 }),
+            wrap(ArchiveCommand::Evict(1, evictions)),
+            Command::StreamAfterLookup(Box::new((second_append, take_lookup()))),
+            wrap(ArchiveCommand::Revive(parse_name("e"), take_lookup())),
+            wrap(ArchiveCommand::SetDueTimes { eviction_count: 3, due_times: DueTimes::default() }),
+            build_command("d", None, Operation::Delete),
+            wrap(ArchiveCommand::RestoreRun(
+                build_restored_run("g", 7, 3, 0),
+                ArchiveLookup { version, record: None },
+            )),
+            wrap(ArchiveCommand::BeginRun(2)),
+            wrap(ArchiveCommand::CommitRunAfterLoss(build_run(2, 0))),
+        ],
+    );
+    let rows = &replica.saved.rows;
+    let (page_keys, (stream_ids, _)) =
+        (list_page_keys(rows, 1, b"", 9).unwrap(), list_merged_markers(rows, 1, StreamId(0), 9).unwrap());
+    apply_all(
+        replica,
+        vec![
+            wrap(ArchiveCommand::PurgeMarkers(stream_ids)),
+            wrap(ArchiveCommand::PurgePages(1, page_keys)),
+            wrap(ArchiveCommand::ReleaseTables { run_id: 1, keys: vec![table.key], is_complete: true }),
+        ],
+    );
+}
+
 fn format_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -107,20 +189,24 @@ fn format_hex(bytes: &[u8]) -> String {
 #[test]
 fn match_golden_entries_headers_and_rows() {
     let (mut replica, mut actual_text) = (Replica::new(0), String::new());
-    for (index, command) in (1..).zip(list_commands()) {
+    let mut apply_command = |replica: &mut Replica, command| {
+        let index = actual_text.lines().count() as u64 + 1;
         let wall = QuorumTime { earliest: UnixMillis(1_000_000 + 1000 * index), spread_ms: 3 };
         let time =
             GroupTime { wall, service: Some(UnixMillis(900_000 + 1000 * index)), service_spread_ms: 2 };
         let record = LogRecord { time, command };
         assert_eq!(LogRecord::decode(&record.encode()).as_ref(), Ok(&record));
-        replica.apply_foreign_record(&record);
+        let is_accepted = replica.apply_foreign_record(&record).result;
         replica.write_checkpoint();
         let saved = &replica.saved;
         let descriptors: Vec<_> = saved.runs.values().map(|run| &run.descriptor).collect();
         let checksum = codec::compute_checksum(&codec::encode(&(&saved.rows.0, descriptors)));
         let header = codec::encode(saved.header.as_ref().unwrap());
         actual_text += &format!("{} {} {checksum:08x}\n", format_hex(&record.encode()), format_hex(&header));
-    }
+        is_accepted
+    };
+    list_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
+    apply_archive_commands(&mut replica, &mut apply_command);
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()

@@ -26,7 +26,7 @@ pub struct ArchiveConfig {
     pub read_ahead_bytes: u64,
     /// Streams get their local rows back at least this long before they expire.
     pub revival_margin: Duration,
-    /// A restore makes a pass of the archiver whenever this many more of a group's streams have local rows.
+    /// A restore makes a pass of the archiver whenever a group has this many more streams.
     pub max_restored_row_count: u64,
     /// An entry evicts or purges at most this many rows, each of which every replica pins until its next checkpoint.
     pub max_rows_per_entry: usize,
@@ -48,8 +48,8 @@ impl Default for ArchiveConfig {
             table_bytes: 8 << 20,
             read_ahead_bytes: 1 << 20,
             revival_margin: Duration::from_secs(60),
-            // Twice this many stay local, which is about a day of one group at the design's peak.
-            max_restored_row_count: 1 << 15,
+            // About a day of one group at the design's peak.
+            max_restored_row_count: 1 << 16,
             max_rows_per_entry: 256,
         }
     }

@@ -166,7 +166,15 @@ fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
     let budget_bytes = cluster.get_metric(0, "memory_budget_bytes").context("no memory budget metric")?;
     let peak_bytes = cluster.get_peak_memory_bytes();
     println!("Peak resident memory: {} MiB of {} MiB", peak_bytes >> 20, budget_bytes >> 20);
-    for name in ["cold_reads", "merges", "erased_objects", "deleted_objects", "deleted_orphans"] {
+    for name in [
+        "cold_reads",
+        "archived_streams",
+        "archive_gets",
+        "merges",
+        "erased_objects",
+        "deleted_objects",
+        "deleted_orphans",
+    ] {
         let count = cluster.sum_metric(&format!("tiering_{name}_total")).unwrap_or(0);
         println!("{count:>10} {name} since the nodes last started");
     }

@@ -116,6 +116,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
     Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },
     Scenario { name: "archive-feeds", run: || run_with_archive(feeds::run_feeds()) },
+    Scenario { name: "archive-upgrade", run: || run_with_archive(upgrade::run_upgrade_to_archive()) },
     Scenario { name: "archive-retention", run: || run_with_archive(lifecycle::run_retention()) },
     Scenario { name: "archive-restore", run: || run_with_archive(lifecycle::run_restore()) },
     Scenario {

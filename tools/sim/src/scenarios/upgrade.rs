@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tailwater_archive::has_table_trailer;
 use tailwater_node::UpgradeError;
 use tailwater_types::ClusterVersion;
 use tokio::time::sleep;
@@ -29,6 +30,30 @@ pub(super) async fn run_upgrade_to_feeds() {
     let workload = FeedWorkload::start(&cluster);
     upgrade_under_faults(&cluster).await;
     workload.verify_events(&cluster).await;
+}
+
+/// Upgrades to this release from one without the row archive. No table may exist before the finalization.
+pub(super) async fn run_upgrade_to_archive() {
+    let mut settings = draw_settings();
+    settings.node.tuning.supported_versions.newest = ClusterVersion::FEEDS;
+    let cluster = Cluster::bootstrap(settings).await;
+    let watch_bucket = async {
+        loop {
+            let has_table =
+                cluster.bucket.lock_state().objects.values().any(|bytes| has_table_trailer(bytes));
+            verify!(
+                "upgrade",
+                !has_table || cluster.releases.may_be_finalized.get(),
+                "a table precedes the finalization"
+            );
+            sleep(cluster.settings.sample_interval).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watch_bucket => {}
+        () = upgrade_under_faults(&cluster) => {}
+    }
 }
 
 fn draw_settings() -> Settings {

@@ -15,7 +15,8 @@ use tempfile::TempDir;
 
 use self::transcript::Transcript;
 use crate::support::{
-    PROGRAM, RecordedStream, build_tiering_options, fetch_json, lose_and_restore_cluster, wait_until_tiered,
+    PROGRAM, RecordedStream, build_tiering_options, fetch_json, lose_and_restore_cluster, run_tailwater,
+    wait_until_tiered,
 };
 
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
@@ -78,6 +79,27 @@ fn open_the_data_of_every_release_again_after_a_crash() {
             .assert_same_responses(&cluster, 0);
         assert_eq!(cluster.get_cluster_status(0)["cluster_version"], 3);
         assert!(fetch_json(&cluster, 0, "/v1/routes")["partition_delimiter"].is_null());
+    }
+}
+
+#[test]
+fn answer_alike_after_archiving_the_rows_of_every_release() {
+    for path in list_archives() {
+        let options = build_archive_options().with_setting("tiering.archive_delay", "0s");
+        let cluster = TestCluster::start_in_directory(PROGRAM, options, extract_archive(&path));
+        let run_command =
+            |name| run_tailwater(&["cluster", name, "--endpoint", cluster.get_node_url(0)], &[]);
+        wait_until("the cluster owns its bucket", || run_command("claim-bucket").is_success());
+        wait_until_tiered(&cluster, &[0, 1, 2]);
+        let count_archived_streams = || cluster.get_metric(0, "tailwater_archived_streams");
+        assert_eq!(count_archived_streams(), 0.0);
+        wait_until("the upgrade is finalized", || run_command("finalize-upgrade").is_success());
+        // Streams with timers or a near expiry stay.
+        wait_until("most streams are archived", || {
+            2.0 * count_archived_streams() > cluster.get_metric(0, "tailwater_streams")
+        });
+        Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
+            .assert_same_responses(&cluster, 1);
     }
 }
 

@@ -40,6 +40,8 @@ const MAX_EVICTION_BYTES: usize = 32 << 10;
 struct ArchiverState {
     /// How long the last scan for due streams took, with its waits.
     scan_duration: Duration,
+    /// The start of the last search for idle streams that has succeeded.
+    last_search: Option<Instant>,
     /// The markers below this count are purged.
     purged_marker_count: u64,
     /// The dead runs whose index pages are purged.
@@ -141,14 +143,22 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             + self.context.config.archive.revival_margin
     }
 
-    async fn archive_idle_streams(&self, state: &ArchiverState) -> Result<()> {
+    async fn archive_idle_streams(&self, state: &mut ArchiverState) -> Result<()> {
+        // A search reads all stream rows, and a short erasure deadline makes passes more frequent than it needs to be.
+        let (delay, start_time) = (self.get_config().archive_delay, Instant::now());
+        let is_recent = |time| start_time - time + self.get_archive_interval() / 2 < delay / PASSES_PER_DELAY;
+        if state.last_search.is_some_and(is_recent) {
+            return Ok(());
+        }
         let time = self.read_time().await?;
         // The other nodes must be able to read what replaces their rows.
         let Some(service_time) = time.service.filter(|_| self.host.has_shared_bucket()) else {
             return Ok(());
         };
-        let delay_ms = u64::try_from(self.get_config().archive_delay.as_millis()).unwrap_or(u64::MAX);
-        self.archive_streams(state, time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await
+        let delay_ms = u64::try_from(delay.as_millis()).unwrap_or(u64::MAX);
+        self.archive_streams(state, time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await?;
+        state.last_search = Some(start_time);
+        Ok(())
     }
 
     /// Each eviction needs `required_access`.

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, has_local_row};
-use tailwater_streams::{Command, RestoredRun, ServiceMillis};
+use tailwater_streams::{Command, RestoredRun};
 use tailwater_types::{ClusterVersion, Priority, UnixMillis};
 
 use super::ArchiverState;
@@ -10,19 +10,21 @@ use crate::archive::Chunk;
 use crate::maintenance::{GroupTask, MaintenanceError, Result};
 use crate::{TieringHost, WriteAccess};
 
+/// So many times more revivals than new streams start a pass. A revived stream is likely to be revived again.
+const MAX_REVIVAL_FACTOR: u64 = 16;
+
 /// The archiver of one attempt of a restore. It runs between two objects.
 pub(in crate::maintenance) struct RestoreArchiver<'a, Host> {
     task: &'a GroupTask<'a, Host>,
     state: ArchiverState,
-    /// The number of streams with local rows after the last pass.
+    /// The number of streams after the last pass, and of those with local rows.
+    stream_count: u64,
     retained_count: u64,
-    /// The time of the last pass. A stream that was restored since then is likely to be continued, and so stays.
-    last_pass_time: ServiceMillis,
 }
 
 impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
     pub fn new(task: &'a GroupTask<'a, Host>) -> Self {
-        Self { task, state: ArchiverState::default(), retained_count: 0, last_pass_time: UnixMillis::ZERO }
+        Self { task, state: ArchiverState::default(), stream_count: 0, retained_count: 0 }
     }
 
     /// Makes a pass if enough streams have got local rows since the last one.
@@ -30,10 +32,12 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         let (task, header) = (self.task, self.task.get_header());
         // A count lags behind by one checkpoint.
         task.host.request_checkpoint();
-        if !header.is_active(ClusterVersion::ROW_ARCHIVE)
-            || header.count_local_streams()
-                < self.retained_count + task.context.config.archive.max_restored_row_count
-        {
+        let max_count = task.context.config.archive.max_restored_row_count;
+        let is_due = header.stream_count >= self.stream_count + max_count
+            || header.count_local_streams() >= self.retained_count + MAX_REVIVAL_FACTOR * max_count;
+        // Such a delay is how an operator turns the archive off.
+        let is_disabled = task.get_config().archive_delay > task.get_config().retention;
+        if !is_due || is_disabled || !header.is_active(ClusterVersion::ROW_ARCHIVE) {
             return Ok(());
         }
         match Box::pin(self.run_pass()).await {
@@ -48,11 +52,10 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         let task = self.task;
         task.fence_earlier_uploads().await?;
         let time = task.read_time().await?;
-        let max_last_use_time =
-            std::mem::replace(&mut self.last_pass_time, time.service.unwrap_or(UnixMillis::MAX));
         // The restored objects have no local copy either, and need no further access.
-        task.archive_streams(&self.state, time, max_last_use_time, WriteAccess::Upload).await?;
-        self.retained_count = task.get_header().count_local_streams();
+        task.archive_streams(&self.state, time, UnixMillis::MAX, WriteAccess::Upload).await?;
+        let header = task.get_header();
+        (self.stream_count, self.retained_count) = (header.stream_count, header.count_local_streams());
         task.merge_due_runs(false).await?;
         task.purge_markers(&mut self.state).await?;
         task.collect_dead_runs(&mut self.state).await

@@ -21,10 +21,11 @@ const ROWS_PER_REVIVAL: usize = 4;
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     pub(super) async fn revive_due_streams(&self, state: &mut ArchiverState) -> Result<()> {
-        let (header, time, start_time) = (self.get_header(), self.read_time().await?, Instant::now());
+        let header = self.get_header();
         let Some(archive) = header.archive.as_ref().filter(|archive| archive.archived_count > 0) else {
             return Ok(());
         };
+        let (time, start_time) = (self.read_time().await?, Instant::now());
         if !archive.due_times.is_any_before(self.compute_due_limits(time, self.compute_horizon(state, 1.5))) {
             return Ok(());
         }

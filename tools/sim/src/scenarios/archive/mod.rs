@@ -1,4 +1,4 @@
-//! Nodes that support the row archive, with streams that leave the replicas within a second.
+//! Streams that leave the replicas within a second.
 
 pub(super) mod fairness;
 pub(super) mod lifecycle;
@@ -13,9 +13,7 @@ use tailwater_archive::TableLayout;
 use tailwater_faulty_store::StoreState;
 use tailwater_node::{Budgets, NodeConfig};
 use tailwater_streams::archive::ArchiveState;
-use tailwater_types::{
-    Bytes, ClusterVersion, Expiry, GroupId, Operation, Outcome, ProducerTuple, ReadStart, VersionRange,
-};
+use tailwater_types::{Bytes, Expiry, GroupId, Operation, Outcome, ProducerTuple, ReadStart};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Client, build_append, build_create};
@@ -51,8 +49,6 @@ pub(super) fn run_sometimes_with_archive(
 pub(crate) fn enable_archive(settings: &mut Settings) {
     settings.stream_count *= draw_option(&[1, 2, 6]);
     let node = &mut settings.node;
-    node.tuning.supported_versions =
-        VersionRange { newest: ClusterVersion::ROW_ARCHIVE, ..VersionRange::SUPPORTED };
     node.flush_interval = node.flush_interval.min(draw_duration(200, 1000));
     node.lifecycle.archive_delay = Duration::from_millis(draw_option(&[0, 300, 1000]));
     node.lifecycle.archive_cache_bytes = draw_option(&[Some(0), Some(0), Some(16 << 10), None]);
