@@ -15,6 +15,9 @@ use crate::paced_put::PacedBody;
 /// A timer fires up to this late, which must not lower the rate. So a transfer may start this early.
 pub(crate) const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 
+/// The compression ratio follows about the last 16 objects.
+const SIZE_DECAY: f64 = 15.0 / 16.0;
+
 /// What tiering and the node's pacer tell each other.
 #[derive(Default)]
 pub struct TieringPacing {
@@ -24,8 +27,23 @@ pub struct TieringPacing {
     pub rewrites: AdjustableRate,
     /// Limits large cold pages, and so the CPU time that history scans take from requests.
     pub scans: AdjustableRate,
-    /// The bytes that the led groups have added to their segments, before compression.
+    /// What the bytes that the led groups have added to their segments will take in objects, like the rates' bytes.
     pub ingested_bytes: Counter,
+    /// Decaying sums of the stream bytes in recently encoded objects, and of those objects' sizes.
+    encoded_sizes: Mutex<(f64, f64)>,
+}
+
+impl TieringPacing {
+    pub(crate) fn record_encoding(&self, stream_bytes: usize, object_bytes: u64) {
+        let sizes = &mut *self.encoded_sizes.lock();
+        *sizes = (sizes.0 * SIZE_DECAY + stream_bytes as f64, sizes.1 * SIZE_DECAY + object_bytes as f64);
+    }
+
+    pub(crate) fn record_ingest(&self, byte_count: u64) {
+        let (stream_bytes, object_bytes) = *self.encoded_sizes.lock();
+        let ratio = if object_bytes < stream_bytes { object_bytes / stream_bytes } else { 1.0 };
+        self.ingested_bytes.add((byte_count as f64 * ratio).ceil() as u64);
+    }
 }
 
 /// A limit in bytes a second that can change while a transfer waits. Idle time earns no burst.

@@ -209,7 +209,7 @@ impl<'a> Scheduler<'a> {
             let LedGroup { group, status, .. } = led_group;
             let state = self.groups.entry(get_leadership_key(&led_group)).or_default();
             state.last_poll_index = self.poll_index;
-            self.context.pacing.ingested_bytes.add(state.take_ingested_bytes(&status));
+            self.context.pacing.record_ingest(state.take_ingested_bytes(&status));
             if state.seal.can_start(status.open_segment)
                 && seal_policy.is_seal_due(&mut state.seal_timer, group, &status, now)
             {

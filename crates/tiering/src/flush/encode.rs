@@ -59,9 +59,12 @@ pub(super) fn encode_object(
         identity.last_segment = SegmentId(segment.0 + 1);
     }
     drop(view);
-    let mut writer = SegmentWriter::new(identity);
+    let (mut writer, stream_bytes) =
+        (SegmentWriter::new(identity), runs.iter().map(|run| run.data.len()).sum());
     merge_runs(runs)?.into_iter().for_each(|run| writer.add_run(&run));
-    Ok(EncodedObject { identity, segment: writer.finish() })
+    let segment = writer.finish();
+    context.pacing.record_encoding(stream_bytes, segment.byte_count);
+    Ok(EncodedObject { identity, segment })
 }
 
 /// Encodes the segments of `object`, if all are local, intact and fit in memory. An error may be transient. Blocks on disk.

@@ -64,3 +64,18 @@ async fn delay_merges_but_neither_punctual_uploads_nor_erasure() {
     node.run_with_checkpoints(10).await;
     assert!(node.get_metrics().merges.get_value() >= 7);
 }
+
+/// The minimum rate of a backlog is a multiple of the ingest, and limits compressed bytes.
+#[tokio::test(start_paused = true)]
+async fn count_the_ingest_in_compressed_bytes() {
+    let mut node = TestNode::start(8, build_config());
+    let mut ingested_totals = Vec::new();
+    for name in ["first", "second"] {
+        node.run_for(1000).await;
+        node.shard.apply_named_operation(name, build_create("token ".repeat(1000).into()));
+        node.drain_to_store().await;
+        ingested_totals.push(node.context.pacing.ingested_bytes.get_value());
+    }
+    assert!(ingested_totals[0] >= 6000, "{ingested_totals:?}");
+    assert!((1..600).contains(&(ingested_totals[1] - ingested_totals[0])), "{ingested_totals:?}");
+}
