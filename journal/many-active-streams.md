@@ -108,7 +108,7 @@ stream back correctly.
 
 ## Next things to try
 
-1. **Overload halves the throughput.** At 65,000/s offered, refusals and retries take the workers' time. The stored rate then falls below
+1. **Overload halved the throughput,** until [retries were spread](overload-throughput.md). At 65,000/s offered, refusals and retries took the workers' time. The stored rate then falls below
    the one that [turns compression off](cpu-per-append.md), so checkpoints cost more too.
 2. **The p99 near the capacity.** Measure the later full merge and the larger share for unsaved changes separately, for five minutes. A
    checkpoint now comes after about ten appends for each group, so its cost for each group matters.

@@ -75,4 +75,4 @@ Below saturation, gzip adds 3-5 ms to chat's p99, and raises the readers' own p9
 
 The control shows a problem that remains: plain reads of under 64 KiB that saturate a node raise chat's p99 to half a second. The probable cause, read
 in the code and not measured, is that such a body needs no bulk turn and that each of these connections is too slow to be scheduled. Compressed
-bodies always wait for a turn, which holds those readers back.
+bodies always wait for a turn, which holds those readers back. Plain reads [now wait too](read-admission.md#a-flood-of-hot-reads).

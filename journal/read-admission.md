@@ -58,6 +58,27 @@ the change were not measured separately. The twelve-machine run has not been rep
 
 The cost is that a burst of reads which a node cannot begin within a second now gets 503, where it used to wait for 10 s or more.
 
+## A flood of hot reads
+
+Reads of 48 KiB that saturated a node raised chat's p99 to half a second. A body below 64 KiB needs no bulk turn, and each connection was too slow to be scheduled. So every cycle of the worker
+handled hundreds of reads, and an append needs several cycles.
+
+88560346 charges each catch-up read an estimate of its CPU time before its submission: 40 µs, and 2 ns for each byte of the mean page. The reads of one cycle get 1 ms, or a quarter of the
+rest of a long cycle, and clients take turns. A limit on the reads in flight was not built, because it would tie their rate to the round trip, and a dead leader would hold its slots.
+
+The same commit raises the smallest first page from 8 KiB to a thousandth of the router's budget, or 64 KiB at most. Beyond that, reads wait instead of being split.
+
+These are three alternating runs of `scripts/mass-resume.sh`, on a 32-core machine that ran four other clusters. The two changes were measured only together.
+
+| Readers | 2a629094: chat p99, ms | Reads/s | 88560346: chat p99, ms | Reads/s |
+|---|---|---|---|---|
+| None | 12, 6, 9 | | 10, 6, 7 | |
+| 1,000 reads/s of 48 KiB | 19, 9, 9 | 998 | 11, 9, 8 | 998 |
+| 400 connections, 48 KiB | 2,621, 39, 1,188 | 3,408, 5,462, 4,356 | 25, 17, 13 | 3,867, 4,029, 4,004 |
+| 200 connections, 1 MiB | 36, 80, 26 | 209, 157, 201 | 13, 23, 39 | 247, 170, 199 |
+
+The gate sees only its own worker. Many gateways that read from one leader can still saturate it.
+
 ## Wrong guesses
 
 - Taking turns seemed enough for fairness. In the simulator, a client with one read at a time was still refused 4 times in 12: the other client had taken all

@@ -97,7 +97,7 @@ With [a store that slows to 1.2 s](read-admission.md) beside 20,000 appends/s, o
 2. **End the blocks of fresh objects between streams,** with `min_block_bytes`. Decompression is about 9% of a cold read. [Blocks of 16 KiB](segment-format.md#measurements) store 7-10% more,
    until the merge. Merged objects have blocks of 256 KiB, so a small read of old history decodes more than these runs did.
 3. **Keep first pages whole under overload.** A saturated node read 1.9-2.0 pages for each response of 16 KiB, probably because the router shrinks first pages to 8 KiB. That
-   doubles the work just when there is none to spare.
+   doubles the work just when there is none to spare. This [has been done](read-admission.md#a-flood-of-hot-reads).
 4. **Fetch footers further ahead than blocks.** Each new object costs a scan two round trips in sequence.
 5. **Measure conversations that were written slowly.** These runs wrote each stream at once. A real one lies in one fragment for each checkpoint, and costs two `pread`s in each.
 6. **Profile a scan that passes through another node,** including the compression of its pages and the leader's page window.

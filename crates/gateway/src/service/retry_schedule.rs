@@ -52,6 +52,14 @@ impl RetrySchedule {
         self.reads.reserve_slot(now, READ_SLOT_INTERVAL, MAX_READ_DELAY)
     }
 
+    /// Returns the time until the last writer's slot. It is zero while fewer writes are refused than stored.
+    pub fn get_write_backlog(&self, now: Instant) -> Duration {
+        self.writes
+            .backlog
+            .get()
+            .map_or(Duration::ZERO, |(_, last_slot)| last_slot.saturating_duration_since(now))
+    }
+
     /// Returns the seconds that a writer must wait in an overload. Writers return as fast as `stored_count` grows.
     pub fn reserve_write_slot(&self, now: Instant, stored_count: u64) -> u16 {
         let mut sample @ (time, count, _) = self.rate_sample.get().unwrap_or((now, stored_count, 0));

@@ -66,7 +66,12 @@ impl StreamService {
         let delay = self.router.check_shedding(name, class).or(lacks_memory.then_some(Duration::ZERO))?;
         self.metrics.shed_writes.add(1);
         self.router.record_refusal(name);
-        Some(delay.clamp(MIN_REFUSAL_DELAY, MAX_REFUSAL_DELAY))
+        // While refusals are few, holding them for seconds would leave the leaders without work.
+        Some(
+            delay
+                .min(self.retries.get_write_backlog(Instant::now()))
+                .clamp(MIN_REFUSAL_DELAY, MAX_REFUSAL_DELAY),
+        )
     }
 
     /// Waits for `delay`, unless too many refusals wait.
@@ -79,7 +84,34 @@ impl StreamService {
 
 #[cfg(test)]
 mod tests {
+    use tailwater_router::{RouterConfig, RouterHandle};
+    use tailwater_types::{NodeId, Operation};
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn hold_refusals_for_seconds_only_while_they_outnumber_stored_appends() {
+        let (node_id, partitioning) = (NodeId(1), 1.into());
+        let router = RouterHandle::new(RouterConfig {
+            node_id,
+            worker: 0,
+            partitioning,
+            seed: 1,
+            memory_budget_bytes: 1 << 20,
+        });
+        let names: Vec<_> = (0..700).map(|index| StreamName::parse(&format!("s{index}")).unwrap()).collect();
+        let _writes: Vec<_> =
+            names.iter().map(|name| router.submit_write(name.clone(), Operation::Delete)).collect();
+        let service = StreamService::new(router.clone(), Default::default());
+        let get_max_delay =
+            || names.iter().filter_map(|name| service.shed_write(name, ClientClass::Busy)).max();
+        assert_eq!(get_max_delay(), Some(MIN_REFUSAL_DELAY));
+        for _ in 0..50 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            (0..1000).for_each(|_| drop(service.refuse_shed_write()));
+        }
+        assert_eq!(get_max_delay(), Some(MAX_REFUSAL_DELAY));
+    }
 
     #[test]
     fn count_batch_items_like_single_writes() {
