@@ -40,3 +40,46 @@ The aim of 50 ms in every second is missed in 5 and 8 seconds of the drain. The 
 That was not examined; a merged object, which is one large PUT, would explain it.
 
 The minimums for replica copies and for a nearly full hot budget have unit tests, but were not measured on a cluster.
+
+## Paced bodies
+
+That guess was right: with the bodies paced, the late spikes are gone. Since 5ff6d750, a second HTTP client sends the signed PUTs of a backlog and of merges, 16 KiB at a time, at their class's
+current rate. It exists only for those requests, so the others keep all options of the store's library. The socket option for pacing was no alternative, because the library does not expose its sockets.
+
+The minimum rate was also too high. It limits compressed bytes, but was a multiple of the uncompressed ingest, so a stall of 50 s drained in 12 s even while it delayed appends. The ingest now counts at the
+compression ratio of the latest objects.
+
+The load is that of [Results](#results). Each row is one run, on four cores of a machine with a load average of 30-130.
+
+| Version | Seconds above 50 ms after the stall | Worst second's p99 | Worst once the backlog was gone |
+|---|---|---|---|
+| 0.2.0 | 31 | 13.2 s | 317 ms |
+| Paced starts only | 13 | 494 ms | 494 ms |
+| Paced bodies, two runs | 5, 7 | 153, 242 ms | 28, 33 ms |
+| And the minimum in compressed bytes | 4 | 114 ms | 34 ms |
+
+## A stall at 70% of the capacity
+
+Three one-core nodes served routed, batched chat with readers, and 625 cold reads/s of 30 KB. The data was in memory, and each link was 65% used. A row is one run. The first two ran side by side on an otherwise idle machine, with
+a store that was slow for 30 s and later stalled for 60 s. The others had only a stall of 50 s, on the busy machine. A cell has the delivered rate, and the p99 of the median and the worst second.
+
+| Version | Appends/s, and CPU use | Slow store | Stall | The 30-55 s after the stall |
+|---|---|---|---|---|
+| 0.2.0 | 60,000; 77% | 33,000/s; 3.2 s, 16 s | 16,000/s | 6,000/s; 121 s, 148 s |
+| 88560346 | 60,000; 72% | All; 16 ms, 41 ms. Its end: 224 ms | All; 12 ms, 40 ms | 51,000/s; 20 s, 38 s |
+| 88560346 | 60,000; 56% | | All; 9 ms, 45 ms | All; 30 ms, 848 ms |
+| With the lower minimum and [shorter holds](overload-throughput.md) | 60,000; 61% | | All; 11 ms, 58 ms | All; 29 ms, 557 ms |
+| 88560346 | 85,000; 75% | | All; 23 ms, 176 ms | 46,000/s; 12.5 s, 25 s |
+| With both changes | 85,000; 73% | | All; 14 ms, 96 ms | 78,000/s; 1.5 s, 6.6 s |
+
+**The aim of 50 ms in every second of the drain is missed.** The two changes were not separated: the run for that was overloaded from its start, by other work. Its only violations were deliveries that missed the generator's drain timeout of 5 s.
+The first two rows also had 3,279 and 867 violations, whose kind was not recorded.
+
+The readers that the stall has refused return within half of its length, which multiplies the cold reads by 2.5. With the uploads, that takes the remaining CPU time. Small cold reads do not follow the spare rate, and making them
+do so is the next thing to try. The first two seconds after a stall are always slow, and were not examined.
+
+## Recovery from other faults
+
+`tailwater-harness latency FAULT --nodes 3 --groups 192 --rate 60000 --during 15s --after 20s -- --routing leader` ran once for each of its nine faults, at 88560346, with no violation and no failed write. After seven of them, no second
+exceeded 50 ms or three times the normal p99. After `wipe`, the fifth second had 73 ms. After `slow-sync-all`, the cluster stored up to its capacity for 14 s, and was normal as soon as that backlog was gone. After a burst of 200,000 more
+appends/s for 15 s, the p99 of a chat of 60,000/s was still 30 s half a minute later, and was 10 ms in the median second of 40-60 s.

@@ -10,11 +10,12 @@ More offered load lowered the throughput. With [many active streams](many-active
 |---|---|---|
 | A refused writer returned after 0.1-0.3 s, so retries grew with the backlog. Beyond the budget for delayed refusals, nothing slowed them | 106,000 refusals/s beside 16,000 appends/s, at about 3.5 µs each | 88560346 gives each refused append the next slot of the worker's own rate of stored appends, at most 6.5 s ahead, in `Retry-After` |
 | A write got its session tag before it waited for credit. It then held the session's low-water mark, so every replica kept, searched and checkpointed the outcomes of all later writes | Those searches were among the largest items of the overload's profile | f1869a51 tags a write when it is first sent |
+| Each refusal was held for up to 2 s. After a short shortage most producers waited there, the leaders idled, and then all returned at once | Seconds with 13,000-25,000 of 85,000 appends/s, no refusals and half-idle workers | The hold exceeds 0.2 s only while refusals outnumber stored appends. It came after the runs below, and was [measured in a drain](background-pacing.md#a-stall-at-70-of-the-capacity) |
 
 ## Results
 
 Three one-core nodes on a 32-core AMD EPYC virtual machine, with five such clusters at once and a new one for each figure. The builds had no link-time optimization. A figure is the
-acknowledged thousands a second in 10 s, after 8 s of the same load. The chat runs kept their data in memory. The two changes were measured only together.
+acknowledged thousands a second in 10 s, after 8 s of the same load. The chat runs kept their data in memory. The first two changes were measured only together.
 
 | Load | Offered | 2a629094 | 88560346 |
 |---|---|---|---|
