@@ -18,6 +18,7 @@ mod move_timeouts;
 mod moves;
 mod observations;
 mod planner;
+mod progress;
 mod report;
 mod zones;
 
@@ -27,4 +28,5 @@ pub use goal::compute_goal;
 pub use map::{ClusterMap, GroupPlacement, MapChanges, MapVersion, Member, MemberState};
 pub use membership::{MemberChange, MemberChangeError};
 pub use planner::{Planner, PlannerConfig};
+pub use progress::RemainingSeconds;
 pub use report::{GroupReport, NodeReport, NodeUsage, get_report_interval};

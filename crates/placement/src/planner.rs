@@ -11,6 +11,7 @@ use crate::leaders::LeaderBalancer;
 use crate::move_timeouts::MoveTimeouts;
 use crate::moves::{MoveLimits, list_pending_groups, reconcile_groups, start_moves};
 use crate::observations::Observations;
+use crate::progress::{Progress, RemainingSeconds};
 use crate::{ClusterMap, MapChanges, Member, MemberChange, MemberChangeError, MemberState, NodeReport};
 
 /// More than one node in this many being down is a mass outage.
@@ -88,6 +89,7 @@ pub struct Planner {
     balancer: LeaderBalancer,
     next_balance_at: Duration,
     pending_group_count: Option<usize>,
+    progress: Progress,
 }
 
 impl Planner {
@@ -121,6 +123,16 @@ impl Planner {
         self.pending_group_count
     }
 
+    /// Returns how many groups of `map` are moving or wait for a move, or `None` while that is not known.
+    pub fn count_unsettled_groups(&self, map: &ClusterMap) -> Option<usize> {
+        Some(self.pending_group_count? + map.groups.iter().filter(|placement| placement.is_moving()).count())
+    }
+
+    /// Extrapolates the progress that this planner has seen.
+    pub fn estimate_remaining_seconds(&self) -> RemainingSeconds {
+        self.progress.estimate_remaining_seconds()
+    }
+
     /// Returns the changes toward the next version of `map`, and the result of each of `requests`.
     /// The results hold once the changes are committed. The caller may also discard the changes.
     pub fn plan_changes(
@@ -132,6 +144,7 @@ impl Planner {
         self.config = self.own_config.apply_overrides(&map.settings);
         self.observations.synchronize_with_map(map, now);
         self.move_timeouts.synchronize_with_map(map, self.config.move_timeout, now);
+        self.progress.sample_work(map, &self.observations, self.count_unsettled_groups(map), now);
         let mut changes = map.begin_changes();
         self.update_members(map, &mut changes);
         let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();

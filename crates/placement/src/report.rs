@@ -36,6 +36,13 @@ pub struct GroupReport {
     pub first_uncommitted_segment: Option<SegmentId>,
 }
 
+impl GroupReport {
+    /// Returns whether fewer than `replica_count` voters are healthy.
+    pub fn is_under_replicated(&self, replica_count: u8) -> bool {
+        self.voters.iter().filter(|node| !self.unhealthy_voters.contains(node)).count() < replica_count.into()
+    }
+}
+
 /// A node's use of its resources.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeUsage {

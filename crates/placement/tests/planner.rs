@@ -250,6 +250,27 @@ fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
 }
 
 #[test]
+fn estimate_end_of_moves_and_of_rebuild_while_they_progress() {
+    let mut model = Model::create_cluster("aaaa", 2000, 3);
+    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+    model.down_nodes.insert(3);
+    model.run_for(8);
+    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+    model.run_for(20);
+    let estimate = model.planner.estimate_remaining_seconds();
+    let mut second_count = 0;
+    while model.count_replicas(3) > 0 {
+        model.run_for(1);
+        second_count += 1;
+    }
+    for seconds in [estimate.rebuild.unwrap(), estimate.moves.unwrap()] {
+        assert!(seconds.abs_diff(second_count) <= second_count / 3, "{estimate:?}; took {second_count} s");
+    }
+    model.run_for(5);
+    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+}
+
+#[test]
 fn spread_over_zones_once_there_are_enough() {
     let mut model = Model::create_cluster("aaaa", 100, 3);
     assert_eq!(model.map.count_zone_dependent_groups(), 0);

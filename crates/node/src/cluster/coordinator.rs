@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use tailwater_placement::{
     ClusterMap, MapChanges, MapVersion, MemberChange, MemberChangeError, NodeReport, Planner,
+    RemainingSeconds,
 };
 use tailwater_streams::{ClusterMetadata, Command};
 use tailwater_tiering::ProposalResult;
@@ -187,7 +188,11 @@ impl ClusterView {
     /// Returns how many groups are moving or wait for a move, if this node is the coordinator and knows.
     pub(crate) fn count_unsettled_groups(&self) -> Option<usize> {
         let map = self.get_map();
-        let pending_count = self.coordination.lock().as_ref()?.planner.get_pending_group_count()?;
-        Some(pending_count + map.groups.iter().filter(|placement| placement.is_moving()).count())
+        self.coordination.lock().as_ref()?.planner.count_unsettled_groups(&map)
+    }
+
+    /// Returns `None` unless this node is the coordinator.
+    pub(crate) fn estimate_remaining_seconds(&self) -> Option<RemainingSeconds> {
+        Some(self.coordination.lock().as_ref()?.planner.estimate_remaining_seconds())
     }
 }

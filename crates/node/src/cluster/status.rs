@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
+use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport, RemainingSeconds};
 use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
@@ -29,8 +29,9 @@ pub(crate) struct StatusReport {
     pub identity: Option<(ClusterId, NodeId)>,
     #[serde(with = "extensible")]
     report: NodeReport,
-    /// Only the coordinator knows it.
+    /// Only the coordinator knows these.
     unsettled_group_count: Option<usize>,
+    remaining_seconds: Option<RemainingSeconds>,
 }
 
 impl StatusReport {
@@ -54,6 +55,7 @@ impl StatusReport {
                 },
             },
             unsettled_group_count: cluster.and_then(ClusterView::count_unsettled_groups),
+            remaining_seconds: cluster.and_then(ClusterView::estimate_remaining_seconds),
         }
     }
 }
@@ -93,6 +95,9 @@ pub struct ClusterStatus {
     pub groups_moving: usize,
     /// Groups that are moving or wait for a move. Absent until a coordinator has a plan.
     pub groups_to_move: Option<usize>,
+    /// The coordinator's estimates of when its running work ends.
+    #[serde(default)]
+    pub remaining_seconds: RemainingSeconds,
     /// The first unavailable groups.
     pub unavailable_group_ids: Vec<u32>,
     /// The first groups whose state is unknown.
@@ -214,6 +219,7 @@ struct PollResults {
     reports: BTreeMap<NodeId, NodeReport>,
     errors: BTreeMap<NodeId, io::Error>,
     unsettled_group_count: Option<usize>,
+    remaining_seconds: Option<RemainingSeconds>,
 }
 
 impl PollResults {
@@ -287,9 +293,12 @@ impl StatusCollector {
 
     /// Describes the cluster from the last periodic reports, if this node is the coordinator.
     pub(crate) fn build_cached_status(&self) -> Option<ClusterStatus> {
-        let reports = self.cluster.collect_cached_reports()?;
-        let unsettled_group_count = self.cluster.count_unsettled_groups();
-        Some(self.summarize_reports(&PollResults { reports, unsettled_group_count, errors: BTreeMap::new() }))
+        Some(self.summarize_reports(&PollResults {
+            reports: self.cluster.collect_cached_reports()?,
+            errors: BTreeMap::new(),
+            unsettled_group_count: self.cluster.count_unsettled_groups(),
+            remaining_seconds: self.cluster.estimate_remaining_seconds(),
+        }))
     }
 
     /// Describes the cluster. It needs no metadata group. `reporter` is absent before recovery.
@@ -340,6 +349,7 @@ impl StatusCollector {
                 Ok(answer) => {
                     results.unsettled_group_count =
                         results.unsettled_group_count.or(answer.unsettled_group_count);
+                    results.remaining_seconds = results.remaining_seconds.or(answer.remaining_seconds);
                     results.reports.insert(node, answer.report);
                 }
                 Err(error) => drop(results.errors.insert(node, error)),
@@ -362,10 +372,6 @@ impl StatusCollector {
             leaders.remove(&metadata_group).map(|(node, report)| (node.0, report.term.0)).unzip();
         let (waiting_groups, leaders): (BTreeMap<_, _>, BTreeMap<_, _>) =
             leaders.into_iter().partition(|(_, (node, _))| reports[node].usage.awaits_permit);
-        let is_under_replicated = |report: &GroupReport| {
-            let is_healthy = |node: &&NodeId| !report.unhealthy_voters.contains(node);
-            report.voters.iter().filter(is_healthy).count() < map.replica_count.into()
-        };
         let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) =
             (0..metadata_group.0).filter(|&id| !leaders.contains_key(&GroupId(id))).partition(|&id| {
                 waiting_groups.contains_key(&GroupId(id))
@@ -447,11 +453,12 @@ impl StatusCollector {
             groups_unknown: unknown_ids.len(),
             groups_under_replicated: leaders
                 .values()
-                .filter(|(_, report)| is_under_replicated(report))
+                .filter(|(_, report)| report.is_under_replicated(map.replica_count))
                 .count(),
             groups_zone_dependent: map.count_zone_dependent_groups(),
             groups_moving: stream_groups.iter().filter(|placement| placement.is_moving()).count(),
             groups_to_move: results.unsettled_group_count,
+            remaining_seconds: results.remaining_seconds.unwrap_or_default(),
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             bucket_ownership: self.ownership.get_bucket_ownership(),

@@ -1,6 +1,7 @@
 //! The text form of a cluster's status.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use tailwater_server::{ClusterStatus, NodeState, NodeStatus};
@@ -32,6 +33,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             None => format!("Metadata: map version {map_version}, no coordinator"),
         },
     ];
+    lines.extend(format_remaining_times(status));
     lines.extend(format_versions(status));
     for (label, count, ids) in [
         ("Unavailable", status.groups_unavailable, &status.unavailable_group_ids),
@@ -75,6 +77,20 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
         lines.push(cells.collect::<Vec<_>>().join("  "));
     }
     lines.join("\n")
+}
+
+fn format_remaining_times(status: &ClusterStatus) -> Option<String> {
+    let times = status.remaining_seconds;
+    let estimates = [
+        ("rebuild", times.rebuild),
+        ("moves and drains", times.moves),
+        ("upload backlog", times.upload_backlog),
+    ];
+    let format_estimate = |(label, seconds): (&str, Option<u64>)| {
+        Some(format!("{label} {}", humantime::format_duration(Duration::from_secs(seconds?))))
+    };
+    let parts: Vec<_> = estimates.into_iter().filter_map(format_estimate).collect();
+    (!parts.is_empty()).then(|| format!("Estimated time left: {}", parts.join(", ")))
 }
 
 fn format_versions(status: &ClusterStatus) -> Option<String> {
