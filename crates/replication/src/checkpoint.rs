@@ -4,11 +4,11 @@ use tailwater_raft::get_epoch;
 use tailwater_streams::{CapturedChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex};
 
-use crate::Shard;
 use crate::group::{Context, Group};
 use crate::leadership::Timers;
 use crate::recovery::RaftState;
 use crate::state_check::StateCheck;
+use crate::{Job, Shard};
 
 /// What a checkpoint does with a group's rows and fragments.
 #[derive(Debug)]
@@ -114,6 +114,7 @@ impl Group {
     pub(crate) fn begin_removal(&mut self, context: &mut Context) {
         tracing::debug!(group = %self.id, "removing replica");
         self.begin_replacement(Replacement::Tombstone, context);
+        self.request_own_checkpoint(context);
     }
 
     fn begin_replacement(&mut self, replacement: Replacement, context: &mut Context) {
@@ -124,6 +125,9 @@ impl Group {
         self.account_unapplied_bytes(context);
         // Queued responses may acknowledge state that the WAL will never record.
         context.output.discard_raft_messages(self.id);
+    }
+
+    fn request_own_checkpoint(&self, context: &mut Context) {
         context.request_checkpoint_for(context.config.node_id, self.replica.get_log().get_membership());
     }
 }
@@ -223,13 +227,19 @@ impl Shard {
         if get_epoch(source.hard_state.term) != get_epoch(group.replica.get_term()) {
             return false;
         }
-        let applied_index = source.applied.index;
+        let (applied_index, was_empty) = (source.applied.index, group.get_applied_index() == LogIndex::ZERO);
         let is_accepted = (!is_delta && group.is_repaired_by(&source, self.context.now))
             || group.replica.restore_snapshot(source);
         if is_accepted {
             self.context.stats.installed_snapshot_count += 1;
             group.begin_replacement(Replacement::Snapshot(header), &mut self.context);
             group.apply.note_replacement(applied_index);
+            if was_empty {
+                // A rebuild installs thousands of snapshots, and each checkpoint saves all changed groups.
+                self.context.output.start_job(Job::RequestMoveCheckpoint);
+            } else {
+                group.request_own_checkpoint(&mut self.context);
+            }
         }
         is_accepted
     }

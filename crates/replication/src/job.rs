@@ -60,7 +60,7 @@ pub enum Job {
     },
     /// Start a checkpoint soon.
     RequestCheckpoint,
-    /// Start a checkpoint that only a move waits for. No quorum depends on it, so many moves may share one.
+    /// Start a checkpoint that a move or an empty replica waits for. Many of those may share one.
     RequestMoveCheckpoint,
     /// Pass on the result of [`crate::Shard::propose_command`].
     ReportProposal {

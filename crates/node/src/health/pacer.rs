@@ -13,9 +13,22 @@ use super::commit_meter::CommitWindow;
 const RATE_RANGE: (f64, f64) = ((1536 << 10) as f64, (100 << 20) as f64);
 const INCREASE_FACTOR: f64 = 1.05;
 const DECREASE_FACTOR: f64 = 0.6;
-/// The rate falls once the commit delay exceeds the baseline by this factor, and then by this time.
-const TOLERATED_FACTOR: f64 = 1.2;
-const TOLERATED_DELAY: Duration = Duration::from_millis(1);
+const NORMAL_POLICY: RatePolicy = RatePolicy {
+    tolerated_factor: 1.2,
+    tolerated_delay: Duration::from_millis(1),
+    delayed_window_count: 1,
+    use_time_constant: Duration::ZERO,
+    max_rate_factor: 1.0,
+};
+/// Applies while the node sends or receives snapshots. Redundancy is worth more delay than other background traffic, and
+/// the normal policy takes checkpoints, bursts and the gaps between pages for congestion. See `journal/replica-copies.md`.
+const SNAPSHOT_POLICY: RatePolicy = RatePolicy {
+    tolerated_factor: 2.0,
+    tolerated_delay: Duration::from_millis(2),
+    delayed_window_count: 3,
+    use_time_constant: Duration::from_secs(1),
+    max_rate_factor: 2.0,
+};
 /// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
 const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
 /// Copies get at least this multiple of the writes to one lagging group, so that each of its snapshots is much smaller
@@ -28,6 +41,23 @@ const COPY_DEADLINE: Duration = Duration::from_mins(40);
 const MIN_INGEST_FACTOR: f64 = 1.5;
 /// Of the moving averages of the baseline and of the ingest.
 const TIME_CONSTANT: Duration = Duration::from_secs(3);
+
+/// When the spare rate falls, and how far it can rise.
+struct RatePolicy {
+    /// A window is delayed if its commit delay exceeds the baseline by this factor, and then by this time.
+    tolerated_factor: f64,
+    tolerated_delay: Duration,
+    /// The rate falls from this many consecutive delayed windows on, and stays the same after fewer.
+    delayed_window_count: u32,
+    /// How slowly the pacer forgets that a rate was used.
+    use_time_constant: Duration,
+    /// Multiplies the upper end of [`RATE_RANGE`].
+    max_rate_factor: f64,
+}
+
+fn select_policy(shards: &[ShardHealth]) -> RatePolicy {
+    if shards.iter().any(|shard| shard.snapshot_group_count > 0) { SNAPSHOT_POLICY } else { NORMAL_POLICY }
+}
 
 /// One value for each class of background traffic.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -65,6 +95,10 @@ pub(super) struct BackgroundPacer {
     rates: TrafficClasses,
     /// The commit delay at the lowest spare rate, in seconds.
     baseline: Option<f64>,
+    /// The number of consecutive windows that were delayed.
+    delayed_window_count: u32,
+    /// The highest recent rate of all background traffic.
+    peak_used_rate: f64,
     ingest_rate: f64,
     /// The most bytes that have awaited a copy since none did.
     pending_copy_bytes: f64,
@@ -76,8 +110,16 @@ impl Default for BackgroundPacer {
         let rate = RATE_RANGE.1 as u64;
         let rates =
             TrafficClasses { replica_copies: rate, backlog_uploads: rate, rewrites: rate, scans: rate };
-        let (baseline, ingest_rate, pending_copy_bytes, previous_load) = Default::default();
-        Self { spare_rate: RATE_RANGE.1, rates, baseline, ingest_rate, pending_copy_bytes, previous_load }
+        Self {
+            spare_rate: RATE_RANGE.1,
+            rates,
+            baseline: None,
+            delayed_window_count: 0,
+            peak_used_rate: 0.0,
+            ingest_rate: 0.0,
+            pending_copy_bytes: 0.0,
+            previous_load: BackgroundLoad::default(),
+        }
     }
 }
 
@@ -129,20 +171,32 @@ impl BackgroundPacer {
 
     fn update_spare_rate(&mut self, window: CommitWindow, shards: &[ShardHealth], used_rate: f64) {
         let (min_rate, max_rate) = compute_rate_range(shards);
+        let policy = select_policy(shards);
+        let time_constant = policy.use_time_constant.max(window.duration);
+        self.peak_used_rate =
+            used_rate.max(window.update_average(self.peak_used_rate, used_rate, time_constant));
         let rate = match window.delay.map(|delay| delay.mean.as_secs_f64()) {
             // One window without commits may be a stall.
             None => 2.0 * self.spare_rate,
             Some(delay) => {
                 let baseline = self.baseline.get_or_insert(delay);
-                let is_delayed = delay > *baseline * TOLERATED_FACTOR + TOLERATED_DELAY.as_secs_f64()
+                let is_delayed =
+                    delay > *baseline * policy.tolerated_factor + policy.tolerated_delay.as_secs_f64();
+                self.delayed_window_count =
+                    if is_delayed { self.delayed_window_count.saturating_add(1) } else { 0 };
+                let is_congested = self.delayed_window_count >= policy.delayed_window_count
                     || shards.iter().any(|shard| shard.catch_up_delay > MAX_FOLLOWER_DELAY);
                 if self.spare_rate <= min_rate {
-                    let delay = delay.min(2.0 * *baseline + TOLERATED_DELAY.as_secs_f64());
+                    let delay = delay.min(2.0 * *baseline + NORMAL_POLICY.tolerated_delay.as_secs_f64());
                     *baseline = window.update_average(*baseline, delay, TIME_CONSTANT);
                 }
-                let factor = if is_delayed { DECREASE_FACTOR } else { INCREASE_FACTOR };
+                let factor = match (is_congested, is_delayed) {
+                    (true, _) => DECREASE_FACTOR,
+                    (false, true) => 1.0,
+                    (false, false) => INCREASE_FACTOR,
+                };
                 // A rate that was not used is not known to be harmless.
-                (self.spare_rate * factor).min(2.0 * used_rate)
+                (self.spare_rate * factor).min(2.0 * self.peak_used_rate)
             }
         };
         self.spare_rate = rate.clamp(min_rate, max_rate);
@@ -169,7 +223,7 @@ impl BackgroundPacer {
 
 fn compute_rate_range(shards: &[ShardHealth]) -> (f64, f64) {
     let worker_count = shards.len().max(1) as f64;
-    (RATE_RANGE.0 * worker_count, RATE_RANGE.1 * worker_count)
+    (RATE_RANGE.0 * worker_count, RATE_RANGE.1 * select_policy(shards).max_rate_factor * worker_count)
 }
 
 #[cfg(test)]
@@ -269,6 +323,44 @@ mod tests {
         let load =
             BackgroundLoad { replica_bytes: 3 * COPY_DEADLINE.as_secs() * (40 << 20), ..Default::default() };
         assert_eq!(list_class_rates(shard, load, 0, &[COPIES], |_| CommitWindow::create(8.0, 2))[299], [40]);
+    }
+
+    #[test]
+    fn meet_deadline_of_groups_whose_repair_has_not_started_and_of_the_sources() {
+        let build_window = |_| CommitWindow::create(8.0, 2);
+        let shard = ShardHealth {
+            replica_count: 300,
+            snapshot_group_count: 5,
+            degraded_group_count: 100,
+            ..build_congested_shard()
+        };
+        let load =
+            BackgroundLoad { replica_bytes: 3 * COPY_DEADLINE.as_secs() * (40 << 20), ..Default::default() };
+        assert_eq!(list_class_rates(shard, load, 0, &[COPIES], build_window)[299], [40]);
+
+        let load = BackgroundLoad { min_receive_rate: 70 << 20, ..Default::default() };
+        assert_eq!(list_class_rates(build_congested_shard(), load, 0, &[COPIES], build_window)[299], [70]);
+    }
+
+    /// Each second has two delayed windows, as in a checkpoint, and one window without a page.
+    #[test]
+    fn copy_snapshots_through_brief_delays_and_gaps_but_yield_to_lasting_delay() {
+        for (delaying_rate, expected_rates) in [(u64::MAX, 200..=200), (50, 10..=55)] {
+            let shards = [ShardHealth { snapshot_group_count: 1, ..Default::default() }];
+            let (mut pacer, mut load) = (BackgroundPacer::default(), BackgroundLoad::default());
+            pacer.update_rates(CommitWindow::create(8.0, 2), &[], load);
+            for window_index in 0..300 {
+                let rate = pacer.get_rates().replica_copies;
+                assert!(window_index < 200 || expected_rates.contains(&(rate >> 20)), "rate is {rate}");
+                load.sent_bytes.replica_copies += if window_index % 10 == 5 { 0 } else { rate / 10 };
+                let is_delayed = window_index % 10 < 2 || rate >> 20 >= delaying_rate;
+                pacer.update_rates(
+                    CommitWindow::create(if is_delayed { 30.0 } else { 8.0 }, 2),
+                    &shards,
+                    load,
+                );
+            }
+        }
     }
 
     #[test]
