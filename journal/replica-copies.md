@@ -1,0 +1,78 @@
+# Copying replicas as sorted tables
+
+## Problem
+
+An independent tester (a model) found that a node with an empty disk copied its replicas at 3-13 MB/s under light load, mostly from one leader
+at a time. At 260 GB for each node, redundancy would be missing for 5-15 hours. The aim is 100 MB/s at half of the cluster's capacity, with
+chat's p99 within three times normal.
+
+Release 0.2 reproduced it on three one-core nodes with 3 million streams, 192 groups and 15,000 appends/s: 5.5 MB/s, and the receiver wrote 639 MB for the 165 MB that it got.
+
+## Roofline
+
+The source reads and merges each row once, and the receiver hashes it, compresses it and writes it once. At about 55 B and an estimated 50-100 ns for a row on each side,
+100 MB/s takes 0.1-0.2 cores at the receiver, and as much over all sources. It also takes 0.8 Gbit/s, and a fraction of an SSD. Half of a core is idle,
+so only a link of 1 Gbit/s would be a limit. Without pacing, the new path reached 231 MB/s, with 0.45 cores in the receiver's background threads and 0.27 in each source's.
+
+## Options for the rows
+
+Only the last was built, in 1073d238.
+
+| Option | Verdict |
+|---|---|
+| Send the source's table files | A group's rows are spread over all runs, under a prefix that is local to the node. The files also hold deleted names, whose erasure deadline would start again |
+| Let the source build the receiver's blocks | It moves the compression to the nodes that serve clients, and ties the peer protocol to the table format |
+| **Send merged, prefix-compressed rows, and let the receiver write tables** | No allocation for a row, and the receiver verifies every key |
+
+- **The tables are committed by the checkpoint that installs them.** Until then no manifest lists them, so a crash needs no cleanup beyond the usual removal of unlisted files.
+  A full disk fails the fetch, and not the store.
+- **They join the oldest run,** or follow it if it is being merged. Their keyspace is new, so any position is correct, and only a merge of all runs rewrites them.
+  Removing such a replica unlinks its files.
+- **A merge now drops a tombstone if no older table's range contains its key.** The earlier rule, that only the last run drops them, would have kept
+  deleted names whenever an import arrived during an erasure.
+- **Rows that fit in one page join the checkpoint's own table.** Otherwise 3,072 small groups would cost as many files and twice as many syncs.
+- **A free permit goes to the source with the fewest fetches,** and no source gets more than half of them.
+
+By itself this made the rebuild no faster: 3.7 MB/s. It cut the receiver's writes from 3.9 to 1.2 times the received bytes, its WAL included.
+
+## The pacer was the limit
+
+The first guess was that noise in the commit delay held the rate down. That was only the second cause. The pacer allows at most twice the rate that the last 100 ms used.
+At its minimum, a page of 256 KiB leaves every 170 ms, so two windows in five saw no use, and reset the rate.
+
+Each row adds to the one above. These are two runs with 7 million streams, 192 groups and 27,000 appends/s, on three one-core nodes with data in memory. Six
+clusters shared an otherwise idle 32-core AMD EPYC virtual machine. A third run exceeded its time limit without output. The sustained rate is that from 30% to 90% of the bytes.
+A second's p99 had a median of 6-9 ms before the failure.
+
+| Pacer | Sustained MB/s | Median p99 of a second (ms) |
+|---|---|---|
+| It remembers the used rate for a second, and may reach 200 MiB/s | 7, 25 | 8, 8 |
+| It tolerates twice the baseline plus 2 ms | 62, 91 | 11, 12 |
+| Installations into empty replicas share one checkpoint a second | 71, 63 | 11, 11 |
+| Background threads yield after each page | 71, 44 | 10, 10 |
+| It falls only after three delayed windows | 163, 97 | 13, 12 |
+| The same with 3,072 groups, and a p99 of 8-11 ms before | 160, 155 | 12, 11 |
+
+Yielding gained nothing, and was left out. Sharing checkpoints gains nothing with 192 groups. It was kept because with 3,072 the receiver otherwise
+checkpointed without a pause, and throttled itself on its own commit delay; that gain was not measured by itself.
+
+These rules apply only while a node sends or receives snapshots. With the longer memory for all traffic, the worst second of an upload backlog's drain had a p99 of 336 ms
+instead of 127 ms, in one run each.
+
+## The minimum rate
+
+The minimum followed from the copies that were running. A repair after a node's death starts only 64 moves at a time, so it now counts all led groups with a voter that is down.
+A receiver cannot know how much is still to come, so each page carries its source's minimum, and the receiver accepts their sum. Both have unit tests, but no cluster was large enough to need them.
+
+## The estimates in status
+
+The coordinator extrapolates three counts from their last peak: the under-replicated groups, the groups to move, and the largest upload backlog. Counting bytes would give an estimate before the first
+replica has arrived, but each page would have to carry the size of what remains.
+
+## What remains
+
+- The rate needs about 8 s to rise from its minimum, which dominates a rebuild of under a gigabyte.
+- A rebuilding node takes leaderships before it has all replicas. Its baseline is then from a lighter load, and it yields too early.
+- An absence beyond `storage.catch_up_window` still copies every row.
+- With groups of a gigabyte, 32 queued moves take about as long as the first `cluster.move_timeout`.
+- The simulator runs the pages, the staging and the installation on the in-memory row store. The table files have their own model, power-loss and full-disk tests.
