@@ -53,11 +53,26 @@ A second's p99 had a median of 6-9 ms before the failure.
 | It falls only after three delayed windows | 163, 97 | 13, 12 |
 | The same with 3,072 groups, and a p99 of 8-11 ms before | 160, 155 | 12, 11 |
 
-Yielding gained nothing, and was left out. Sharing checkpoints gains nothing with 192 groups. It was kept because with 3,072 the receiver otherwise
+Yielding gained nothing in its row, and was left out. Sharing checkpoints gains nothing with 192 groups. It was kept because with 3,072 the receiver otherwise
 checkpointed without a pause, and throttled itself on its own commit delay; that gain was not measured by itself.
 
 These rules apply only while a node sends or receives snapshots. With the longer memory for all traffic, the worst second of an upload backlog's drain had a p99 of 336 ms
 instead of 127 ms, in one run each.
+
+## Beside release 0.2
+
+`BENCHMARK_REBUILD_STREAMS=5000000 BENCHMARK_REBUILD_SECONDS=22 scripts/benchmark.sh rebuild-27000` has three one-core nodes, 3,072 groups and about 700 MB to copy.
+The three clusters of each run shared the same idle machine at the same time. Every byte was verified.
+
+| Version | Sustained MB/s | Mean MB/s | p99 before (ms) | p99 during (ms) |
+|---|---|---|---|---|
+| Release 0.2, in memory | 2.8, 2.0, 2.3 | 2.8, 2.3, 2.4 | 12, 12, 11 | 13, 14, 13 |
+| New, in memory | 56, 36, 26 | 33, 23, 18 | 10, 10, 10 | 26, 28, 25 |
+| New, on a disk | 46, 19, 37 | 34, 17, 30 | 11, 12, 12 | 26, 27, 26 |
+
+**The aim of 100 MB/s is missed here,** and that of the latency is met, although one second of one run had a p99 of 309 ms. Only one of the six rebuilds ended within the time limit.
+The gap to the previous table was not examined. Here most replicas fit in one page, the load generator has four threads, and the background threads do not yield.
+So yielding may matter after all once the rate is high.
 
 ## The minimum rate
 
