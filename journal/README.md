@@ -3,8 +3,6 @@
 Each entry covers one design decision: the problem, the options with their measurements, and what failed. An entry
 describes the system at the time of its decision. The [manual](../README.md#documentation) describes it as it is.
 
-Feeds are built in commit 1cd8a85d, which has their entry. The next commit reverts it, because it has not passed the full CI or an independent check.
-
 ## Replication
 
 | Entry | Topic |
@@ -21,12 +19,14 @@ Feeds are built in commit 1cd8a85d, which has their entry. The next commit rever
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
 | [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
+| [Replica copies](replica-copies.md) | Snapshots as sorted tables, their pacing, and the estimates in the status |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
 | [Copied directories](copied-directories.md) | Fingerprints of the directory and the bucket, and the one trust function |
 | [Restores in place](restores-in-place.md) | Change times reveal a backup that is written over its source |
 | [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks, and the faults that the swarm found in it |
 | [Kept entries](kept-entries.md) | Which uncommitted entries a recovery keeps, and which cases are indistinguishable |
 | [Version gate](version-gate.md) | Cluster versions, their activation, and the startup probe |
+| [State checksums](state-checksums.md) | How replicas compare their state, its cost, and what it does not detect |
 
 ## Local storage
 
@@ -78,6 +78,7 @@ Feeds are built in commit 1cd8a85d, which has their entry. The next commit rever
 | [TTL holds](ttl-holds.md) | How a tail keeps its stream across faults of its node and of the leader |
 | [Partition keys](partition-keys.md) | Listing one user's streams with one query, and the share of other listings |
 | [Stream metadata](stream-metadata.md) | Where attributes are stored, their erasure, and the time of the last update |
+| [Feeds](feeds.md) | Outboxes, gaps and the registry of feeds |
 | [TypeScript readers](typescript-readers.md) | Pages, the fallback to long-poll, and shared responses |
 | [Overload](overload.md) | When to refuse writes and whose, and the collapse after an outage |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
@@ -90,11 +91,13 @@ Feeds are built in commit 1cd8a85d, which has their entry. The next commit rever
 | [Write delay](write-delay.md) | One rule for when to write to a socket, short cycles, and polling |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |
 | [Fairness in an overload](overload-fairness.md) | A bounded backlog, a light client beside it, and large appends |
+| [Throughput in an overload](overload-throughput.md) | Retries, session tags and held refusals beyond the capacity |
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
 | [Pacing catch-up](catch-up-pacing.md) | A returning node that does not saturate its peers |
 | [Peer compression](peer-compression.md) | Compressing links between zones, and when it pauses |
 | [Small machines](small-machines.md) | Long cycles under CPU pressure, and the runs on 96 machines with ordinary names |
+| [The tail on small machines](tail-on-small-machines.md) | Failover, compression and leader weights on 48 and 96 machines |
 | [Forwarding grid](forwarding-grid.md) | Bounding the peer sockets of large clusters |
 | [Route changes](route-changes.md) | Sending the route map as changes |
 | [Stored read cost](stored-read-cost.md) | The CPU time of hot and cold reads, and prefetching for cold scans |
