@@ -56,8 +56,8 @@ fn main() -> anyhow::Result<()> {
     match command {
         Command::Record { endpoint, duration, history, workload } => runtime.block_on(async {
             let recorder = Recorder::create(&endpoint, workload, &history)?;
-            let feed = Feed::create(&recorder).await?;
-            recorder.record_history(feed, tokio::time::sleep(duration)).await
+            Feed::start(&recorder).await?;
+            recorder.record_history(tokio::time::sleep(duration)).await
         }),
         Command::Check { history } => check::check_history(&history),
         Command::Show { history, stream } => history::print_stream_entries(&history, stream),

@@ -17,10 +17,11 @@ pub struct FeedFacts {
     pub events: BTreeMap<u64, Vec<FeedEvent>>,
 }
 
-/// No outbox overflows in a run, so only a recovery explains a gap.
+/// No outbox overflows in a run, so only a recovery explains a reported gap.
 pub fn check_gaps(facts: &RunFacts, feed: &FeedFacts, report: &mut Report) {
     for gap in &feed.gaps {
         let is_explained = match gap.cause {
+            GapCause::CreatedLate => true,
             GapCause::Trimmed { read_us } => gap.time_us + MAX_CLOCK_SKEW_US >= read_us + feed.retention_us,
             GapCause::Reported | GapCause::Replaced => {
                 facts.recoveries.iter().any(|recovery| recovery.start_us <= gap.time_us)

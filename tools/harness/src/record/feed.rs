@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -24,6 +25,9 @@ const PARTITION_COUNT: usize = 3;
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A consumer ends only if a response is invalid.
+pub type Consumers = JoinSet<anyhow::Result<()>>;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -80,15 +84,15 @@ impl Recorder {
 }
 
 impl Feed {
-    /// Returns `None` if the cluster's version has no feeds.
-    pub async fn create(recorder: &Arc<Recorder>) -> anyhow::Result<Option<Arc<Self>>> {
+    /// Creates the feed and consumes it until the recording ends. Returns false if the cluster's version has no feeds.
+    pub async fn start(recorder: &Arc<Recorder>) -> anyhow::Result<bool> {
         let prefix = get_stream_prefix(recorder.run_id);
         let config =
             json!({"prefix": prefix, "destination": format!("{prefix}feed"), "partitions": PARTITION_COUNT});
         let (response, body) = recorder.change_feed("PUT", &config.to_string()).await?;
         if ["path_not_found", "upgrade_not_finalized"].contains(&response.code.as_str()) {
             recorder.history.write_note("the cluster's version has no feeds");
-            return Ok(None);
+            return Ok(false);
         }
         let description: Value = serde_json::from_slice(&body)?;
         let retention = description["retention"]
@@ -96,23 +100,24 @@ impl Feed {
             .with_context(|| format!("cannot create the feed: {description}"))?;
         let retention = humantime::parse_duration(retention)?;
         recorder.history.write_entry(&Entry::FeedCreated { retention_us: retention.as_micros() as u64 });
-        Ok(Some(Arc::new(Self {
+        let feed = Arc::new(Self {
             recorder: recorder.clone(),
             last_stages: Mutex::default(),
             last_gap_us: Mutex::default(),
-        })))
-    }
-
-    /// A consumer ends only if a response is invalid.
-    pub fn start_consumers(self: &Arc<Self>) -> JoinSet<anyhow::Result<()>> {
-        (0..PARTITION_COUNT).map(|partition| self.clone().run_consumer(partition)).collect()
+        });
+        if recorder.next_stream.load(Ordering::Relaxed) > 0 {
+            (0..PARTITION_COUNT).for_each(|partition| feed.record_gap(partition, GapCause::CreatedLate));
+        }
+        let consumers = (0..PARTITION_COUNT).map(|partition| feed.clone().run_consumer(partition)).collect();
+        *recorder.feed.lock() = Some((feed, consumers));
+        Ok(true)
     }
 
     /// Waits for the event of each stream's current state, after which no earlier one can follow. Then deletes the feed.
     pub async fn finish(
         &self,
         clients: &[Arc<StreamClient>],
-        mut consumers: JoinSet<anyhow::Result<()>>,
+        mut consumers: Consumers,
     ) -> anyhow::Result<()> {
         self.recorder.history.write_note("waiting for the feed's last events");
         let wait_for_events = futures::stream::iter(clients)

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::feed::Consumers;
 pub use self::feed::Feed;
 use self::lifecycles::{FinishedStream, StreamKind, list_stream_kinds};
 use crate::history::{Entry, HISTORY_VERSION, HistoryWriter, Request, Response};
@@ -73,6 +74,7 @@ pub struct Recorder {
     next_stream: AtomicU64,
     active_streams: Mutex<BTreeSet<u64>>,
     finished_streams: Mutex<Vec<FinishedStream>>,
+    feed: Mutex<Option<(Arc<Feed>, Consumers)>>,
 }
 
 impl Recorder {
@@ -102,16 +104,12 @@ impl Recorder {
             next_stream: AtomicU64::new(0),
             active_streams: Mutex::default(),
             finished_streams: Mutex::default(),
+            feed: Mutex::default(),
         }))
     }
 
     /// Runs the clients until `stop_signal` resolves, lets them finish, and reads every stream back.
-    pub async fn record_history(
-        self: Arc<Self>,
-        feed: Option<Arc<Feed>>,
-        stop_signal: impl Future,
-    ) -> anyhow::Result<()> {
-        let feed = feed.map(|feed| (feed.start_consumers(), feed));
+    pub async fn record_history(self: Arc<Self>, stop_signal: impl Future) -> anyhow::Result<()> {
         let is_finished = Arc::new(AtomicBool::new(false));
         let monitors: JoinSet<_> = (0..self.endpoints.len())
             .map(|node| self.clone().monitor_node(node, is_finished.clone()))
@@ -132,8 +130,9 @@ impl Recorder {
             self.finished_streams.lock().iter().map(|stream| stream.client.clone()).collect();
         self.read_back_streams().await;
         self.wait_for_attempts().await?;
+        let feed = self.feed.lock().take();
         let feed_result = match feed {
-            Some((consumers, feed)) => feed.finish(&stream_clients, consumers).await,
+            Some((feed, consumers)) => feed.finish(&stream_clients, consumers).await,
             None => Ok(()),
         };
         self.wait_for_attempts().await?;

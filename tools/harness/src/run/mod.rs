@@ -106,9 +106,9 @@ fn run_cluster(
     };
     let mut cluster = Cluster::start(config, runtime)?;
     let recorder = Recorder::create(&cluster.list_urls(), options.workload.clone(), history_path)?;
-    let feed = runtime.block_on(Feed::create(&recorder))?;
+    runtime.block_on(Feed::start(&recorder))?;
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
-    let recording = runtime.spawn(recorder.clone().record_history(feed, stop_receiver));
+    let recording = runtime.spawn(recorder.clone().record_history(stop_receiver));
 
     let scenario_result = options.scenario.run(&mut cluster, &recorder, options, runtime);
     if let Err(error) = &scenario_result {

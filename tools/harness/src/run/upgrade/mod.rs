@@ -1,5 +1,6 @@
 //! A rolling upgrade between two real executables, with the steps and the refusals of `docs/upgrades.md`.
 
+mod features;
 mod samples;
 
 use std::fs;
@@ -41,7 +42,7 @@ pub fn run_upgrade(run: ScenarioRun) -> anyhow::Result<()> {
     let node_count = run.injector.cluster.nodes.len();
     let mut upgrade = UpgradeRun {
         samples: SampleStreams::default(),
-        step_duration: run.options.duration / (3 * node_count as u32 + 3),
+        step_duration: run.options.duration / (3 * node_count as u32 + 5),
         previous_version: get_cluster_version(run.injector.cluster)?,
         longest_pause_ms: 0.0,
         run,
@@ -54,6 +55,8 @@ pub fn run_upgrade(run: ScenarioRun) -> anyhow::Result<()> {
     (0..node_count).rev().try_for_each(|node| upgrade.switch_node(node, Release::Previous))?;
     (0..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
     upgrade.finalize_upgrade()?;
+    upgrade.restart_node(0, Release::Current)?;
+    upgrade.restart_node(1, Release::Current)?;
     upgrade.check_previous_release_is_refused()?;
     upgrade.samples.check_contents(upgrade.run.injector.cluster)?;
     if upgrade.is_measuring() {
@@ -89,10 +92,9 @@ impl UpgradeRun<'_> {
         self.samples.add_streams(self.run.injector.cluster)
     }
 
-    /// Restarts `node` with `release`, and checks that the cluster keeps its version.
-    fn switch_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {
+    fn restart_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {
         let (program, is_graceful) = (self.get_program(release), self.is_measuring());
-        self.run_step(&format!("node {node} switches to the {release:?} release"), |run| {
+        self.run_step(&format!("node {node} restarts with the {release:?} release"), |run| {
             if is_graceful {
                 run.injector.cluster.terminate_node(node)?
             } else {
@@ -101,9 +103,17 @@ impl UpgradeRun<'_> {
             run.injector.cluster.config.node_programs[node] = program;
             run.injector.cluster.start_node(node)
         })?;
+        check_state_checksums(self.run.injector.cluster)
+    }
+
+    /// Restarts `node` with `release`, and checks that the cluster keeps its version.
+    fn switch_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {
+        self.restart_node(node, release)?;
         self.add_samples()?;
         self.check_finalization_is_refused()?;
-        check_state_checksums(self.run.injector.cluster)?;
+        for node in self.list_nodes(Release::Current) {
+            features::check_features_are_refused(self.run.injector.cluster, node)?;
+        }
         let version = get_cluster_version(self.run.injector.cluster)?;
         ensure!(
             version == self.previous_version,
@@ -195,15 +205,15 @@ impl UpgradeRun<'_> {
     }
 
     fn finalize_upgrade(&mut self) -> anyhow::Result<()> {
+        let (previous_version, mut samples) = (self.previous_version, self.samples.clone());
         self.run_step("finalize-upgrade", |run| {
-            run.injector.cluster.repeat_cluster_command(&["finalize-upgrade"])
+            run.injector.cluster.repeat_cluster_command(&["finalize-upgrade"])?;
+            let version = get_cluster_version(run.injector.cluster)?;
+            ensure!(version > previous_version, "--program has no newer cluster version than {version}");
+            run.recorder.history.write_note(format!("cluster version {previous_version} is now {version}"));
+            features::use_features(run, &mut samples, version)
         })?;
-        let version = get_cluster_version(self.run.injector.cluster)?;
-        ensure!(version > self.previous_version, "--program has no newer cluster version than {version}");
-        self.run
-            .recorder
-            .history
-            .write_note(format!("cluster version {} is now {version}", self.previous_version));
+        self.samples = samples;
         Ok(())
     }
 

@@ -1,7 +1,5 @@
 //! Streams that are written once, in each step of an upgrade, and then stay idle.
 
-use std::ops::Range;
-
 use anyhow::{Context, ensure};
 use serde_json::Value;
 use tailwater_testkit::{HttpResponse, fetch_json, send_request};
@@ -11,9 +9,11 @@ use crate::run::cluster::Cluster;
 const STREAMS_PER_STEP: usize = 16;
 
 /// The streams `samples/0` and so on. The content of each follows from its index.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SampleStreams {
-    indexes: Range<usize>,
+    pub count: usize,
+    /// The streams before this index are deleted.
+    deleted_count: usize,
 }
 
 fn build_content(index: usize) -> Vec<u8> {
@@ -39,17 +39,26 @@ pub fn repeat_request(
 
 impl SampleStreams {
     pub fn add_streams(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        for index in self.indexes.end..self.indexes.end + STREAMS_PER_STEP {
+        for index in self.count..self.count + STREAMS_PER_STEP {
             let path = format!("/v1/stream/samples/{index}");
             let response = repeat_request(cluster, index, ("PUT", &path), &build_content(index))?;
             ensure!(matches!(response.status, 200 | 201), "PUT {path} gives {response:?}");
         }
-        self.indexes.end += STREAMS_PER_STEP;
+        self.count += STREAMS_PER_STEP;
         Ok(())
     }
 
+    /// Deletes the oldest stream, and returns its name and length. The previous release has written the first ones.
+    pub fn delete_stream(&mut self, cluster: &mut Cluster) -> anyhow::Result<(String, usize)> {
+        let (index, name) = (self.deleted_count, format!("samples/{}", self.deleted_count));
+        let response = repeat_request(cluster, index, ("DELETE", &format!("/v1/stream/{name}")), &[])?;
+        ensure!(matches!(response.status, 204 | 404), "DELETE {name} gives {response:?}");
+        self.deleted_count += 1;
+        Ok((name, build_content(index).len()))
+    }
+
     pub fn wait_until_uploaded(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        self.indexes.clone().try_for_each(|index| {
+        (0..self.count).try_for_each(|index| {
             let path = format!("/v1/inspect/samples/{index}");
             cluster.wait_until(&format!("samples/{index} is in the bucket"), |cluster| {
                 fetch_json::<Value>(&cluster.get_url(0), &path)
@@ -59,12 +68,13 @@ impl SampleStreams {
     }
 
     pub fn check_contents(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        for index in self.indexes.clone() {
+        for index in 0..self.count {
             let path = format!("/v1/stream/samples/{index}?offset=-1");
             let response = repeat_request(cluster, index, ("GET", &path), &[])?;
             let (status, text) = (response.status, response.get_text());
+            let is_intact = status == 200 && response.body == build_content(index);
             ensure!(
-                status == 200 && response.body == build_content(index),
+                if index < self.deleted_count { status == 404 } else { is_intact },
                 "GET {path} gives {status}: {text}"
             );
         }
