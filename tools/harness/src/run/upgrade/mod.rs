@@ -3,6 +3,7 @@
 mod features;
 mod samples;
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
+use tailwater_testkit::fetch_json;
 
 use self::samples::SampleStreams;
 use super::check_state_checksums;
@@ -51,7 +53,9 @@ pub fn run_upgrade(run: ScenarioRun) -> anyhow::Result<()> {
     upgrade.switch_node(0, Release::Current)?;
     upgrade.switch_node(0, Release::Previous)?;
     (0..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
-    upgrade.check_restore_by_previous_release()?;
+    if !upgrade.is_measuring() {
+        upgrade.check_restore_by_previous_release()?;
+    }
     (0..node_count).rev().try_for_each(|node| upgrade.switch_node(node, Release::Previous))?;
     (0..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
     upgrade.finalize_upgrade()?;
@@ -69,6 +73,17 @@ fn get_cluster_version(cluster: &mut Cluster) -> anyhow::Result<u64> {
     cluster.wait_until_ready()?;
     let versions = (0..cluster.nodes.len()).map(|node| cluster.get_metric(node, "cluster_version"));
     versions.max().flatten().context("no node reports its cluster version")
+}
+
+/// Waits until the running nodes have written the objects that only merges and erasure write.
+fn wait_for_maintenance(cluster: &mut Cluster) -> anyhow::Result<()> {
+    let list_keys = |cluster: &Cluster| fetch_json::<HashSet<String>>(&cluster.get_store_url(), "/_keys");
+    let earlier_keys = list_keys(cluster).context("cannot list the bucket")?;
+    cluster.wait_until("the bucket has a new reference list", |cluster| {
+        list_keys(cluster)
+            .is_some_and(|keys| keys.difference(&earlier_keys).any(|key| key.contains("/references/")))
+    })?;
+    cluster.wait_until("objects are merged", |cluster| cluster.sum_metric("tiering_merges_total") > Some(0))
 }
 
 impl UpgradeRun<'_> {
@@ -184,6 +199,7 @@ impl UpgradeRun<'_> {
         self.run.recorder.history.write_note("the Previous release restores a copy of the bucket");
         let program = self.get_program(Release::Previous);
         let cluster = &mut *self.run.injector.cluster;
+        wait_for_maintenance(cluster)?;
         self.samples.wait_until_uploaded(cluster)?;
         let config = ClusterConfig {
             node_programs: vec![program.clone(); cluster.config.replica_count.into()],
