@@ -454,6 +454,11 @@ impl StopClaims {
 }
 
 #[cfg(test)]
+pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+    tracer.trace_type::<(StopRecord, Predecessors)>("file clean-stop");
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -231,6 +231,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn match_golden_layouts() {
+        tailwater_layouts::LayoutTracer::default()
+            .trace_type::<WalRecord>("WAL record")
+            .trace_type::<RaftState>("Raft state")
+            .assert_golden_file();
+    }
+
+    #[test]
     fn refuse_unknown_version_of_raft_state() {
         let mut raft_state = encode_initial_voter_state(&[NodeId(1)]).to_vec();
         raft_state[0] = 4;

@@ -204,3 +204,9 @@ impl ClusterView {
         self.descriptor.replica_count > 1
     }
 }
+
+#[cfg(test)]
+pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+    tracer.trace_type::<ClusterMessage>("Message::Control");
+    ownership::trace_layouts(tracer);
+}

@@ -520,3 +520,8 @@ fn count_unrecorded_groups(record: &RecoveryRecord, reports: &Reports) -> usize 
     });
     replicas.map(|replica| replica.group).collect::<BTreeSet<_>>().len()
 }
+
+#[cfg(test)]
+pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+    tracer.trace_type::<RecoveryRecord>("recovery record");
+}

@@ -372,6 +372,11 @@ impl<S: PeerSender> PeerSender for RelayingSender<S> {
 }
 
 #[cfg(test)]
+pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+    tracer.trace_type::<Envelope>("Message::Relay");
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -8,6 +8,8 @@
 mod bucket_record;
 mod finalization;
 mod gate;
+#[cfg(test)]
+mod golden_layouts;
 mod probe;
 
 use std::time::Duration;

@@ -90,6 +90,15 @@ impl SnapshotMessage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::layout::{FileRecord, GroupRecord, Metadata, TrimEntry};
+
+    #[test]
+    fn match_golden_layouts() {
+        tailwater_layouts::LayoutTracer::default()
+            .trace_type::<SnapshotMessage>("snapshot message")
+            .trace_type::<(Metadata, GroupRecord, FileRecord, TrimEntry)>("local rows")
+            .assert_golden_file();
+    }
 
     #[test]
     fn refuse_unknown_protocol_version() {

@@ -587,3 +587,11 @@ async fn refuse_link_without_common_version_and_skip_messages_of_later_release()
     };
     LocalSet::new().run_until(test).await;
 }
+
+#[test]
+fn match_golden_layouts() {
+    tailwater_layouts::LayoutTracer::default()
+        .trace_type::<handshake::Hello>("handshake")
+        .trace_type::<connection::Signal>("signal")
+        .assert_golden_file();
+}

@@ -234,3 +234,13 @@ async fn list_paths(bucket: &Bucket, group: GroupId) -> Result<Vec<Path>> {
         .map(|object| object.location)
         .collect())
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn match_golden_layouts() {
+        tailwater_layouts::LayoutTracer::default()
+            .trace_type::<super::ReferenceList>("reference list")
+            .assert_golden_file();
+    }
+}

@@ -401,3 +401,9 @@ impl OwnershipService {
         }
     }
 }
+
+#[cfg(test)]
+pub(super) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+    tracer.trace_type::<Option<claim::ClaimState>>("response to ClaimBucket");
+    tracer.trace_type::<(String, LocalSessions)>("file owner-session");
+}
