@@ -8,7 +8,7 @@ that a message has kept its layout. Only the log had a golden file. And nobody h
 
 ## Decisions
 
-The scenarios are commit 213ebbe1. The baseline is BASELINE_HASH, the last commit with only cluster version 3. Feeds (version 4) and
+The scenarios are commit 213ebbe1. The baseline is b857c2cf, which has cluster version 3. Feeds (version 4) and
 the row archive (version 5) followed it, so the test crosses new commands, rows, header fields and objects.
 
 | Question | Chosen | Rejected |
@@ -18,11 +18,25 @@ the row archive (version 5) followed it, so the test crosses new commands, rows,
 | How does a node stop? | By SIGTERM or SIGKILL, at random | Only SIGTERM, as the manual says. A rollback after a crash is the one that reads the other release's unapplied log |
 | What measures the pause? | `tailwater bench --routing ready`, in a scenario without faults | The history's own figure. Its clients keep choosing the stopped node, with a growing backoff, so it measures them |
 | How is a feed checked that starts late? | The history gets a gap at its creation. Separately, streams of the old release are archived and deleted, and each must have exactly its event | Only the gap, which excuses a missing first event of every older stream |
-| What fixes the messages? | A deserializer that records each type's layout and visits every enum variant: LAYOUT_COUNT lines in five files | Handwritten samples, which miss new variants. `serde-reflection` 0.7, which needs every nested enum named, and many are private |
+| What fixes the messages? | A deserializer that records each type's layout and visits every enum variant: 530 lines in five files | Handwritten samples, which miss new variants. `serde-reflection` 0.7, which needs every nested enum named, and many are private |
 
 ## Measurements
 
-MEASUREMENTS
+All runs used development builds, on cores of an AMD EPYC machine whose other work kept its load at 50 to 100. The runs of
+`upgrade-pauses` had three nodes and 13 restarts each, and the history's clients ran beside `tailwater bench`.
+
+| `upgrade-pauses` | Longest pause of each run | Failed attempts |
+|---|---|---|
+| From the baseline, 3,072 groups, 2,000 appends/s, four cores | 110, 199 and 181 ms | None |
+| From the baseline, CI's 48 groups and 500 appends/s, two cores | 82 and 109 ms | None |
+| The same, as five clusters at once on four cores | 294 to 652 ms in 15 runs, and above 500 ms in three | Two responses 504, each stored by its retry |
+| From an earlier commit, 3,072 groups, `http.shutdown_delay=0s`, four shared cores | 258 ms | Up to five refused connections for each restart |
+
+The pause therefore stays below 0.5 s unless the cores are saturated. I did not find the cause of the two 504s. The router gives one when
+a leader has stepped down with an open proposal and the next attempt is refused, which would fit.
+
+`upgrade` passed 17 runs with all faults, from commits shortly before the baseline. With CI's faults it passed 25 runs, 17 of them from the baseline
+itself, and 23 with four or five clusters on four cores. No state checksum differed. CI's two scenarios take 184 s on two cores.
 
 ## Does the test find mistakes?
 
@@ -31,13 +45,14 @@ MEASUREMENTS
 | Apply counts 9 bytes of overhead for an append instead of 8 | The state checksums differ, 4 s into the run |
 | Reference lists get version 3 without a gate | **Passed at first.** The bucket was copied before the new release had written a list, which only erasure does. The restore now waits for a list and a merge, and fails |
 
-I had expected the graceful stop to need work. It did not: the handover of leaderships already keeps the pause far below 0.5 s.
+I had expected the graceful stop to need work. It did not: the handover of leaderships already keeps the pause short.
 
 Release 0.2 (fe32525d) was started on a stopped and on a crashed directory of this release. It exits with "row store has format
 version 3; this build supports version 1", and the SHA-256 of every file stays the same. CI does not build that commit.
 
 ## Next leads
 
+- Trace a 504 during a graceful stop on saturated cores: five copies of CI's `upgrade-pauses` on four cores give one in about eight runs.
 - The layouts cover types. They do not cover a tuple that a call site encodes, a file's version number, the compression of links, or
   the meaning of a value. The upgrade test reaches the common ones, but a node ignores most small files that it cannot
   decode, so it would pass with an ungated version of those.
