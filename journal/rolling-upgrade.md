@@ -8,7 +8,7 @@ that a message has kept its layout. Only the log had a golden file. And nobody h
 
 ## Decisions
 
-The scenarios are commit 213ebbe1. The baseline is b857c2cf, which has cluster version 3. Feeds (version 4) and
+The scenarios are commits 213ebbe1 and 53ad2242, the CI job is a7d27771, and the golden layouts are 1023cab0. The baseline is b857c2cf, which has cluster version 3. Feeds (version 4) and
 the row archive (version 5) followed it, so the test crosses new commands, rows, header fields and objects.
 
 | Question | Chosen | Rejected |
