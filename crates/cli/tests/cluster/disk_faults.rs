@@ -43,6 +43,15 @@ fn truncate_file(path: &Path) {
     fs::File::options().write(true).open(path).unwrap().set_len(5).unwrap();
 }
 
+/// Waits until node 0 has executed itself again, which resets its connections. It can answer `/healthz` before that.
+fn wait_for_repair_restart(cluster: &TestCluster) {
+    const QUARANTINE_MESSAGE: &str = "moved the damaged replicas into quarantine";
+    wait_until("the replicas are in quarantine", || cluster.read_node_log(0).contains(QUARANTINE_MESSAGE));
+    let log = cluster.read_node_log(0);
+    let (earlier_log, _) = log.split_once(QUARANTINE_MESSAGE).unwrap();
+    assert_eq!(earlier_log.matches("process: serving").count(), 1, "the node served from corrupt rows");
+}
+
 /// Corrupts all files at `path` on node 0, and expects it to repair itself. Returns its log.
 fn check_repair(path: &str, corrupt_file: fn(&Path)) -> String {
     let (mut cluster, mut streams) = start_cluster_with_fragments(3);
@@ -50,6 +59,9 @@ fn check_repair(path: &str, corrupt_file: fn(&Path)) -> String {
     let data_directory = cluster.get_data_directory(0);
     list_files(&data_directory.join(path)).iter().for_each(|path| corrupt_file(path));
     cluster.restart_node(0);
+    if path.starts_with("rows") {
+        wait_for_repair_restart(&cluster);
+    }
     assert_streams_read_back(&streams, &[0]);
     cluster.wait_until_ready();
     wait_until("the quarantine is deleted", || !data_directory.join("quarantine").exists());
