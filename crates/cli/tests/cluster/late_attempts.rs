@@ -568,15 +568,20 @@ fn keep_the_stream_of_a_successor_open_when_a_failed_closure_is_flushed() {
 fn fence_a_failed_producer_that_was_created_before_its_stream() {
     let proxy = RecordingProxy::start();
     run_async(async {
-        let stream = open_stream(&proxy.url, "created-later");
-        let mut producer = create_producer(&stream);
-        assert_code(producer.append_bytes("late").await, "stream_not_found");
-        stream.create(&CreateOptions::default()).await.unwrap();
-        let late_append = proxy.intercept_append(NO_LEADER);
-        producer.retry_append().await.unwrap_err();
-        stream.get_metadata().await.unwrap();
-        late_append.recv().unwrap().1.send_to_node();
-        assert_eq!(proxy.read_stream("created-later").1, "");
+        // The read stores an append with an unknown outcome, and excludes a refused one.
+        for (refusal, expected_content) in [(NO_LEADER, ""), (GATEWAY_TIMEOUT, "late")] {
+            let name = format!("created-later-{}", expected_content.len());
+            let stream = open_stream(&proxy.url, &name);
+            let mut producer = create_producer(&stream);
+            assert_code(producer.append_bytes("late").await, "stream_not_found");
+            stream.create(&CreateOptions::default()).await.unwrap();
+            let late_append = proxy.intercept_append(refusal);
+            producer.retry_append().await.unwrap_err();
+            let tail = stream.get_metadata().await.unwrap().tail;
+            late_append.recv().unwrap().1.send_to_node();
+            assert_eq!(proxy.read_stream(&name).1, expected_content);
+            assert_eq!(tail.offset.0, expected_content.len() as u64);
+        }
     });
 }
 
@@ -640,16 +645,22 @@ fn fence_a_kept_explicit_id_whose_copy_was_refused() {
 fn keep_a_barrier_pending_after_a_refused_host() {
     let proxy = RecordingProxy::start();
     run_async(async {
-        let stream = open_stream(&proxy.url, "refused-host");
-        create_stream(&stream, "one ").await;
-        let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(NO_LEADER));
-        producer.append_bytes("two ").await.unwrap_err();
-        proxy.set_barrier_refusal(Some(HOST_NOT_ALLOWED));
-        assert_code(stream.get_metadata().await, "host_not_allowed");
-        proxy.set_barrier_refusal(None);
-        let tail = stream.get_metadata().await.unwrap().tail;
-        late_append.recv().unwrap().1.send_to_node();
-        assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
+        for (name, refusal) in [("refused-host", NO_LEADER), ("refused-host-after-timeout", GATEWAY_TIMEOUT)]
+        {
+            let stream = open_stream(&proxy.url, name);
+            create_stream(&stream, "one ").await;
+            let (mut producer, late_append) = (create_producer(&stream), proxy.intercept_append(refusal));
+            producer.append_bytes("two ").await.unwrap_err();
+            // The read repeats an append with an unknown outcome before its barrier.
+            let _refused_append =
+                (refusal == GATEWAY_TIMEOUT).then(|| proxy.intercept_append(HOST_NOT_ALLOWED));
+            proxy.set_barrier_refusal(Some(HOST_NOT_ALLOWED));
+            assert_code(stream.get_metadata().await, "host_not_allowed");
+            proxy.set_barrier_refusal(None);
+            let tail = stream.get_metadata().await.unwrap().tail;
+            late_append.recv().unwrap().1.send_to_node();
+            assert_eq!(stream.get_metadata().await.unwrap().tail, tail);
+        }
     });
 }
 

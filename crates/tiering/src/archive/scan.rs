@@ -266,3 +266,25 @@ impl RunScan {
         Ok(chunks)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tailwater_archive::{TableLayout, TableWriter};
+
+    use super::*;
+
+    #[test]
+    fn refuse_truncated_chunk_and_cut_longer_one() {
+        let mut writer = TableWriter::new(TableLayout { block_bytes: 1, ..TableLayout::default() });
+        [b"a", b"b"].into_iter().for_each(|name| writer.add_record(name, b"value"));
+        let encoded = writer.finish_table().unwrap();
+        let page = IndexPage::decode(&encoded.pages[0].bytes).unwrap();
+        let table = TableDescriptor { key: Default::default(), byte_count: 0 };
+        let chunk = Chunk { table, blocks: page.list_blocks(b"", b"").to_vec() };
+        let chunk_bytes = chunk.get_byte_count() as usize;
+        for length in 0..chunk_bytes {
+            assert!(chunk.verify_bytes(encoded.bytes.slice(..length)).is_err(), "length is {length}");
+        }
+        assert_eq!(chunk.verify_bytes(encoded.bytes.clone()).unwrap(), encoded.bytes[..chunk_bytes]);
+    }
+}

@@ -219,7 +219,7 @@ fn list_streams_as_failed_right_after_recovery() {
 #[test]
 fn recover_and_export_many_groups_despite_store_errors() {
     run_test(async |mut launcher| {
-        launcher.flush_interval = Duration::from_secs(600);
+        let flush_interval = std::mem::replace(&mut launcher.flush_interval, Duration::from_secs(600));
         let machines = Default::default();
         let processes = launcher.start_nodes(&machines);
         processes[0].node.initialize_cluster(128, None).await.unwrap();
@@ -227,6 +227,7 @@ fn recover_and_export_many_groups_despite_store_errors() {
         wait_until(async || processes[0].node.get_stats().await.checkpoint_count > 0).await;
         create_streams(&processes[0], 0..256).await;
         drop(processes);
+        launcher.flush_interval = flush_interval;
         let store = connect_faulty_store(&mut launcher);
         let survivor = launcher.start_node(1, &machines[0]).unwrap();
         sleep(Duration::from_secs(2)).await;
