@@ -852,15 +852,76 @@ Each follows a change of behavior, or leaves a case untested.
 | The producer suite's proxy forwards compressed reads unchanged (bc5c4422) | No check changed. b3a17b56 only adds a test |
 | Five rare paths are required of directed scenarios instead of the swarm (d1a4cc24) | All earlier seeds still run, and each path is still required |
 
-### Without an independent verdict
+### Checked later
 
-| Change | Effect |
+Another independent tester (a model) read these.
+
+| Change | Verdict |
 |---|---|
-| CI does not run the scenario `archive-forks` (37e35c11) | About one seed in 200 fails its 30 s limit on a listing. The archive is switched off, and this must pass before it is switched on |
-| The archive's model has no rules of postponement (e7323fc1) | That mechanism was not built. The simulator's object checks also accept referenced tables (3f85c488) |
-| Above 100 simulated nodes, each node may have 2 √N + 19 peers (aed03a08) | Looser with routed clients (19 before), and stricter for the coordinator and unrouted clients. CI runs no such cluster |
-| A TypeScript test counts polls of the routes by their URL's prefix (f19eaed9) | They now have `?since=` |
-| The in-memory row store answers half of all loads at once (16cff2a3) | Every seed replays differently from before |
-| The tests of `resident_filter.rs` moved to the new table's filter and cache (68a9f15d) | That module is deleted |
-| `bench --batch-interval` keeps four appends in flight, and waits for the previous response (44aad25d) | Batched benchmarks offer another pattern of packets |
-| Four recovery tests were made stricter again by the tester who rated them (3c912858, 4530ec27) | Nobody else has read them |
+| CI did not run the scenario `archive-forks` (37e35c11) | Wrong: it dropped a failing scenario. It has been back since d6cac11a, with the same limits, before the archive was switched on |
+| The archive's model has no rules of postponement (e7323fc1) | Narrower. Those rules modelled a mechanism that was not built, but nothing replaced them: the model has no delayed request for a due stream. The scenario `archive-outage` has one |
+| The simulator's object checks accept referenced tables, and the bytes of archived streams (3f85c488) | As strict. A new invariant decodes every live table, and requires that dead runs are gone after the erasure deadline |
+| Above 100 simulated nodes, each node may have 2 √N + 19 peers (aed03a08) | Narrower with routed clients, where the limit was 19, and stricter for the coordinator and unrouted clients. CI runs no such cluster, and its limit is unchanged |
+| A TypeScript test counts polls of the routes by their URL's prefix (f19eaed9) | As strict. Polls now have `?since=`, and every request must still go to the balancer |
+| The in-memory row store answers half of all loads at once (16cff2a3) | Stricter: both paths of a load run. Every seed replays differently |
+| The tests of `resident_filter.rs` moved to the new table's filter and cache (68a9f15d) | As strict. No present key is excluded, under 0.8% instead of 5% of absent keys pass, and the cache's test checks the budget and its release |
+| `bench --batch-interval` waits for the previous response, and keeps 4 appends in flight (44aad25d), later 64 (b857c2cf) | As strict: the verification is unchanged. The batched load of the promise check and of the soak of a stall is now pipelined. Batched benchmarks are not comparable across these commits |
+| Four recovery tests were made stricter again (3c912858, 4530ec27) | Stricter. Each adds a limit or an assertion, or removes a wait |
+
+## Changes after 2a629094
+
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the harness, the simulator, the model checks and CI, through 98a3c14e.
+
+### The reload guard of the AI SDK's stress test
+
+9aa528cc fixed the client, and also changed the guard that skips a reload. The old guard let a reload through while the next step's request had no answer, because that request's default message ID
+contains the previous stream's name. The verdict is **narrower**, and the change hid no part of the failure in CI:
+
+- The guard's comment, unchanged since e023b128, excludes a reload unless the tab knows the response. A request without an answer has a response that the tab cannot know, so the old guard missed its intent.
+- The excluded reloads are real, and the manual's promise had covered them. It now [states that limit](../docs/ai-sdk.md#limits), which no test covers.
+- The failure in CI was a stall, and stalls remain with the old client and the new guard. Seven of those nine differences are in a case without reloads.
+
+These are the conversations that differ, of 1,200 in virtual time (seeds 1 to 240, `ai` 6, no variations):
+
+| | Old guard | New guard |
+|---|---|---|
+| The client of 2a629094 | 11 | 9 |
+| The fixed client | 2 | 0 |
+
+An attempt to bring those reloads back, with a check that allows only a repeated step, failed in 2 of the 8 seeds that had such a reload. The route answered 204 before the response existed, and the
+test's routes save no response. That is the case that the guard is for, and the manual now names this outcome too.
+
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `fence_a_failed_producer_that_was_created_before_its_stream` and `keep_a_barrier_pending_after_a_refused_host` fail their producer with 503 instead of 504 (acb21141) | Both sequences with an unknown outcome, which is the case that the commit changed | Each runs with both statuses |
+| `recover_and_export_many_groups_despite_store_errors` has a flush interval of 600 s instead of 2 s, and waits for the first checkpoint (dae94ea6) | The old test was wrong: its precondition of over 64 objects depended on a random phase. But the long interval also applied to the survivor, so no periodic checkpoint met the recovery | Only the setup has the long interval |
+| `find_record_in_bytes_of_longer_chunk` went with the cache's long chunks (d6cac11a) | The only check that a truncated chunk is refused | `refuse_truncated_chunk_and_cut_longer_one` |
+
+### Narrower
+
+| Change | Not required any more |
+|---|---|
+| The next release of the scenario `upgrade` keeps this release's oldest version (dae94ea6) | An upgrade to a release that drops cluster version 3. The old formula gave it this release's newest version as its oldest, and with two versions [2 of 40 seeds failed](feeds.md). The workload is as it was with one version, and no existing binary is affected, but the defect is open: such a release refuses a disk that has lost all but its identity |
+| A fifth of the swarm's seeds archive, and a quarter have a feed (2a881b06, dae94ea6) | No check. The 400 seeds are drawn anew, and about 80 of them now have a flush interval of at most 1 s. Every earlier path is still required |
+| `read_at_the_hot_budget` expects the read to send an append (acb21141) | That a read sends none, which is the changed behavior. The read must still succeed at the hot budget, and the checks of the content are the same |
+| `store_an_append_that_a_proxy_has_refused_before_a_read` expects the same append again, not a barrier (acb21141) | A barrier after a proxy's 408, 429, 503 or 530. It is the assertion of release 0.2, and the previous row's tests cover the barrier after a refused repetition |
+| The simulator allows a repeated PUT below `lost-tables/`, and the census counts those objects as permanent (d6cac11a) | A bound on them. There is one name for each group, and only an operator's command writes it |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The swarm's availability check first waits until recovered groups have their voters (95cf3aab) | The old check was wrong in seed 302138: it failed a sole voter, which is a majority. The wait does not excuse seed 403975, whose learners never caught up: clients keep running, and the wait fails after 120 s. The product was fixed, and a new scenario allows 15 s. Seeds without a recovery do not wait, and the failover limit is unchanged |
+| `store_no_value_twice_when_a_replaced_producer_is_flushed` expects an acknowledgement after a 504 (acb21141) | The read has stored that append. The offset is exact, the content check is the same, and refusals still get `ProducerReplaced` |
+| `fence_through_the_producers_client_if_the_reader_may_not_write`, `read_only_a_closed_stream_if_its_producer_cannot_be_fenced` and the producer suite (acb21141) | The first covers the barrier and the append, and checks their headers. The second scripts more requests for the same assertions. The suite adds a resumption between the read and the successor |
+| `resume_tail_set_after_partial_message_unavailable_item_and_refused_token` expects `partial_bytes` (e27a6958) | It requires the same message and offset, and the exact count |
+| The AI SDK's conversations use `performance.now`, restart the idle count after a fault, and abort their reads at the end (9aa528cc, 711d0662, 70c7dce3) | The cases, limits and comparisons are the same, and a turn must stay complete for longer |
+| `archive-cached-tables` replaces the old `archive-lost-tables` (d6cac11a) | Stricter: one replica has the tables instead of all, in 40 seeds instead of 4. A second PUT of a table must have the same bytes, and only scenarios that lose tables allow it |
+| The agreement invariant exempts one group, and the archive's test ignores the content sum of its reference (2804883a) | Only the new scenario `divergence` has such a group, which must agree at the end. The reference has another log, and the follower's sum is compared. Golden lines changed only for the unreleased version |
+| `reject_runs_before_activation` activates version 4 (b5b00d4f) | That is the last version without the archive, as before |
+| The tests of the pacer, admission, compression and retry schedule (1073d238, 06ee7405, a9a6b413, 3fb5ccd7, 88560346) | They follow renamed or added parameters, with neutral values. No limit or assertion changed, and the router's overload tests only gained one |
+| The row store's tests import tables, and its test of write amplification passes the base separately (1073d238) | The same limits, and more crash points |
+| The harness checks a feed and the state checksums, and CI has more jobs and fuzz targets (dae94ea6, 2804883a, b5b00d4f, 1073d238) | Only additions |
+| The harness's `upgrade` uses feeds and the archive, and restores after a merge. `upgrade-pauses` no longer restores (53ad2242, 2402ca86) | Stricter: CI runs both, and the restore meets more formats. Only a feed that is created after the first streams starts with an excused gap |
