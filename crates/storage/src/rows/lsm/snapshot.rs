@@ -45,11 +45,12 @@ fn find_value(manifest: &Manifest, key: &[u8], mode: ReadMode) -> io::Result<Opt
         if (start_key.is_empty() || start_key <= key)
             && let Some(file) = skip_tables_before(tables, key).first()
         {
-            // The cache misses of all filters overlap.
-            file.prefetch_filter(key_hash);
+            file.prefetch_filter_slot(key_hash);
             files.push(file);
         }
     });
+    // Locking a slot waits for all earlier loads, so the cache misses overlap only in separate passes.
+    files.iter().for_each(|file| file.prefetch_filter(key_hash));
     for file in files {
         if let Some(value) = file.find_row(key, key_hash, mode)? {
             return Ok(value);

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use tailwater_types::cpu_cache::prefetch_value;
 
 /// A cached value's share of the capacity.
 pub trait Weight {
@@ -65,6 +66,12 @@ impl<T: Weight + Clone> Slots<T> {
     /// Returns the memory of the empty slots.
     pub fn get_byte_count(&self) -> usize {
         size_of_val(&*self.slots)
+    }
+
+    /// Starts loading the slot `index`, but not its value, into the CPU cache.
+    #[inline]
+    pub fn prefetch_slot(&self, index: usize) {
+        prefetch_value(&self.slots[index]);
     }
 
     /// Calls `read`, which must not block, if the slot `index` is filled.

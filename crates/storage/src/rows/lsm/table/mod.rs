@@ -137,6 +137,12 @@ impl TableFile {
         (offset / FILTER_PAGE_BYTES, offset % FILTER_PAGE_BYTES)
     }
 
+    /// Prepares the CPU cache for [`Self::prefetch_filter`].
+    #[inline]
+    pub fn prefetch_filter_slot(&self, key_hash: KeyHash) {
+        self.filter_pages.prefetch_slot(self.locate_bucket(key_hash).0);
+    }
+
     /// Starts loading the filter's bucket of `key_hash` into the CPU cache.
     #[inline]
     pub fn prefetch_filter(&self, key_hash: KeyHash) {
