@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tailwater_types::cpu_cache::prefetch_value;
 
 use self::compaction::{Step, StepLimits, compute_merge_reserve, plan_step};
 use self::import::LsmImport;
@@ -43,6 +44,8 @@ const MERGED_BYTES_PER_COMMITTED_BYTE: u64 = 8;
 const MIN_TABLES_PER_DISK: u64 = 128;
 /// The size below which a small disk does not reduce tables.
 const MIN_TABLE_BYTES: u64 = 2 << 20;
+/// A commit prefetches each row this many rows before it writes it. A large batch has left the CPU cache.
+const ROW_PREFETCH_DISTANCE: usize = 8;
 
 type SpaceMeter = Box<dyn Fn(&Path) -> io::Result<u64> + Send + Sync>;
 
@@ -157,7 +160,15 @@ impl LsmRowStore {
             (table_changes, changes) = changes.split_at(last_index.map_or(changes.len(), |index| index + 1));
             let write_table = || {
                 self.tables.write_table(self.tables.allocate_id(), Compression::None, |writer| {
-                    table_changes.iter().try_for_each(|(key, value)| writer.add_row(key, value.as_deref()))
+                    table_changes.iter().enumerate().try_for_each(|(index, (key, value))| {
+                        if let Some((later_key, later_value)) =
+                            table_changes.get(index + ROW_PREFETCH_DISTANCE)
+                        {
+                            prefetch_value(&later_key[..]);
+                            prefetch_value(later_value.as_deref().unwrap_or_default());
+                        }
+                        writer.add_row(key, value.as_deref())
+                    })
                 })
             };
             tables.extend(retry_while_disk_is_full(|| retry_descriptor_shortage(write_table))?);
