@@ -45,11 +45,34 @@ pub(crate) struct Confirmations(Arc<Mutex<BTreeMap<GroupId, (KeyspaceId, Lookups
 impl Confirmations {
     /// Returns the lookups of `machine`, which end within its local committed segments.
     pub fn get_lookups(&self, group: GroupId, machine: &MachineRecord) -> Lookups {
-        let groups = self.0.lock();
+        self.read_lookups(group, machine, |end_segment, confirmed_segments| Lookups {
+            end_segment,
+            confirmed_segments: confirmed_segments.clone(),
+        })
+    }
+
+    /// Calls `read` with the fields of [`Self::get_lookups`]. It allocates nothing, because each poll visits all groups.
+    fn read_lookups<R>(
+        &self,
+        group: GroupId,
+        machine: &MachineRecord,
+        read: impl FnOnce(SegmentId, &SegmentSet) -> R,
+    ) -> R {
+        let (groups, empty_lookups) = (self.0.lock(), Lookups::default());
         let entry = groups.get(&group).filter(|(keyspace, _)| *keyspace == machine.keyspace);
-        let lookups = entry.map(|(_, lookups)| lookups.clone()).unwrap_or_default();
+        let lookups = entry.map_or(&empty_lookups, |(_, lookups)| lookups);
         let (start, end) = (machine.first_local_segment, machine.header.first_uncommitted_segment);
-        Lookups { end_segment: lookups.end_segment.min(end).max(start), ..lookups }
+        read(lookups.end_segment.min(end).max(start), &lookups.confirmed_segments)
+    }
+
+    /// Returns whether [`Self::get_missing_segments`] is not empty.
+    fn has_missing_segments(&self, group: GroupId, machine: &MachineRecord) -> bool {
+        self.read_lookups(group, machine, |end_segment, confirmed_segments| {
+            let checked_range =
+                Some(machine.first_local_segment..end_segment).filter(|range| !range.is_empty());
+            let mut ranges = machine.retained_segments.iter().chain(&checked_range);
+            ranges.any(|range| confirmed_segments.gaps(range).next().is_some())
+        })
     }
 
     fn get_missing_segments(&self, group: GroupId, machine: &MachineRecord) -> SegmentSet {
@@ -95,14 +118,14 @@ impl ReplicaStore {
     /// Returns the groups for which [`Self::get_unchecked_segments`] is not empty. Does not block.
     pub fn list_unchecked_groups(&self) -> Vec<GroupId> {
         self.list_groups(|group, machine| {
-            self.confirmations.get_lookups(group, machine).end_segment
+            self.confirmations.read_lookups(group, machine, |end_segment, _| end_segment)
                 < machine.header.first_uncommitted_segment
         })
     }
 
     /// Returns the groups for which [`Self::list_missing_segments`] is not empty. Does not block.
     pub fn list_groups_with_missing_segments(&self) -> Vec<GroupId> {
-        self.list_groups(|group, machine| !self.confirmations.get_missing_segments(group, machine).is_empty())
+        self.list_groups(|group, machine| self.confirmations.has_missing_segments(group, machine))
     }
 
     /// Returns the local committed segments of `view` whose objects have not been looked up. Does not block.
