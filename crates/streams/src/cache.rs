@@ -12,20 +12,24 @@ use std::{io, mem};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, Incarnation, StreamName};
+use tailwater_types::{GroupId, Incarnation, SessionTag, StreamName};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowWrites;
 use crate::checksum::{hash_value, is_summed_by_value};
 use crate::keys::{self, RowKey};
 use crate::rows::{Producer, StreamRow, decode_value};
-use crate::sessions::SessionBucket;
+use crate::sessions::{SessionBucket, get_bucket_index};
 use tailwater_types::cpu_cache::prefetch_value;
 
 /// Memory of an entry without its heap allocations, including the hash table and the eviction queue.
 pub(crate) const ENTRY_BYTES: usize = size_of::<Entry>() + 24;
 /// Limits the address space that a cache reserves at its start.
 const MAX_RESERVED_ENTRY_COUNT: usize = 1 << 21;
+/// In a loop over slots, an entry is prefetched this many iterations before its own.
+const PREFETCH_DISTANCE: usize = 8;
+/// How many evicted rows leave the hash table together.
+const EVICTION_BATCH_LENGTH: usize = 8;
 
 /// A row is not cached. Nothing changed and a [`RowLoad`] is queued: call again after it completes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -148,6 +152,10 @@ fn compute_hash(generation: u32, tag: u8, suffix: &[u8]) -> u32 {
 
 pub(crate) fn compute_stream_hash(owner: Owner, name: &StreamName) -> u32 {
     compute_hash(owner.generation, keys::STREAM_TAG, name.as_str().as_bytes())
+}
+
+pub(crate) fn compute_session_hash(owner: Owner, session: &SessionTag) -> u32 {
+    compute_hash(owner.generation, keys::SESSION_TAG, &[get_bucket_index(session.session_id)])
 }
 
 /// The table takes its bucket from the low bits of a hash and its control byte from the high bits.
@@ -399,8 +407,18 @@ impl RowCache {
         was_clean
     }
 
-    /// Adds a dirty row to `writes` and marks it clean. It stays pinned. Returns the same as [`Self::rehash_row`].
-    pub fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) -> u64 {
+    /// Adds dirty rows to `writes` and marks them clean. They stay pinned. Returns the wrapping sum of their
+    /// results of [`Self::rehash_row`].
+    pub fn capture_rows(&mut self, slots: &[Slot], writes: &mut RowWrites) -> u64 {
+        let (first_slots, later_slots) = slots.split_at(slots.len().min(PREFETCH_DISTANCE));
+        first_slots.iter().for_each(|&slot| prefetch_value(&self.entries[slot as usize]));
+        slots.iter().enumerate().fold(0, |sum, (index, &slot)| {
+            later_slots.get(index).inspect(|&&later_slot| prefetch_value(&self.entries[later_slot as usize]));
+            sum.wrapping_add(self.capture_row(slot, writes))
+        })
+    }
+
+    fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) -> u64 {
         self.entries[slot as usize].is_dirty = false;
         self.encode_row(slot, writes);
         self.update_byte_count(slot);
@@ -456,30 +474,47 @@ impl RowCache {
     /// Evicts unpinned rows until the cache fits its budget. If pinned rows alone fill the budget, an
     /// eighth of it is still kept for the newest unpinned rows, so that prefetching stays effective.
     pub fn evict_rows(&mut self) {
+        let mut evicted_rows = SmallVec::<[_; EVICTION_BATCH_LENGTH]>::new();
         while self.byte_count > self.budget_bytes
             && self.eviction_queue.len() * ENTRY_BYTES > self.budget_bytes / 8
             && let Some(slot) = self.eviction_queue.pop_front()
         {
+            if let Some(&later_slot) = self.eviction_queue.get(PREFETCH_DISTANCE) {
+                prefetch_value(&self.entries[later_slot as usize]);
+            }
             let entry = &mut self.entries[slot as usize];
             if entry.pin_count > 0 {
                 entry.is_queued = false;
             } else if mem::take(&mut entry.is_referenced) {
                 self.eviction_queue.push_back(slot);
             } else {
-                self.remove_entry(slot);
+                evicted_rows.push((self.free_entry(slot), slot));
+                if evicted_rows.len() == EVICTION_BATCH_LENGTH {
+                    self.remove_from_table(&evicted_rows);
+                    evicted_rows.clear();
+                }
             }
+        }
+        self.remove_from_table(&evicted_rows);
+    }
+
+    /// Takes the hash and slot of each row. The loop is short, so that its CPU cache misses overlap.
+    fn remove_from_table(&mut self, rows: &[(u32, Slot)]) {
+        for &(hash, slot) in rows {
+            let table_entry = self.table.find_entry(widen_hash(hash), |&(_, other_slot)| other_slot == slot);
+            table_entry.expect("a cached row is in the table").remove();
         }
     }
 
-    fn remove_entry(&mut self, slot: Slot) {
+    /// Returns the hash under which the table still lists `slot`.
+    fn free_entry(&mut self, slot: Slot) -> u32 {
         let entry = &mut self.entries[slot as usize];
         let key = mem::take(&mut entry.key);
         let hash = compute_hash(entry.generation, key[0], &key[1..]);
         entry.row = Row::Free;
         self.byte_count -= entry.byte_count as usize;
-        let table_entry = self.table.find_entry(widen_hash(hash), |&(_, other_slot)| other_slot == slot);
-        table_entry.expect("a cached row is in the table").remove();
         self.free_slots.push(slot);
+        hash
     }
 
     fn update_byte_count(&mut self, slot: Slot) {

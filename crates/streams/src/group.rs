@@ -331,7 +331,7 @@ impl Group {
         ];
         task_writes.copy_matching_rows(&writes, |key| queried_tags.contains(&key[0]));
         self.header.add_write_hash(writes.sum_new_hashes());
-        slots.iter().for_each(|&slot| self.header.add_value_change(cache.capture_row(slot, &mut writes)));
+        self.header.add_value_change(cache.capture_rows(&slots, &mut writes));
         self.capture = Some(Capture { slots, task_writes, byte_count });
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
     }

@@ -6,10 +6,10 @@
 
 use smallvec::SmallVec;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Operation, StreamCommand, StreamId, StreamName};
+use tailwater_types::{GroupId, Operation, SessionTag, StreamCommand, StreamId, StreamName};
 
 use crate::StateMachines;
-use crate::cache::{Row, Slot, compute_stream_hash};
+use crate::cache::{Row, Slot, compute_session_hash, compute_stream_hash};
 use crate::command::AppendRecord;
 use crate::group::Group;
 use crate::rows::StreamRow;
@@ -27,6 +27,7 @@ impl StateMachines {
             prefetch_command(command);
         }
         self.locate_rows(iter_writes(commands), &mut Batch::new());
+        self.locate_sessions(iter_sessions(commands));
     }
 
     /// Prepares the CPU cache for [`Self::apply_record`] of `commands`. Calls `visit_stream` with their probable streams.
@@ -39,17 +40,21 @@ impl StateMachines {
             self.find_open_group(group).inspect(|group| prefetch_value(*group));
             prefetch_command(command);
         }
-        self.prefetch_writes(iter_writes(commands), visit_stream);
+        let sessions = self.locate_sessions(iter_sessions(commands));
+        self.prefetch_writes(iter_writes(commands), &sessions, visit_stream);
     }
 
     pub(crate) fn prefetch_appends(&self, group: GroupId, records: &[AppendRecord<'_>]) {
         let writes = records.iter().map(|record| (group, &record.name, record.append.data.len()));
-        self.prefetch_writes(writes, |_, _| {});
+        // Most entries of a group have the same session.
+        let first_session = records.first().and_then(|record| Some((group, record.session.as_ref()?)));
+        self.prefetch_writes(writes, &self.locate_sessions(first_session.into_iter()), |_, _| {});
     }
 
     fn prefetch_writes<'a>(
         &self,
         writes: impl Iterator<Item = Write<'a>>,
+        sessions: &[(Slot, &SessionTag)],
         visit_stream: impl Fn(GroupId, StreamId),
     ) {
         let mut rows = Batch::new();
@@ -60,6 +65,13 @@ impl StateMachines {
                 _ => None,
             })
         };
+        let iter_buckets = || {
+            sessions.iter().filter_map(|&(slot, tag)| match self.cache.get_row(slot) {
+                Row::Sessions(bucket) => Some((bucket, tag)),
+                _ => None,
+            })
+        };
+        iter_buckets().for_each(|(bucket, _)| bucket.prefetch_sessions());
         let get_receipt_buffer =
             |stream: &StreamRow| stream.producers.first().map_or(0, |first| first.last_buffer);
         for (group, stream, _) in iter_streams() {
@@ -69,6 +81,18 @@ impl StateMachines {
         for (group, stream, byte_count) in iter_streams() {
             group.buffers.prefetch_buffer_ends(stream.last_buffer, get_receipt_buffer(stream), byte_count);
         }
+        iter_buckets().for_each(|(bucket, tag)| bucket.prefetch_outcomes(tag));
+    }
+
+    /// Returns the slot that probably holds the row of each session that is cached.
+    fn locate_sessions<'a>(
+        &self,
+        sessions: impl Iterator<Item = (GroupId, &'a SessionTag)>,
+    ) -> Batch<(Slot, &'a SessionTag)> {
+        let compute_hash =
+            |(group, tag)| Some((compute_session_hash(self.find_open_group(group)?.owner, tag), tag));
+        let hashes: Batch<_> = sessions.filter_map(compute_hash).collect();
+        hashes.iter().filter_map(|&(hash, tag)| Some((self.cache.prefetch_entry(hash)?, tag))).collect()
     }
 
     /// Adds each write's group, the slot that probably holds its row, and its number of stream bytes to `rows`.
@@ -93,6 +117,12 @@ type Write<'a> = (GroupId, &'a StreamName, usize);
 
 fn iter_writes<'a>(commands: &'a [(GroupId, &StreamCommand)]) -> impl Iterator<Item = Write<'a>> {
     commands.iter().map(|&(group, command)| (group, &command.name, command.operation.get_byte_count()))
+}
+
+fn iter_sessions<'a>(
+    commands: &'a [(GroupId, &StreamCommand)],
+) -> impl Iterator<Item = (GroupId, &'a SessionTag)> {
+    commands.iter().filter_map(|&(group, command)| Some((group, command.session.as_ref()?)))
 }
 
 #[inline]

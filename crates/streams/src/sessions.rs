@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize, Serializer};
+use tailwater_types::cpu_cache::{prefetch_back_slot, prefetch_value};
 use tailwater_types::{ForkOutcome, LogIndex, Outcome, SessionTag, StreamError, UnixMillis};
 
 const MAX_SESSIONS_PER_BUCKET: usize = 16;
@@ -124,6 +125,22 @@ impl SessionBucket {
             || (limits_bytes && session.outcomes.byte_count > MAX_OUTCOME_BYTES_PER_SESSION)
         {
             session.raise_low_water(session.outcomes.entries[0].0 + 1);
+        }
+    }
+
+    /// Prepares the CPU cache for [`Self::prefetch_outcomes`].
+    #[inline]
+    pub fn prefetch_sessions(&self) {
+        prefetch_value(&self.sessions[..]);
+    }
+
+    /// Starts loading the ends of the queue that a request with `tag` changes into the CPU cache.
+    #[inline]
+    pub fn prefetch_outcomes(&self, tag: &SessionTag) {
+        if let Some(session_index) = self.find_session_index(tag) {
+            let entries = &self.sessions[session_index].outcomes.entries;
+            entries.front().inspect(|entry| prefetch_value(*entry));
+            prefetch_back_slot(entries);
         }
     }
 
