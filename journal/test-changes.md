@@ -870,7 +870,7 @@ Another independent tester (a model) read these.
 
 ## Changes after 2a629094
 
-An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the harness, the simulator, the model checks and CI, through 98a3c14e.
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the harness, the simulator, the model checks and CI, through b2a92252.
 
 ### The reload guard of the AI SDK's stress test
 
@@ -925,3 +925,4 @@ test's routes save no response. That is the case that the guard is for, and the 
 | The row store's tests import tables, and its test of write amplification passes the base separately (1073d238) | The same limits, and more crash points |
 | The harness checks a feed and the state checksums, and CI has more jobs and fuzz targets (dae94ea6, 2804883a, b5b00d4f, 1073d238) | Only additions |
 | The harness's `upgrade` uses feeds and the archive, and restores after a merge. `upgrade-pauses` no longer restores (53ad2242, 2402ca86) | Stricter: CI runs both, and the restore meets more formats. Only a feed that is created after the first streams starts with an excused gap |
+| Two tests of corrupt rows wait for the node's own restart before they read (b2a92252) | The old tests were wrong: that restart may reset a connection. No read now precedes it, but the node must not have begun to serve, which it never had to show before. The awaited message comes from the new process, and reads still meet its repair |
