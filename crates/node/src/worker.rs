@@ -340,7 +340,10 @@ impl Worker {
     fn handle_tick(&mut self, now: Duration) {
         self.update_condition();
         self.context.router.set_tail_policy(self.health.get_tail_policy());
-        self.context.shard.handle_tick(now, self.node.get_wall_time());
+        // The router measures silence only from its own first request, which may come long after the failure.
+        for node in self.context.shard.handle_tick(now, self.node.get_wall_time()) {
+            self.context.router.handle_link_reset(node, now);
+        }
         self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.handle_tick(now);
         self.pending_tasks

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tailwater_types::UnixMillis;
+use tailwater_types::{NodeId, UnixMillis};
 
 use crate::Shard;
 
 impl Shard {
-    /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
-    pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) {
+    /// Advances the timers. Call it every [`crate::TICK_INTERVAL`]. Returns the replication peers that have just timed out.
+    pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) -> Vec<NodeId> {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
         let context = &mut self.context;
         context.wall_clocks.add_report(
@@ -34,7 +34,7 @@ impl Shard {
         context.health.note_hot_read_wait(now.saturating_sub(hot_read_start), &context.condition);
         let wait_starts = [self.wal.get_oldest_submit_time(), self.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
-        self.check_health(elapsed, disk_wait);
+        let silent_peers = self.check_health(elapsed, disk_wait);
         self.check_reservation();
         self.redirect_waiting_writes();
         if self.is_heartbeat_due() {
@@ -50,5 +50,6 @@ impl Shard {
             group.handle_timers(&mut self.context);
             true
         });
+        silent_peers
     }
 }

@@ -131,6 +131,26 @@ fn fail_over_from_paused_leader_that_resumes() {
     check_failover(&[1, 2], |faults| faults.paused_nodes.extend([1]));
 }
 
+/// A routing client waits about this long before it turns to one of its leader's peers.
+#[test]
+fn complete_late_request_for_paused_leader_with_the_election() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
+        create_streams(&processes[1], 0..STREAM_COUNT).await;
+        let router = processes[1].wait_for_router().await;
+        launcher.add_faults(|faults| faults.paused_nodes.extend([1]));
+        sleep(Duration::from_millis(550)).await;
+        let start_time = Instant::now();
+        let writes = (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append("x")));
+        for result in join_all(writes).await {
+            assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+        }
+        let duration = start_time.elapsed();
+        assert!((Duration::from_millis(50)..Duration::from_millis(450)).contains(&duration), "{duration:?}");
+    });
+}
+
 #[test]
 fn fail_over_from_hung_wal_sync() {
     check_failover(&[0, 1, 2], |faults| faults.hung_wal_nodes.extend([1]));

@@ -83,18 +83,22 @@ pub(super) fn get_group_bit(group: GroupId) -> u64 {
 
 impl Shard {
     /// Detects failures, and reacts to a change of this node's fitness. The previous tick was `elapsed` ago.
-    pub(crate) fn check_health(&mut self, elapsed: Duration, disk_wait: Duration) {
+    /// Returns the replication peers that have timed out.
+    pub(crate) fn check_health(&mut self, elapsed: Duration, disk_wait: Duration) -> Vec<NodeId> {
         let now = self.context.now;
         self.context.health.note_disk_wait(disk_wait);
-        for node in self.context.health.expire_peers(now, elapsed) {
+        let mut silent_nodes: Vec<_> = self.context.health.expire_peers(now, elapsed).into_iter().collect();
+        for &node in &silent_nodes {
             self.handle_node_failure(node);
         }
+        silent_nodes.retain(|node| self.context.health.heartbeats.replication_peers.contains(node));
         let fitness = self.context.get_fitness();
         let schedule = &mut self.context.health.heartbeats;
         if std::mem::replace(&mut schedule.fitness, fitness) != fitness {
             schedule.next_heartbeat_at = now;
             self.schedule_leader_tasks_now();
         }
+        silent_nodes
     }
 
     pub(crate) fn is_heartbeat_due(&self) -> bool {

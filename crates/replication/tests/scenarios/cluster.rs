@@ -335,7 +335,7 @@ impl TestCluster {
         self.now += TICK_INTERVAL;
         let (now, wall_time) = (self.now, self.get_wall_time());
         let running_nodes = self.nodes.iter_mut().filter(|node| !node.is_paused);
-        running_nodes.for_each(|node| node.shard.handle_tick(now, wall_time + node.clock_offset_ms));
+        running_nodes.for_each(|node| drop(node.shard.handle_tick(now, wall_time + node.clock_offset_ms)));
         self.deliver_packets();
     }
 
