@@ -171,6 +171,8 @@ A history check of 150 s with four nodes on three cores, 4,000 operations/s and 
 
 ## Next
 
+[The tail on small machines](tail-on-small-machines.md) continues with items 2, 3 and 5.
+
 1. Repeat the small cluster's runs three times on a quiet machine, and the pause after a `SIGSTOP`. The saturated rate was 11% lower in one pair, without long cycles.
 2. The p99 on 96 machines. Subtract a node's own cycle from the commit delay that its weight follows. Find the 230 ms of a leadership move. Let a client send a silent node's appends to a replica of the same cell.
 3. Profile a one-core node during its first checkpoint and during uploads, and pace both by the same pressure.

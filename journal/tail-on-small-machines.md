@@ -22,7 +22,7 @@ The hosts' load changes within seconds, and by more than most options do. Option
 first second was discarded. That build read its constants from a file, and was never committed. Its p50 repeats, and its p99 does not.
 
 **The generators lose CPU time too.** One or two of twelve machines with two threads each lost 40-70% of it, and alone had a p90 of 110-660 ms. That set the p99 of every node. The final runs therefore
-have 24 machines with one thread each, which are those of 30 that lost the least in a trial of 20 s. No node was ever left out or replaced.
+have 24 machines with one thread each. Beside the 48 nodes, they were those of 30 that lost the least in a trial of 20 s. No node was ever left out or replaced.
 
 ## The main cause: failover
 
@@ -48,7 +48,10 @@ to 95 peers instead of six, which made more of them silent. In this run and the 
 | Before | 4 | All | 50 ms | 2.3 s | 610,000 | 350 |
 | After | 64 | All | 44 ms | 193 ms | 27,000 | 6 |
 
-All three had the pause of compression, and the slower weights described below. The two rules were not measured apart, and the last run had two other generator machines.
+The longer wait took the write pause after a `SIGSTOP` from 815-845 ms to 1,376-1,378 ms, in three runs each. A peer's router measured the leader's silence only from its own first request, and so waited 700 ms
+again. Since `8727155d`, which no large run had, it also follows the failure detector of its worker's shard, and the pause is 763-796 ms.
+
+All three runs of the table had the pause of compression, and the slower weights described below. The two rules were not measured apart, and the last run had two other generator machines.
 
 ## Compression
 
@@ -63,6 +66,21 @@ pauses while 80% of the time belongs to long cycles, until that is 20%.
 | | Paused | 0.18 | 40 | 209 |
 
 **The cost is the traffic between zones,** which more than triples on a cluster that is this short of CPU time. `peer.compression=true` keeps it compressed.
+
+## Weights that only fall
+
+The first five minutes on 48 machines showed what no short run had. Every machine is slow now and then, each episode lowered its [ceiling](leader-weights.md) by a quarter, and the ceiling rose by one in 10 s.
+The mean weight fell from 23 to 13 of 32, and the last nodes with a high weight led 150 of their 192 groups. Two of them then refused appends for 25 s, with idle time left: their credit had fallen, because input that waits
+for the next cycle counted as a queue.
+
+Since `6ab48fcd`, the ceiling does not apply while a third of a node's peers have shed too. Since `a9a6b413`, the credit's target delay includes the cycle. They were measured only together:
+
+| Five minutes, one run each | Stolen (of 200%) | Mean weight | Refused appends | p50 | p99 | p99.9 (ms) |
+|---|---|---|---|---|---|---|
+| `b857c2cf` | 24 | 23, falling to 13 | 126,112 | 34 | 177 | 4,260 |
+| `a9a6b413` | 29 | 19-22 | 0 | 38 | 167 | 877 |
+
+The cost is 48 leadership moves a second instead of 29. A threshold of 1.8 also stopped the decline, with 19 moves a second. In runs of 100 s, its median generator had a p99 of 131 ms, against 127 ms for a faster recovery.
 
 ## What did not help
 
@@ -81,6 +99,11 @@ Rows in one group are from one run of the 48 machines, in turns, with compressio
 | And no wait for the WAL sync | 48 | 36 | 71 |
 | And no barrier between the workers | 43 | 39 | 75 |
 | | | | |
+| Two workers, as they are | 50 | 39 | 72 |
+| Clients wait 10 ms | 50 | 38 | 69 |
+| Checkpoints and uploads run under `SCHED_IDLE` | 49 | 38 | 72 |
+| Workers have a time slice of 0.3 ms | 49 | 40 | 75 |
+| | | | |
 | One worker, with compression, overloaded | 48 | 44 | |
 | A thread of the lowest priority keeps each core from halting | 0 | 61 | |
 | The worker has niceness -15 | 42 | 43 | |
@@ -89,7 +112,7 @@ On one core, the square of the pressure was worse (p90 133 ms against 110), so t
 
 **One worker on two cores is saturated:** it runs for 55% of the time, waits for 25%, and loses the rest to the host. It has no hop between workers, and the same median, but falls behind on every slower machine.
 
-**Leader weights were suspected, and are unchanged.** They move 30-35 leaderships a second, and the mean weight settles near 22 of 32. Single runs of 50 s on the 96 machines, with the median generator's p99:
+**The thresholds of the leader weights were suspected, and are unchanged.** Single runs of 50 s on the 96 machines, with the median generator's p99:
 
 | The weight falls above a ratio of | Time constant | Moves/s | Stolen | p99 (ms) |
 |---|---|---|---|---|
@@ -98,3 +121,32 @@ On one core, the square of the pressure was worse (p90 133 ms against 110), so t
 | 1.8 | 3 s | 19 | 13% | 209 |
 
 Without weights and ejection, the 48 machines collapsed within a minute (p99 29 s), because a machine that loses half of its time cannot lead its share.
+
+## Five minutes
+
+| Machines | Version | Appends/s | p50 | p99 | p99.9 | The median generator's p99 |
+|---|---|---|---|---|---|---|
+| 48 of two cores, the whole peak | `b857c2cf` | All | 34 ms | 177 ms | 4.3 s | 138 ms |
+| The same ones | `a9a6b413` | All | 38 ms | 167 ms | 877 ms | 148 ms |
+| The same ones | `fe32525d` | **None** | | | | |
+| 96 of one core, chat only | `a9a6b413` | All | 37 ms | 194 ms | 416 ms | 132 ms |
+| The same ones | `fe32525d`, with its own generator | 12,000 | 242 s | 308 s | | |
+
+No run of the new versions had a violation or a failed write. The store answered 2,170 GETs/s for the 2,500 history reads, whose p99 was 1.7-2.3 s. The best shorter run of the whole peak had a p99 of 95 ms over 45 s, and the first one, before these changes, 130 ms over 60 s.
+
+On the 48 machines, `fe32525d` had the new generator. It never finished opening the 2 million tails with their tokens, and at least 28 nodes [crashed](small-machines.md#a-crash). It was not tried with one token for all readers.
+On the 96, it stored 220,000/s at first and 500/s after a minute. 27 nodes crashed, 118 million writes failed, and 112 streams were not delivered in time.
+
+**The goal of 50 ms is missed, and these machines cannot reach it with this design.** In the best run, 7% of the deliveries took over 50 ms even on nodes and in seconds without stolen time, moves or a checkpoint. Of the median of 34 ms, 18 are
+on the leader, about 10 in the client's batch (estimate), and the rest in the network. In the last run, nodes that lost over a fifth of their time made 8% of the deliveries, and 38% of those over 100 ms.
+
+**The goal of 150 ms on 96 machines is missed too.** Sixteen of the 24 generators were within it. The six with a p99 over 200 ms lost 20-40% of their own time.
+
+## Next
+
+1. Run the same on dedicated cores, to separate the design's tail from the hosts'. Try a profile-guided build.
+2. History reads wait for seconds, and about 1% get a 503. The guess is the queue of new tokens, while an ejected node's 42,000 tails reconnect. An ejection could leave idle tails where they are.
+3. A moved group's appends pass through its former leader, which is slow, until the client polls the route map. A batch's result could name the new leader.
+4. Count stolen time in the weight. The commit delay needs a second or two to show it, and also rises when both followers are slow.
+5. Compress an entry once for both followers, or keep only the templates under pressure.
+6. Not run: the peak with faults on these machines, and 1 million appends/s on 120.
