@@ -26,6 +26,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks, and the faults that the swarm found in it |
 | [Kept entries](kept-entries.md) | Which uncommitted entries a recovery keeps, and which cases are indistinguishable |
 | [Version gate](version-gate.md) | Cluster versions, their activation, and the startup probe |
+| [Rolling upgrade](rolling-upgrade.md) | The baseline commit, the test with two real binaries, and golden layouts |
 | [State checksums](state-checksums.md) | How replicas compare their state, its cost, and what it does not detect |
 
 ## Local storage
