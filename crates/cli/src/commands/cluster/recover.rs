@@ -127,6 +127,14 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             loss,
         ]));
     }
+    if plan.groups.iter().any(|group| group.last_entry.index == LogIndex::ZERO) {
+        lines.push(
+            "\nA group without a surviving replica starts EMPTY. To keep its uploaded bytes, do not recover: stop all\n\
+             nodes and run `tailwater cluster restore` on empty ones. If a node has moved corrupt files to\n\
+             quarantine/ in its data directory, copy them first, because it deletes them after the recovery."
+                .into(),
+        );
+    }
     if let Some(path) = plan.missing_objects.values().next() {
         lines.push(format!(
             "\nThe survivors of {} groups refer to objects that the bucket lacks, such as\n{path}.\n\
@@ -156,4 +164,28 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             .into(),
     );
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advise_restore_and_quarantine_copy_for_groups_without_survivor() {
+        let format_with_index = |last_index: u64| {
+            let group = json!({
+                "group": 0,
+                "survivor": 1,
+                "last_entry": { "term": 0, "index": last_index },
+                "unconfirmed": RecoveryPlan::default().count_unconfirmed(),
+                "missing_voters": [2, 3],
+            });
+            let plan = json!({ "plan_id": "id", "unreachable_nodes": [2, 3], "groups": [group] });
+            format_plan(&serde_json::from_value(plan).unwrap())
+        };
+        for advice in ["tailwater cluster restore", "quarantine/"] {
+            assert!(format_with_index(0).contains(advice), "{advice}");
+            assert!(!format_with_index(1).contains(advice), "{advice}");
+        }
+    }
 }
