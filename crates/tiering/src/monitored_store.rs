@@ -84,7 +84,7 @@ impl MonitoredStore {
         if is_throttling(error) || (is_unexplained && is_any_kind_throttled()) {
             self.throttles[kind as usize].record_throttling(send_time);
         }
-        let text: String = (error.to_string().chars().take(MAX_ERROR_CHARACTER_COUNT))
+        let text: String = (describe_error(error).chars().take(MAX_ERROR_CHARACTER_COUNT))
             .map(|character| if character.is_control() { ' ' } else { character })
             .collect();
         if state.last_log_time.is_none_or(|time| now >= time + LOG_INTERVAL) {
@@ -114,6 +114,16 @@ impl MonitoredStore {
             Ok(results.inspect_err(move |error| store.record_error(kind, send_time, error)))
         };
         start_request.try_flatten_stream().boxed()
+    }
+}
+
+/// Returns the message of `error` and its root cause, which the library omits for a failed connection.
+fn describe_error(error: &Error) -> String {
+    let message = error.to_string();
+    let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+    match causes.last().map(ToString::to_string) {
+        Some(root_cause) if !message.contains(&root_cause) => format!("{message}: {root_cause}"),
+        _ => message,
     }
 }
 
@@ -171,5 +181,32 @@ impl ObjectStore for MonitoredStore {
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         self.send_request(RequestKind::List, self.store.list_with_delimiter(prefix)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+    use crate::{ObjectStoreConfig, build_object_store};
+
+    /// The library's own message is the same for a refused connection and a timeout.
+    #[tokio::test]
+    async fn report_root_cause_of_connection_error() {
+        // A socket that is bound but does not listen refuses connections.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let config = ObjectStoreConfig {
+            url: "s3://bucket".into(),
+            endpoint: Some(format!("http://{}", socket.local_addr().unwrap())),
+            access_key_id: Some("test".into()),
+            secret_access_key: Some("test".into()),
+            ..Default::default()
+        };
+        let store = MonitoredStore::new(build_object_store(&config).unwrap());
+        store.head(&Path::from("object")).await.unwrap_err();
+        let description = store.describe_last_error().unwrap();
+        assert!(description.contains("Connection refused"), "{description}");
     }
 }
