@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tailwater_streams::archive::TableDescriptor;
 use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
-use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, SegmentId};
+use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, ObjectKey, SegmentId};
 
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
@@ -30,6 +31,12 @@ pub(crate) struct ManifestCheck<'a> {
     pub node: &'a LocalNode,
     pub cluster_id: ClusterId,
     pub tiering: &'a TieringContext,
+}
+
+/// Orders the pages of several replicas. A new run of the row archive does not change [`ManifestPage::version`].
+fn rank_page(page: &ManifestPage) -> ((u32, u64, SegmentId), Option<ObjectKey>) {
+    let tables = page.objects.iter().copied().filter_map(TableDescriptor::from_object);
+    (page.version, tables.map(|table| table.key).max())
 }
 
 impl ManifestCheck<'_> {
@@ -107,7 +114,7 @@ impl ManifestCheck<'_> {
         while let Some(first_segment) = next_segment {
             let requests: Vec<_> =
                 nodes.iter().map(|&node| self.fetch_page(node, group, first_segment)).collect();
-            let page = (join_all(requests).await.into_iter().flatten().max_by_key(|page| page.version))
+            let page = (join_all(requests).await.into_iter().flatten().max_by_key(rank_page))
                 .ok_or_else(|| format!("no replica of group {group} returned its manifest"))?;
             manifest.extend(page.objects);
             next_segment = page.next_segment;
@@ -127,5 +134,24 @@ impl ManifestCheck<'_> {
         let request = ManifestRequest { cluster_id: self.cluster_id, node_id, group, first_segment };
         let address = self.node.addresses.find_address(node_id)?;
         self.node.call_node(&address, &ControlRequest::ReadManifest(request)).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefer_page_with_newest_table_at_equal_version() {
+        let build_page = |attempts: &[u64]| {
+            let describe_table = |&attempt| {
+                TableDescriptor { key: ObjectKey { attempt, ..Default::default() }, byte_count: 9 }
+                    .describe_object()
+            };
+            let objects = attempts.iter().map(describe_table).collect();
+            ManifestPage { version: (0, 1, SegmentId(2)), is_restored: false, objects, next_segment: None }
+        };
+        let pages = [build_page(&[3]), build_page(&[1, 2]), build_page(&[])];
+        assert_eq!(pages.into_iter().max_by_key(rank_page).unwrap().objects, build_page(&[3]).objects);
     }
 }
