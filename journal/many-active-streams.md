@@ -4,10 +4,11 @@
 
 Even appends over 4 million streams, on three nodes with one core and 1 GiB each, cost several times as much as appends over
 5,000 streams. The row cache holds 8% of the rows, so nearly every append loads its row on three replicas, and rewrites it with the next
-checkpoint. The goal was three times the rate of release 0.2 at a p99 of 50 ms. **It is missed: the rate is about twice as high.**
+checkpoint. The goal was three times the rate of release 0.2 at a p99 of 50 ms. **It is missed: at that p99 the rate is
+[about 1.6 times as high](#the-final-comparison), and the CPU time is halved.**
 
 `scripts/benchmark.sh spread-RATE` runs this load. The runs below used the same options, but each started from a copy of one cluster that
-release 0.2 had filled. CPU times are in µs for each append, summed over the nodes. The runs verify the offset of each
+release 0.2 had filled, unless a section says otherwise. CPU times are in µs for each append, summed over the nodes. The runs verify the offset of each
 acknowledgement, and read nothing back. None had a violation.
 
 ## Roofline
@@ -98,8 +99,62 @@ One run of five minutes on the busy machine stored 28,000/s without an error, at
 resident. No run of that length was made near the capacity. Another run, with 300,000 streams and 256 MiB, killed a node and then read every
 stream back correctly.
 
+## The remaining profile
+
+The runs of this section and the next are on otherwise idle 32-core AMD EPYC VMs with 512 KiB of L2 cache for each core. Each build with
+release 0.3's formats started from a cluster that such a build had filled, so state checksums were active. At 55,000/s offered,
+which overloaded it, the worker had 70% of a node's samples, checkpoints 12% and merges 5%. No function had more than 4.3%.
+
+| Change | Its part of the samples, before | After |
+|---|---|---|
+| Prefetch the slots of all filters, and then their buckets (`9daa6a21`) | 2.7% | 2.0% |
+| Prefetch session rows (`c3c174fe`) | 3.0% | 1.9-2.2% |
+| Prefetch the entries of evictions, and remove eight from the hash table together (`c3c174fe`) | 1.2% | 0.5-0.8% |
+| Poll the confirmations of objects without cloning their sets (`be2a2804`); the whole tiering thread, on a busy machine | 3.3%, 3.4% | 2.9%, 2.9% |
+| Prefetch the entries of a capture (`c3c174fe`) | About 0.5% | Not measured |
+| Prefetch the rows that a commit writes (`310b6f86`) | 0.9%, on a busy machine | Not measured; the thread's time did not change |
+
+The first three rows are from one profile of each build, with inlined functions attributed by reading the source. In that pair of runs the
+cluster stored 44,800/s before and 50,700/s after, but the rate in an overload varies as much between runs: three more with the variants
+below stored 45,600-48,200/s.
+
+These runs alternate, at 42,000/s for 16 s after 6 s of warm-up, with 16 codegen units:
+
+| Build | p99 (ms) | CPU | Bytes written for each append |
+|---|---|---|---|
+| Before | 50, 74, 214 | 60.8, 60.8, 61.1 | 4,400-4,800 |
+| All changes above | 26, 35, 35 | 58.2, 60.7, 60.9 | 4,100-4,400 |
+| And a sync for each 2 MB of a table | 61, 39 | 61.5, 61.0 | 4,400-4,600 |
+| And 20% of the memory for unsaved changes, not 12% | 32, 51 | 60.9, 63.3 | 4,100-4,300 |
+
+The CPU time is equal within the noise. Most of the difference in the p99 is a backlog after the start, which outlasted the warm-up
+in two runs before the changes. The last two rows gained nothing, and were dropped. Niceness 0 for the checkpoint thread, in one run at
+55,000/s, was overloaded like the others.
+
+## The final comparison
+
+Release 0.2 and `c3c174fe` alternated, two runs at a time, with release builds, 0.2's generator, and 16 s after 6 s of warm-up. The next
+rate of a build was one step higher after a p99 of at most 50 ms, and otherwise one step lower. No run had a violation.
+
+| Build | Offered | p99 (ms) | CPU |
+|---|---|---|---|
+| Release 0.2 | 21,000 | 20 | 132 |
+| | 24,000 | 30, 24 | 119, 118 |
+| | 27,000 | 34, 78 | 107, 108 |
+| | 30,000 | 2,228, overloaded | 100 |
+| New | 38,000 | 39 | 69 |
+| | 42,000 | 47, 100, 60 | 63, 64, 63 |
+| | 46,000 | 94, 299 | 59, 61 |
+
+The limits are therefore 24,000-27,000/s and 38,000-42,000/s. At 42,000/s the p99 was worse than in the previous table, on another
+VM and a later commit, and merges took 3.9-4.8 µs instead of 1.9-2.5. In the run with 100 ms, the generator counted 5,921
+failovers of appends. Neither cause was found. At 38,000/s checkpoints still compress, which costs 5-6 µs.
+
 ## Wrong guesses and failures
 
+- Merges of rows that never change were thought to be a large part. All merges together take 2-5 of 60 µs, and the change log does not
+  show in the profile. Separate runs for such rows would cut the written bytes, but could not bring the goal closer.
+- Prefetching each filter's bucket was thought to overlap all cache misses of the filters. The lock of each slot came first, and waited.
 - The row loads were thought to be inherent to a miss. More than half of their time was the library's layout.
 - Blocks of 1 KiB were expected to halve the kernel's copy. It went from 1.4% to 1.3% of the profile (one overloaded run each), because
   the first cache miss dominates. They double the indexes, so blocks stay at 2 KiB.
@@ -108,11 +163,11 @@ stream back correctly.
 
 ## Next things to try
 
-1. **Overload halved the throughput,** until [retries were spread](overload-throughput.md). At 65,000/s offered, refusals and retries took the workers' time. The stored rate then falls below
-   the one that [turns compression off](cpu-per-append.md), so checkpoints cost more too.
-2. **The p99 near the capacity.** Measure the later full merge and the larger share for unsaved changes separately, for five minutes. A
-   checkpoint now comes after about ten appends for each group, so its cost for each group matters.
-3. **Merges rewrite rows that never change.** The expiry index is half of all rows, and the change log copies each appended name. Separate
-   runs for them would cut the written bytes.
-4. **Followers that load no rows** would save about 10 µs (estimate), the largest remaining part.
+Three times 0.2's rate allows about 35 µs. The profile is flat, so further prefetching will not remove the other 25.
+
+1. **Followers that load no rows** would save about 10 µs (estimate), the largest remaining part. It needs checkpoints of deltas.
+2. **Load a batch of rows in stages,** so that the cache misses in the indexes of different keys overlap. Those searches are about 4% of the samples.
+3. **Turn compression off when the CPU is busy,** not at [a fixed rate of bytes](cpu-per-append.md). Here the cores are nearly full below that rate, and
+   an overload can lower the stored rate until compression resumes.
+4. **The p99 near the capacity,** for five minutes. Runs of 16-30 s depend on the start, and on whether a full merge falls into them.
 5. **Rows beyond the page cache,** and 20 million streams on many machines, were not measured.
