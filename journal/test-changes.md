@@ -870,7 +870,7 @@ Another independent tester (a model) read these.
 
 ## Changes after 2a629094
 
-An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the harness, the simulator, the model checks and CI, through b2a92252.
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the harness, the simulator, the model checks and CI, through 60689c6b.
 
 ### The reload guard of the AI SDK's stress test
 
