@@ -155,3 +155,5 @@ The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the 
 4. A restore copies a group's objects one at a time, in three round trips each. About one seed in 400 of `archive-restore` has over 200 small objects on a store of 300 to 500 ms, and
    misses the limit of 120 s without any pass of the archiver. Deleted and expiring streams stay local during a restore.
 5. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
+6. Three seeds failed just before b5b00d4f. `archive-feeds` 1054 and `archive-restore` 260 missed the limit of item 4. `archive-restore` 609 exceeded a shard's memory budget, because
+   apply checks the limit of unsaved changes only after a flush of up to 4,096 entries. See also [stored reads that stay refused](bugs/stored-reads-stay-refused.md).
