@@ -2,6 +2,7 @@
 
 Each entry covers one design decision: the problem, the options with their measurements, and what failed. An entry
 describes the system at the time of its decision. The [manual](../README.md#documentation) describes it as it is.
+Some entries end with "Rules in detail": the current rules for rare cases, which the manual leaves out.
 
 ## Replication
 

@@ -55,3 +55,70 @@ The simulator asserts that correct nodes never send a message that it refuses.
 
 An undecodable committed entry now stops one replica. Skipping it could make replicas diverge. Refusing it on arrival would
 decode every entry twice.
+
+## Rules in detail
+
+The [manual](../docs/security.md) leaves out these details.
+
+### Tokens
+
+With `auth.keys_file`, every request except `/healthz`, `/readyz` and `OPTIONS` needs a JWT of up to 8 KiB. Send it as
+`Authorization: Bearer TOKEN`, or as `?token=` for an `EventSource`; a proxy may log the latter. Sign it with
+
+`exp` is required, `nbf` has 60 s of leeway, and any `aud` must include `tailwater`. Names are not percent-encoded. End
+a prefix with `/`, because `user/7` also covers `user/70`. Set `sub` to the user or tenant: all tokens with the same `sub`
+[share their turns](../docs/http-api.md#overload) when reads must wait, and one share of the limit on tails.
+
+| Operation | Allows |
+|---|---|
+| `read` | Read, tail, `HEAD`, read attributes, list within the prefix, use as a fork's source |
+| `write` | Create, append, fence, barrier, `HEAD`, `PATCH` |
+| `close` | Close; with `write`, create a closed stream |
+| `delete` | Delete, trim, purge if it also covers every fork, and list a [partition key](../docs/conversations.md#delete-a-user) for a purge; with `write`, make an expiry earlier |
+| `routes` | `/v1/routes`, and node URLs in hints |
+| `metrics` | On the empty prefix, `/metrics` |
+| `admin` | Inspect; on the empty prefix, `/metrics`, [`/v1/feeds`](../docs/feeds.md) and `/v1/cluster/*`, including a recovery's exported bytes |
+
+Each of the first four also allows the [lookup](../docs/http-api.md#incarnations) of an incarnation.
+
+A token's denial is always 401, because producers take 403 for fencing. Only a wrong `Host` or `Origin` gets 403, on every request. A tail ends when its token expires, and resumes with a
+new one.
+
+The key file holds HS256 secrets of at least 32 bytes, or public keys: RSA from 2,048 bits (RS256, or any RS or PS algorithm in the key's `alg`),
+ES256, ES384 and Ed25519. Other keys are ignored with a warning. Set `auth.issuer` if an identity provider shares keys
+between issuers.
+
+Each worker verifies a token once, and then keeps it in a cache. A public-key signature costs as much as several appends, so
+a request with a new one waits in a queue that gets a limited share of the worker's time. Connections take turns in it, and
+writes do not wait for reads. A request gets 503 if the queue is full, or after 5 to 10 s in it. HS256 tokens never wait.
+
+### Rotation and TLS
+
+Nodes reload changed keys and certificates within about a second, and keep the previous ones if the new are invalid.
+After a token key change, SSE responses end within 60 s. A single token cannot be revoked, so keep lifetimes short.
+
+- `tailwater keys rotate` adds a token key and keeps the previous one; `--keep 0` revokes all tokens. Update nodes
+  before signers.
+- `tailwater keys renew` renews the certificates, with the names in `http.pem` unless you pass `--host`. It fails if `ca.pem` lacks the authority of `ca-key.pem`. Certificates last 825
+  days, and an [alert](../docs/runbooks.md#other-alerts) precedes their expiry. A reload refuses one that is expired or cannot authenticate a server.
+
+The client port uses TLS 1.2 or 1.3. The peer port uses mutual TLS 1.3, and switching that needs a restart of all nodes.
+A peer certificate has the name `peer.tailwater.internal` and allows server and client authentication. Any client
+certificate from `peer.tls_ca` has full access, so use that authority for one cluster only. A handshake has 10 s, and at
+most 1,024 peer handshakes run at once.
+
+Generated certificates have P-256 keys, which make a handshake several times cheaper than P-384 or RSA keys do.
+
+A client can resume its TLS 1.3 session at any node that has the same `http.tls_key`, also after that node's restart.
+The keys of the session tickets derive from that private key. They change every six hours, and a ticket is accepted for at most twelve.
+They cannot decrypt recorded traffic, because a resumed session has a new key exchange. Replacing the private key revokes all
+tickets. A TLS 1.2 session resumes only at the process that began it, with random keys that change as often.
+
+### Defaults
+
+Without `--insecure`, a node needs `auth.keys_file` to serve clients beyond loopback or to allow the origin `*`, and
+`peer.tls_certificate` to serve peers beyond loopback. Tokens without TLS only cause a warning.
+
+Only the origins in `http.cors_origins` get CORS headers, and never with credentials. A node without keys answers 403 to
+other origins. Unless `--insecure`, it also requires `Host` to be `localhost` or an IP address, which defeats DNS
+rebinding. `nosniff` and a sandboxing `Content-Security-Policy` keep stream content from running as a page.

@@ -113,3 +113,68 @@ The tests now abort their reads when they end.
 
 Next leads: a route could recognize a step that a reload repeats, by the last message's ID and its number of parts. The simulation has no cancellations,
 repeated call IDs or second devices.
+
+## Rules in detail
+
+The [manual](../docs/ai-sdk.md) leaves out these details.
+
+### Setup
+
+`includeContinuedMessage` starts the stream with a header. The header names the user message that the response answers, and holds the
+assistant message that it continues after a tool approval or a client tool's output. Pass it the unchanged request.
+
+`useChat({ id, transport, resume: true })` also works if the project has one copy of `ai`, which `npm ls ai` shows. The transport then
+finds the chat through private members of the SDK. A default installation often has two copies, because `@ai-sdk/react` pins an exact
+version. The transport alone then still sends and cancels, but resuming a response fails with `chat_not_found`.
+
+### What a resumption does
+
+After any sequence of connection faults, `resumeStream` calls, stops followed by a resumption, remounts and reloads during a response,
+a chat has the same messages and has sent the same messages as with `DefaultChatTransport` over an unbroken connection.
+
+| Situation | `resumeStream` |
+|---|---|
+| The chat is `submitted` or `streaming` | Leaves the read running, because it reconnects by itself. If the route names a later response, shows that once the read has ended or has had no chunk for 5 s |
+| The route names a response to the chat's last user message | Rebuilds that response's message, keeps its tool outputs and approvals, and follows the stream. `onData` gets the data parts again |
+| The route names a response to the message that follows the chat's last answer, sent by another device | Appends that response. The question appears only if a chat with the same transport has it, so load the messages first |
+| The route names any other response, such as one from before an edit | Leaves the chat unchanged |
+| The route answers 204 | Completes the last response if `stop`, a remount or a reload of this tab has interrupted it |
+| The route fails | Calls `onError`, and sets the status `error`, unless the chat is reading a response |
+
+An automatic request never carries a truncated message. If an output arrives after `stop` or an unmount has interrupted the response, the
+request waits for the next resumption. That resumption also sends an automatic request that `stop` or an unmount has prevented.
+`sendMessage()` sends the message as far as it is shown.
+
+`onToolCall` runs once for each call and page load. Chats with the same transport and ID, such as those before and after a remount,
+share their calls: one runs the tool, all get its output, and the next request is sent once. A chat that is stopped or created later gets
+the outputs and approvals at its next resumption. If the new chat's messages are an earlier state of the old chat's, its first resumption
+brings them up to date. Messages with other text, metadata or IDs stay as you have passed them.
+
+Save each message with its ID, its text, and all file names or none. You may add or omit files and data parts, and turn `data:` URLs
+into links. In a chat from `extendChat`, `sendMessage({ messageId })` gives the edited message a new ID, and the request's `messageId`
+is the old one. A route that stores single messages must delete that message and the later ones.
+
+### Cancellation
+
+The SDK's `stop` only disconnects one reader. `transport.cancelResponse(id)` closes the stream, which ends the response on every device and
+aborts the model request and its tools. It closes the chat's current response or, if that has ended, the one that the `GET` route names.
+It also closes a response that a resumption has found but not shown. It rejects if it has closed nothing and that route fails.
+
+`onFinish` then gets `isAbort`, and nothing is sent automatically, not even the output of a tool that was still running. `sendMessage()`
+continues the message. No further `onToolCall` starts, and the parts of those calls stay `input-streaming`.
+
+### Remaining ambiguities
+
+- **A reload can repeat a step whose request has no answer yet.** The new page cannot know whether that request has arrived. If the `GET`
+  route still names the previous step, the page completes that step and sends the next one again. If it answers 204, the page misses
+  the response until it resumes again or loads the saved messages.
+- **A remount without the last question is ambiguous.** During the response and for 2 s after it, the messages count as outdated, and the
+  question returns. Later it counts as deleted. To delete it at any time, call `setMessages` or `cancelResponse` before the remount.
+- **With two copies of `ai`, resuming needs `extendChat`.** The SDK passes no messages to a transport that resumes, so it could not
+  tell which question a response answers.
+- **Without `extendChat`, an edit keeps its message's ID.** Another tab cannot tell an edit that only changes a link, or adds or removes
+  a file, from the way your application saves messages. It may show the response to the earlier version.
+- **Without `includeContinuedMessage`, a stream does not say which message it answers.** Only the tab that sent the request knows.
+  Other devices trust the `GET` route, and after a client tool's output they need the route to set the message ID.
+
+Until the route sets a message ID, the ID is derived from the stream's name, so that it is the same on every device.

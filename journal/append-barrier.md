@@ -85,3 +85,98 @@ documented limit. An append that the caller knows to be refused is not sent, bec
 
 A read without any valid write token now fails where it could miss a refused copy. `retry_append` fails with `ProducerReplaced` where 0.2
 succeeded beside an independent producer. A Rust producer with an explicit ID takes one more round trip before its first append.
+
+## Rules in detail
+
+The [manual](../docs/producers.md) leaves out these details.
+
+### Barriers
+
+Each incarnation has a *barrier index*, which starts at 0, also in a fork. The lookup and a `PUT` return it in `Stream-Barrier-Index`.
+Both of the following headers require `Stream-Incarnation`.
+
+| Request header | On | Effect |
+|---|---|---|
+| `Stream-Barrier-Index: N` | Append, closure, keep-alive, batch item | If the stream's index is above N, nothing is stored, and the answer is 409 `stale_barrier_index` with the current index. A producer's retry of a stored append still succeeds |
+| `Stream-Barrier: N` | Empty `POST` | Raises the index to N, if it is lower. N may exceed the index by one at most. The 204 has the index, the tail in `Stream-Next-Offset`, and any closure |
+
+A barrier is safe to repeat. It needs the `write` permission, is accepted while the hot budget is exhausted, and changes nothing on a closed stream.
+It restarts the TTL, but not the writer timeout. It does not affect appends without `Stream-Barrier-Index`, such as those of the official clients.
+Exclude those with `Producer-Fence`, an append of a higher epoch, or a closure.
+
+A barrier needs a token that allows `write`. A read tries its own token and then that of the failed producer. If neither is accepted,
+the read fails, because its result could be incomplete. The error is `fence_unauthorized`, or `RetryTimeoutError` in Python. Reads work
+again when a client of the process has a valid token, or when any process has fenced, closed or deleted the stream. To avoid this, give
+the client a `token` function, or call `set_token` in Rust.
+
+### A producer's states
+
+Every attempt of an append carries the producer's ID, epoch and sequence number, the stream's incarnation, and the highest barrier index
+that the producer knows. The bytes of a sequence number never change once they have been sent.
+
+| State | Event | Action | Next state |
+|---|---|---|---|
+| Starting | The producer is created, or gets its first value | Finds the incarnation and its barrier index. Completes the process's pending barriers for the stream. With an explicit ID, sends a keep-alive to check that the epoch is unused | Running |
+| Starting | The epoch is used, or one of those requests fails | Reports `epoch_in_use` or that error. No append has been sent | Stopped |
+| Running | A value arrives | Sends it with the next sequence number, or merges it into an unsent append | Running |
+| Running | A value has no encoding, or is too large | Refuses it, and still stores the earlier values. See [refused values](../docs/producers.md#refused-values) | Running |
+| Running | Success | Acknowledges the values, in sequence order | Running |
+| Running | No answer, or a status that can be retried | Sends the same append again, until the retry timeout | Running |
+| Running | 409 `producer_seq_gap` while a predecessor is unacknowledged | Sends the append again after that predecessor | Running |
+| Running | 409 `stale_barrier_index` | Adopts the new index, and sends the append again | Running |
+| Running | The stream is closed, deleted or replaced, or the epoch is fenced | Reports the error. No attempt can be stored any more | Ended |
+| Running | Its closure is acknowledged | Returns the final offset | Ended |
+| Running | The retry timeout, any other refusal, or a cancellation | Reports the error, and registers a *pending barrier* with its index plus one | Stopped |
+| Stopped | 409 `stale_barrier_index` | Adopts nothing, so the pending barrier excludes all its attempts | Stopped |
+| Stopped | A value arrives | Refuses it | Stopped |
+| Stopped | The process reads the stream, while a Rust producer still exists whose first unacknowledged append has an unknown outcome | The read sends the unacknowledged appends again, with the old index. If one is refused, it sends the barrier | Stopped |
+| Stopped | Python repeats a `close` that failed after all values were acknowledged | Sends the closure again, which has no value | Running |
+| Stopped | Rust's `retry_append` or `flush_appends` | Sends the unacknowledged appends again, with their sequence numbers | Running |
+| Stopped | Another Rust producer of the process gets a value for this stream: its first, or any after a read | Records that this value may continue the stream | Replaced |
+| Replaced | `retry_append` or `flush_appends`, if all appends were stored before the barrier | Acknowledges them | Running |
+| Replaced | The same, if one was not | Acknowledges its predecessors, stores nothing, and reports `ProducerReplaced` | Replaced |
+
+Only Rust can resume the values of a stopped producer. A resumption and a successor exclude each other, so it is safe to flush a
+producer that you have replaced. If the other producer was independent, append the refused values with a new producer.
+A read stores the values with an unknown outcome first, so you can continue from it whether or not you resume the producer afterwards.
+To exclude those values instead, drop the producer before you read.
+
+A cancellation is the `signal` in TypeScript, the client's `close` in Python, and dropping the producer or one of its futures in Rust.
+After a cancelled `submit_bytes` or `flush_appends` whose appends have not failed, any further call also resumes a Rust producer.
+
+A stopped producer needs no barrier if it never sent its first unacknowledged append, or if every attempt got `token_missing` or
+`token_insufficient`. Any other refusal needs one, because a proxy may have sent a second copy of the request.
+
+All clients of a process share the pending barriers. A read, a request for metadata, a listing, a creation, a fork and a new producer
+complete those of their streams first, or fail. The client also sends each barrier in the background. A Rust client does that only once
+the producer is dropped, since it may still be resumed.
+
+### Limits of any client
+
+No client can remove these limits, because the nodes receive identical requests in cases that need different results.
+
+- **Another process must ask for the barrier.** The late append of a dead producer looks like that of a running one, and a read does not
+  say that its caller will continue the stream. Without `fenceAppends`, the value can be stored twice.
+- **A barrier does not stop a process that is still alive.** Its producer adopts the new index, also when it is resumed. Use an ID and a higher epoch for that.
+- **A read cannot show values that the cluster refuses.** That happens at the hot budget, without a valid token, after a barrier, or when the
+  Rust producer has reported that its append was not stored. If `retry_append` then succeeds, do not append those values again from the earlier read.
+  A producer that does so makes the same calls as one that appends new values.
+- **Two producers that start at the same time with the same ID and epoch are not detected.** One's values are acknowledged as duplicates
+  of the other's. The same applies while the first append of a dead predecessor is still on its way. Never use an epoch twice.
+
+### The Rust producer
+
+After a permanent failure, a Rust producer refuses other bytes until `retry_append` succeeds. You can instead read the stream and
+[continue with a new producer](../docs/producers.md#continuing-after-a-failure). That read first stores the appends with an unknown
+outcome, unless you have dropped the failed producer. After the continuation it stores nothing more, and reports `ProducerReplaced` for any missing append. A dropped producer sends its barrier in the background, so await
+`Stream::fence_dropped_producers` before the process exits.
+
+### Testing a client
+
+[`tests/producers`](../tests/producers/run.py) checks the four guarantees for each language. It runs producers through a proxy that
+drops, delays, repeats and refuses requests, while some of them fail, are cancelled or are killed. A further client needs only a
+[small driver](../tests/producers/driver_process.py).
+
+```sh
+.ci/run producers
+```

@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-The simulator is described in [docs/simulator.md](../docs/simulator.md). Seeds are not listed, because a seed's run changes
+The simulator is described in [docs/testing.md](../docs/testing.md#the-simulator). Seeds are not listed, because a seed's run changes
 with every commit. One of these bugs (38) could lose data, and three (25, 35, 36) gave a wrong answer. The others were stalls or leaks. Most were found by the
 checks that faults must *end* in recovery, and that a majority must stay available while one fault *lasts*.
 

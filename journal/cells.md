@@ -90,3 +90,16 @@ so nearly each would be a packet. Connections from clients are not simulated.
 | `delay_repair_in_mass_outage` | Its three of twelve failed nodes shared no group only on the ring. They are now three of one zone's four |
 | `distinguish_unavailable_groups_from_unknown_ones` | It computes the killed nodes and the exact counts from the placement |
 | `bound_replication_peers_in_large_cluster` | Replaced by `crates/placement/tests/cells.rs` |
+
+## Rules in detail
+
+The [manual](../docs/architecture.md#placement-and-failure-detection) leaves out these details.
+
+An extra Raft group, the *metadata group*, stores the *cluster map* of nodes, zones and desired voters. Its leader, the
+*coordinator*, plans each new map from the nodes' reports. A group's leader carries out a move by joint consensus.
+Requests and failover use only each node's cached map. Where a group's Raft configuration differs from the map, the map
+follows. No periodic traffic involves all pairs of nodes.
+
+A group's replicas lie within one *cell* of 9 to 17 nodes (15 to 29 with five replicas). That bounds each node's peers,
+and spreads a failed node's leaderships over at least six. A cluster that release 0.1 created starts as a *ring*, in which
+only two peers inherit them.

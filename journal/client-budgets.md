@@ -91,3 +91,12 @@ would, and was not tried.
 - An 8 MiB append is one log entry and one peer message, which small appends wait behind.
 - Fairness is by connection, so a client with many connections gets many shares.
 - A worker paces large writes only if it sees live traffic itself.
+
+## Rules in detail
+
+The [manual](../docs/architecture.md) leaves out these details.
+
+A connection is one task, and an idle one holds no buffer. A response reads only what its client can take, and a large
+upload pauses until its memory is reserved. One [scheduler](../crates/gateway/src/scheduler.rs) divides each worker's
+time among appends, deliveries, reads and bulk work. Beside live traffic, a worker has one large write or 1 MiB in
+flight, for a fifth of the time.

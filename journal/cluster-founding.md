@@ -31,3 +31,12 @@ cluster ID, no node list and no worker. The same call lets a node that restarts 
 
 `crates/node/tests/lifecycle` runs whole nodes in memory: three concurrent `init` calls give one cluster, and a wiped or
 rolled-back node forms no quorum with a lagging one. A crash between the founder's three writes is not tested.
+
+## Rules in detail
+
+The [manual](../docs/deployment.md#create-the-cluster) leaves out these details.
+
+That node's `cluster.seeds` must list all initial nodes, or a name with their addresses. They must be running and empty. The others need only that node
+as their seed. The counts of groups (1 to 65,536) and replicas (1, 3 or 5), and the
+[partition delimiter](../docs/conversations.md#partition-keys), cannot change later. If a seed's name leads only to the node itself, the command
+requires `--replicas`.

@@ -26,3 +26,14 @@ The interval is one second because a control call times out after two. A node th
 Three nodes of a development build served 20,000 appends/s over 20,000 streams with Zipf's law, on shared cores. In five alternating
 intervals of 5 s, they used 1.71-2.05 CPU seconds a second while `cluster top` ran without a pause, and 1.79-1.88 without it. The difference is
 below that noise. In a profile, the sampler's own functions had less than 0.1% of the samples. The command took 1.02 s, and named the busiest stream.
+
+## Rules in detail
+
+The [manual](../docs/monitoring.md#finding-the-source-of-load) leaves out these details.
+
+A batch item counts as a request, and so does a refused one. A delivery is an event or a part of a response. Entries are
+ranked by their requests and deliveries, with 4 KiB counting as one more. A stream counts for its prefixes through its
+first and its last slash. A token without `sub` is shown by its hash and its first scope.
+
+Each worker reports only its 50 busiest entries of each kind, so the figures are lower bounds. A stream that is busy only in
+the sum over many workers can be missing. The output names the nodes that did not answer within 2 s.

@@ -74,3 +74,16 @@ Refusals stayed at 6,000 a second in all. No write failed, every history read wa
 
 **That did not fix the drain.** For a minute each node sent about 100 MB/s instead of 75, and latency stayed high until the load ended. Uploads of the backlog and returning readers were not told
 apart. Both causes were later reproduced on one machine: [queues](read-admission.md) have replaced the polling, and the uploads are [paced](background-pacing.md).
+
+## Rules in detail
+
+The [manual](../docs/tiering.md) leaves out these details.
+
+Each group's leader uploads its new bytes to the [bucket](../docs/deployment.md#the-bucket) every `tiering.flush_interval`, or at 8 MiB.
+Replicas drop their copies after `tiering.hot_retention`, and small objects are later merged into ones of up to 32 MiB.
+A cold read takes at most two round trips to the bucket for each 1 MiB page, and gets 503 if one has not succeeded after 8 s. Slow
+GETs are hedged. Once a client has read 2 MiB of a stream in order, the leader fetches up to 48 MiB ahead of it. Large reads get 64 MiB/s
+for each worker thread, and up to 164 MiB/s while that [delays no append](../docs/capacity.md#background-traffic). A node runs at most 128 small cold reads and 128 large ones at a time, or fewer
+if their pages exceed about 3% of `node.memory_budget`. Further reads [wait or get 503](../docs/http-api.md#overload), which `tailwater_tiering_shed_reads_total` counts.
+While the store answers no GET, 16 reads of each node wait for it, and the others fail at once. Above 100 refusals of cold reads a second for each worker,
+`Retry-After` grows, to at most half of the time since the refusals began and 200 s.

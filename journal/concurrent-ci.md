@@ -69,3 +69,40 @@ directed scenario:
 Two attempts failed. Disk reads of up to 4 s during constant compaction made no seed of 12 plan a read again; retried GETs did.
 And starting the random faults only after the forced recovery raised the survivor's path to just 6 seeds of 20, because the moved survivor then
 rarely returned before the faults ended. The directed scenario has no random faults, and `survivor-copy` still runs with them.
+
+## Rules in detail
+
+The [manual](../docs/testing.md) leaves out these details.
+
+It first installs, builds and lints on all cores. Then it runs as many test suites at once as the cores allow. Each suite has cores to itself,
+its own temporary directory and `/dev/shm`, and a network with only a loopback interface, so a test cannot download anything.
+All processes of a suite end with it.
+
+Nothing is retried, and a failure does not stop the other suites. The output has the last lines of each passed job, the whole log of each
+failed one, and a table of durations. All logs are in `target/ci-logs`, and a failed job keeps its temporary directory.
+
+These timeouts only detect hangs:
+
+| Subject | Timeout | Set in |
+|---|---|---|
+| A Rust test | 10 minutes, or 30 for simulator seeds | `.config/nextest.toml` |
+| A Python test | 5 minutes | `clients/python/pyproject.toml` |
+| A JavaScript test with a cluster | 5 minutes, or 1 in the conformance suite | `TEST_OPTIONS`, `vitest.config.js` |
+| A JavaScript test file | 15 minutes | `package.json` |
+| A job | 60 minutes | `.ci/scheduler.py` |
+
+To add a suite, add a line to `list_jobs` in `.ci/run`, with its name, its number of cores, the jobs that it needs and its command.
+
+| Subject | Directory |
+|---|---|
+| A missing fsync in the row store | `crates/storage/tests/row_store_power_loss` |
+| Whether a file system's [fingerprints](copied-directories.md#how-a-copy-is-recognized) reveal copies; needs root and loop devices | `tests/file-systems.sh` |
+
+Cluster tests start their own processes, through `tools/testkit` in Rust, `tests/launcher.py` in Python and
+`tests/official-client/dev-cluster.js` in JavaScript. They wait for conditions instead of sleeping. A failed Rust test
+prints each process's log; `RUST_LOG=debug` adds detail. The Rust tools and tests share one fault injector for object stores
+(`tools/faulty-store`), one SSE parser (`tools/sse`) and one in-memory host of a node (`tools/node-host`).
+
+`tests/known-bugs/run.py target/debug/tailwater` runs a script for each of several open bugs, in a little over a minute. A script also runs alone,
+with the same argument. It exits with 1 if its bug shows, with 0 if not, and with 2 if its setup fails. Several bugs depend on timing, so only
+a failed setup fails the suite. The scripts need iproute2 and the right to create network and mount namespaces.

@@ -66,3 +66,42 @@ the file system, and against the source of a move, whose fingerprint is intact.
 Recording a clean stop although the bucket does not answer was considered, for containers that lose their marker. It was not built. Such a
 record must disable the marker, or a snapshot could claim the stop after the original has continued. A node cannot know whether its marker
 will survive, and a wrong guess makes a restart wait for the bucket that needs none today.
+
+## Rules in detail
+
+The [manual](../docs/backups.md) leaves out these details.
+
+### Moves
+
+| What you move | Result |
+|---|---|
+| The volume itself, or the directory within its file system | That is no copy. The node restarts as usual |
+| Directories, while the bucket stays | The first copy that starts from each stop continues by itself, once the bucket answers |
+| Directories and the bucket, as for a default single node, or directories while the bucket's address changes | A restored backup looks the same, so the nodes wait. Run `tailwater cluster trust-disk --all`. It closes no stream, so never use it on a backup |
+| The directory of a node that has crashed, or that could not reach the bucket when it stopped | The copy catches up from the other replicas. If copies are a majority of a group, run `cluster recover` with all nodes running. It closes the streams, and [keeps every acknowledged append](../docs/recovery.md#what-is-kept) if the copies are of the latest directories |
+
+### How a copy is recognized
+
+The file `fingerprint` in the data directory records properties of itself that a copy does not share. A value that is
+unavailable is ignored.
+
+| Property | Used on | Reveals |
+|---|---|---|
+| Birth time | Every file system that reports one | Copies of files, such as those of `cp` and `tar`, also over an existing directory |
+| Inode number | ext4, XFS, btrfs, tmpfs and overlayfs | The same |
+| File system ID | ext4 and btrfs | Snapshots of a btrfs subvolume |
+| Serial number | virtio and NVMe devices and their partitions, except with btrfs | A volume that was created from a snapshot, if it has another serial number |
+
+The node replaces that file at each start and clean stop, and every 10 s while it writes. A backup from after the last
+replacement therefore matches, if it is written over the original files after a crash. The node recognizes it by the change times of
+its log and of the file `sentinel`, which no restore can set. That works on ext4, XFS, btrfs, tmpfs and overlayfs.
+
+`chown -R` and `chmod -R` set the same times. They are harmless while the node runs, after a clean stop, and after a crash without a
+reboot. Between a power loss and the next start, they look like a restore. Such a node catches up from the other replicas, and a
+majority of such nodes waits for `tailwater cluster trust-disk NODE`, which closes no stream. On Kubernetes, keep
+`fsGroupChangePolicy: OnRootMismatch`, so that a mount changes no file.
+
+A clean stop also writes an object to the bucket, and records its modification time and version. That object reveals
+a copy of the bucket.
+
+If a file system changes these properties by itself, the node takes its directory for a copy, and the table of moves applies.

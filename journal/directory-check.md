@@ -65,3 +65,98 @@ seeds: a plan that was made before the check had ended saw nothing to recover. A
 
 On real processes, with one replica on three nodes and five combinations of node and mistake, 6 to 10 of 24 streams gave outdated bytes before.
 Now those streams are refused, and all 24 are intact on the latest directory.
+
+## Rules in detail
+
+The [manual](../docs/recovery.md) leaves out these details.
+
+### Restarts
+
+| The node starts | Result |
+|---|---|
+| After a crash, with its `/dev/shm` | It is verified. If it crashed while it recorded or claimed a clean stop, the next row applies |
+| After SIGTERM or SIGINT, on any machine | It is verified if it is the first to claim that stop, and lacks no published position, except those of a directory that it has replaced. The bucket must answer within 5 s if all other voters do. A stop without the bucket counts as a crash, and a start with another store address as an unclean reboot |
+| After an unclean reboot, or on an empty, copied or old directory | It first catches up from the other voters. In each group in which it has, its other directories stop counting |
+| On a machine that the directory has left, and that has not rebooted since | As on any other machine |
+| Beside a process with its `node.id` | It exits, and does not start until you remove `DUPLICATE` from its directory. If a partition lets both start, the one that its peers do not send to exits within about 10 s of its end |
+
+### `cluster trust-disk`
+
+If one of three voters is dead and another reboots uncleanly, their groups wait for the dead one. If it cannot return,
+`tailwater cluster trust-disk NODE` lets the rebooted node vote, and closes no stream. After a power loss, `--all` does that for every
+reachable node. The command ignores disks that are known to be empty or corrupt. It refuses copied files, except after
+[a move with the bucket](../docs/backups.md#move-a-node). It also refuses a directory that has lost the claim of its clean stop, that a reachable node knows to
+be superseded, or that lacks the last WAL position which its node published in the bucket. A directory keeps the first and the
+last verdict through restarts, until its replicas have caught up. If the bucket is unavailable, the command needs `--skip-bucket-check`.
+
+A node publishes its position about a second after it starts voting, then every 5 s times the number of nodes, and at a
+clean stop, except during an outage of the store. An empty disk keeps the earlier position until it has all its replicas. Until it stops, it also sends the position
+to its replication peers or, without any, to two other nodes, every 100 ms. They keep it in memory, and keep those of earlier runs until the node has no unverified replica.
+
+### A majority of unverified voters
+
+Such a group elects a leader once all its voters run, and the bucket has shown that their directories are current. A later position that a reachable peer has heard counts like one in the bucket.
+
+| The bucket | The group |
+|---|---|
+| Shows a later directory for a majority of the voters, or they are empty | Stays unavailable. Start the nodes on their latest data, or run `cluster recover` |
+| Shows only that copies have claimed their clean stops | The same |
+| Does not answer | Waits. If all nodes run on their latest data, [`cluster resume`](../docs/recovery.md#cluster-resume) ends the wait |
+
+A majority that has only crashed may be on the old machines of moved nodes, so the table applies to it too. Until it has heard a leader or
+the bucket, such a replica does not campaign, and it votes only after 2 s. A quorum counts only one such vote, and only if the candidate has known a leader since its own start. A group that waits rebuilds no lost disk.
+
+If all nodes have restarted, or the metadata group lacks a heartbeat, one group with an outdated majority makes the whole cluster [superseded](bucket-ownership.md#states-and-claims), because
+all disks may be snapshots. Start the nodes on their latest data, or run `cluster recover`.
+
+The metadata group elects a leader on any directories. After a start on backups, it can need `cluster recover` on the current disks. That closes no stream unless the cluster is superseded.
+
+### Sole voters
+
+With one replica, and after `cluster recover`, no other voter can refuse an old directory. A starting node therefore
+compares its directory with its published position before it leads such a group:
+
+| The bucket | The group |
+|---|---|
+| Shows a later position, another claimant of the clean stop, or the node's removal | Stays unavailable. Start the node on its latest data, or run `cluster recover` |
+| Does not answer | Waits for the bucket, also after a crash, or for `cluster trust-disk NODE --skip-bucket-check`. `cluster resume` ends the wait on all nodes that have only crashed and, with one replica, on the node that it is sent to |
+
+With one replica, the whole cluster is [superseded](bucket-ownership.md#states-and-claims) while the coordinator runs on an outdated directory.
+
+A sole voter that already leads needs no bucket. A starting one also asks its peers for a later position. Starting a
+copy that [nothing detects](../docs/backups.md#what-cannot-be-detected) loses appends and reuses their offsets.
+
+### `cluster resume`
+
+After a majority has restarted, the nodes wait for the bucket, because only it can show that they are not an outdated copy.
+If the bucket or the coordinator stays unavailable, and no copy of the cluster has run elsewhere, `tailwater cluster resume` ends
+that wait. A node that is waiting to claim its clean stop then starts as after an unclean reboot.
+
+The command succeeds once every group is available. If some are still unavailable after 15 s, it fails and prints the
+remedy. Beside a dead voter, that is `cluster trust-disk NODE --skip-bucket-check` for each rebooted node.
+
+It refuses if the bucket shows another copy, or if a directory is known to be outdated. If the bucket answers the node that
+gets the command but not another one, send the command to that other node. On an outdated snapshot that nothing can detect,
+the command gives acknowledged offsets other bytes.
+
+### The evidence and its code
+
+A disk cannot show that it was rolled back. After each WAL sync, a node therefore updates a *freshness marker* in
+`/dev/shm`. If the WAL matches it, as after a process crash, the node votes at once. Otherwise its replicas are
+*unverified* until the others have committed an entry without them, or all voters have elected a leader. Either starts a
+new *generation*, which fences the node's earlier disks and processes. [`raft/lib.rs`](../crates/raft/src/lib.rs) has
+the protocol.
+
+Other voters cannot fence a sole voter or a copy of the whole cluster, and cannot answer while they are down. These
+checks add evidence from the files, the bucket and the peers. `decide_replica_trust` in
+[`trust/lib.rs`](../crates/trust/src/lib.rs) turns the evidence about the data directory into one verdict.
+
+| Question | Evidence | Code |
+|---|---|---|
+| Is the directory or the bucket a copy? | Their [fingerprints](copied-directories.md#how-a-copy-is-recognized) | [`node/fingerprint.rs`](../crates/node/src/fingerprint.rs) |
+| Does another process have this node's ID? | The heartbeats that peers receive | [`node/duplicates.rs`](../crates/node/src/duplicates.rs) |
+| Has a peer heard of a later WAL position? | Its memory | [`node/cluster/presence.rs`](../crates/node/src/cluster/presence.rs) |
+| Is this the cluster's bucket? | `cluster.json` | [`node/store_binding.rs`](../crates/node/src/store_binding.rs) |
+| Is this the first start from a clean stop? | `claims/` | [`node/clean_stop.rs`](../crates/node/src/clean_stop.rs) |
+| Has this node served from a later directory? | `positions/` | [`node/run_history.rs`](../crates/node/src/run_history.rs), used by [`node/directory_check.rs`](../crates/node/src/directory_check.rs) and [`node/trust_disk.rs`](../crates/node/src/trust_disk.rs) |
+| Has another copy of the cluster run? | `owners/` | [`tiering/ownership/mod.rs`](../crates/tiering/src/ownership/mod.rs), [`node/cluster/ownership/permit.rs`](../crates/node/src/cluster/ownership/permit.rs) |

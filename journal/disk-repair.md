@@ -45,3 +45,26 @@ Fetching it from the seeds cannot prove that the directory belongs to this node.
 A follower used to take entries until a write failed. Dropping entries whenever the disk is full deadlocks a full
 cluster, because the commit of an upload is an entry too. It drops them only while the other voters have room, and
 replaces them with snapshots, which may use most of the reserve if they free fragments.
+
+## Rules in detail
+
+The [manual](../docs/runbooks.md#a-disk-is-corrupt) leaves out these details.
+
+Every file is checksummed. Reads find corruption, and a scrub also checks untiered bytes.
+
+| Fault | The node |
+|---|---|
+| Corruption in `hot/` | Copies the affected replicas from peers |
+| `rows/` is corrupt, unreadable, missing or older than `wal/` | Moves its files to `quarantine/` until it has copied all replicas. After three incomplete attempts it stops: replace the disk |
+| Corruption or a bad sector in `wal/` | Keeps the intact prefix, and catches up before it votes |
+| A failed fsync, or a write that fails although the disk has space | Stops; restart it |
+| An fsync, a row load or a read of `hot/` takes 750 ms and three times as long as on a peer, or a checkpoint hangs for 10 s | Hands over its leaderships |
+| The disk is [nearly full](../docs/runbooks.md#a-disk-is-filling-up) | Also stops taking entries and snapshots, unless another voter is down, unverified or stalled. A snapshot then leaves three eighths of the reserve. Its groups count as under-replicated. If a quorum is full, appends get 503 while uploads continue |
+
+A block of `wal/` or `rows/` has a bad sector if its reads fail for 320 ms, and again after a synced write has succeeded. If that
+write fails too, the node changes no file, and stops or fails the read.
+
+Without an intact replica, the affected reads fail or the node stops, and corrupt hot files block their group's uploads.
+A read gets 500 `storage_corrupt` if every replica has found wrong bytes, and 503 if one has had only I/O errors.
+A single replica with a corrupt WAL needs `cluster recover`. A quarantine is deleted early if the space is needed and
+every group has a leader.

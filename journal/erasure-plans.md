@@ -60,3 +60,19 @@ The effect on real nodes was not measured. It needs a node whose own budget hold
 
 With both budgets below a few objects, five requests are in flight, and an object with a deletion marker takes four. A backlog that
 was uploaded at the full rate for a minute can therefore still outlast the 120 s.
+
+## Rules in detail
+
+The [manual](../docs/tiering.md#erasure) leaves out these details.
+
+Each group rewrites the objects with removed bytes in rounds, which start at most four fifths of the deadline apart.
+Each node rewrites its WAL and row store four times per deadline. The deadline holds if:
+
+Merges use only the rate that erasure leaves, and wait while the node's disk is below its reserve. If that disk holds the bucket, a rewrite needs twice its
+output plus up to 40 MiB of free space, or plus 4 MiB if it drops seven eighths of its input. The removed bytes in that object, and the names of its group's
+deleted streams, wait for that space. The other objects are erased meanwhile, which frees their space after `tiering.gc_grace`.
+`tailwater_tiering_overdue_erasures_total` grows while erasure is late.
+
+Erasure does not cover a stopped node's disk, `quarantine/`, `diverged/`, the source of a restore, the streams of a [lost table](row-archive.md#a-lost-table), or
+[what a recovery discarded](../docs/recovery.md#deleting-what-was-discarded). Files are unlinked, not overwritten. A bucket's
+versioning or soft delete extends the deadline, by 7 days with Google Cloud Storage's defaults.

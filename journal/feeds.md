@@ -118,3 +118,82 @@ appends a notice to the user's own stream, which is also where a push message wo
 - The reads of one delivery wait for each other, so a group that has just lost its leader can delay the others in its batch.
 - One group delivers at most 1,024 events in 40 ms. A longer burst above that rate under one partition key overflows its outbox.
 - An outbox is bounded in events, not in bytes. Its entries have no age limit, so an unavailable partition delays the erasure of their names.
+
+## Rules in detail
+
+The [manual](../docs/feeds.md) leaves out these details.
+
+### Requests
+
+These requests need `admin` on the empty prefix, and [cluster version](../docs/upgrades.md#cluster-versions) 4. An ID has 1 to 64 ASCII
+letters, digits, `-` or `_`. A cluster has at most eight feeds.
+
+| Request | Does | Success |
+|---|---|---|
+| `PUT /v1/feeds/{id}` | Creates the feed. Every change after the response has its event | 201; 200 if it exists with the same settings |
+| `GET /v1/feeds/{id}` | Returns its `id` and settings | 200 |
+| `GET /v1/feeds` | Returns all of them in `feeds` | 200 |
+| `DELETE /v1/feeds/{id}` | Deletes the feed, its partitions and its undelivered events | 204 |
+
+| Field of the `PUT` body | Default | Meaning |
+|---|---|---|
+| `destination` | Required | The partitions are `DESTINATION/0` and so on. Those names must be free. At most 256 bytes |
+| `prefix` | Empty | The start of the reported names. At most 256 bytes |
+| `events` | All four | A list of `created`, `closed`, `deleted` and `expired` |
+| `partitions` | 1 | From 1 to 64, and at most the number of groups. Use one for each consumer process |
+| `retention` | `1d` | How long events are kept. At most a quarter of `streams.erasure_deadline`, which is 42 hours by default |
+
+A refused `PUT` creates no feed. A `PUT` or `DELETE` needs every group. If it fails with 504, the cluster may still complete it, so repeat it. Settings cannot
+change: create a second feed, and delete the first once its consumers have moved.
+
+| Client | Calls |
+|---|---|
+| Command line | `tailwater feed create`, `show`, `list` and `delete` |
+| Rust | `create_feed`, `get_feed`, `list_feeds` and `delete_feed` of `Client` |
+| Python | `create_feed`, `list_feeds` and `delete_feed` of both clients |
+| TypeScript | `createFeed`, `listFeeds` and `deleteFeed` of `Client` |
+
+Each library has the type `FeedEvent` for the messages. The chat example has a [complete consumer](../examples/chat/notifier.js).
+
+### Events and gaps
+
+| `event` | When |
+|---|---|
+| `created` | A stream is created, or a fork is complete. A stream that is created closed also gets `closed` |
+| `closed` | A client, the writer timeout or a [forced recovery](../docs/recovery.md#cluster-recover) closes it |
+| `deleted` | A client deletes or purges it, also if it has forks |
+| `expired` | Its TTL, expiry time or retention has passed, and the next request or the periodic scan removes it. By default that scan runs once a minute |
+| `gap` | Earlier events may be missing. All fields but `event` and `time` are `null` |
+
+Clients cannot append to, close, trim, change, fork or delete a partition, and get 409 `owned_by_feed`. A purge of a prefix
+skips partitions. No feed reports the changes of a partition. Its content type, `application/json; profile=tailwater-feed`,
+is reserved, so the creation of any other stream with it gets 400.
+
+A feed never delays or refuses a write. While a partition is unavailable, its events wait in the *outbox* of their
+stream's group, where each takes about 40 bytes of disk besides its name. The metric `tailwater_feed_delay_seconds` shows the
+longest such wait. If events may have been lost, the partition gets a `gap` after the loss:
+
+| Cause | What the consumer sees |
+|---|---|
+| An outbox was full, because its partition was unavailable or one group kept emitting over 25,000 events/s. It holds 4,194,304 events divided by the number of groups, but at least 8,192 and at most 131,072 | One `gap` from that group, after the events that it kept |
+| A forced recovery of a group with source streams | One `gap` from that group. Events just before it may describe changes that the recovery discarded. The streams that the recovery closes get `closed` only when they are next used |
+| A forced recovery of the partition's group | The partition ends as `failed` or is deleted, and an old offset gets 410. Read its new incarnation from the start, which is a `gap`. It can repeat events of the last seconds before the recovery |
+| An accepted [loss of archived streams](row-archive.md#a-lost-table) | One `gap` from that group. The lost streams get no event |
+| A [restore](../docs/recovery.md#cluster-restore) | The feed is kept. Each partition starts a new incarnation with a `gap`, and gets another from each of its groups |
+
+A forced recovery or a restore can also undo the latest creation or deletion of a feed, so check `tailwater feed list` afterwards.
+The partitions of a feed that a restore has lost can remain as closed streams. Delete them, or create the feed again.
+
+### Retention and erasure of events
+
+An event is trimmed between one and 1.125 times the retention after its delivery. Events contain names, so a group that
+holds a partition [erases](../docs/tiering.md#erasure) that much earlier. The name of a deleted stream therefore still leaves the
+cluster within `streams.erasure_deadline`, unless an unavailable partition has delayed its event. If you shorten that
+deadline later, existing feeds keep events for at most a quarter of the new one.
+
+### Delivery
+
+The entry that creates, closes or removes a stream also adds an event to its group's *outbox*, one for each matching
+[feed](../docs/feeds.md). The group's number selects the partition. Every 40 ms each worker sends the new events of the groups that it
+leads, in one write to each partition. The header of the partition's group has each source group's last position, and earlier events are skipped, so any leader can repeat a delivery. The
+group that owns the name `__ds/feeds` orders changes of the feeds, and its leader installs them in all other groups.

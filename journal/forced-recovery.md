@@ -124,3 +124,49 @@ but no leader yet to record. It succeeded without fencing the old voters. It now
 A review ran the command on one disk's snapshot, beside the running cluster and on its bucket. It succeeded, and its record fenced the
 real nodes at their next start. The command now challenges the bucket's owner first. A drill while the real cluster is stopped
 cannot be told from a real recovery.
+
+## Rules in detail
+
+The [manual](../docs/recovery.md#cluster-recover) leaves out these details.
+
+### The command
+
+`tailwater cluster recover` shows what may be lost, and asks for confirmation; scripts pass `--confirm PLAN_ID`. It
+refuses on a removed node, if the bucket ignores `If-None-Match`, or if the cluster runs elsewhere on it or is `contested`. That check
+takes 15 s if the metadata group is affected. Before it, every node verifies its untiered bytes and reads all its rows. A replica with corrupt bytes gets
+30 s to repair itself from an intact one, and does not survive if a majority of the voters is intact. A node with corrupt rows moves its files to `quarantine/`, and the
+command fails without a change; its next plan does not count on that node. Run the command again after an interruption. The plan's unreachable nodes
+include those that joined while the survivors were down: if one of them can be started, start it first.
+
+If the bucket has positions of another directory of a survivor or, with one replica, of any node, the command waits up to 30 s until that node has replaced them, and otherwise fails.
+Repeat it until it succeeds, and do not restart that node meanwhile, or its groups can need another recovery.
+
+It changes the groups that cannot elect a leader or, in a superseded cluster, all groups:
+
+- The most complete reachable replica becomes the only voter of a new *epoch*, of which a cluster has 999. Old voters
+  erase their replicas and copy it. Without a survivor, the group starts empty. Until it has other voters, the
+  survivor is a [sole voter](directory-check.md#sole-voters), so never start a copy of its directory from that time. Its failure also stops the group, so
+  wait until `cluster status` shows no under-replicated group before you rely on any node's failure being tolerated.
+- Existing streams are closed as `failed`, so that no offset is reused. A stream may be shorter than acknowledged, be
+  missing, or exist although it was deleted. New streams get IDs from a random start, so old offset tokens do not match
+  them even if a restored bucket repeats an epoch.
+- Reads fail for objects that the lost voters had already merged or deleted. The plan shows those groups, and
+  [`cluster restore`](../docs/recovery.md#cluster-restore) then loses less. A survivor that is over 42 hours behind, by default, can also [lack its archive tables](row-archive.md#a-lost-table).
+- A survivor that stopped during a restore continues it. The command refuses if that restore's source is deleted.
+
+### The export
+
+`operation` is `create`, `append`, `delete`, `trim`, `fork`, `fence`, `barrier`, `keep_alive` or `timeout`. `data` is Base64, with `0x1e` before each JSON
+message. Retries share a `producer` or `request`, and the first attempt may be in the stream. A `conditional` operation
+may have failed its precondition. Its `incarnation` or `creation_token`, if present, is the value of that
+[header](../docs/http-api.md#incarnations).
+
+### Discarded data
+
+Unconfirmed operations and unreferenced objects of earlier epochs can be the only copy of lost appends, so erasure
+spares them and counts as overdue. If the cluster was superseded, or a node ran on a copied or outdated directory, the original
+directories may still refer to any object, so nothing at all is merged, erased or deleted. `cluster status` says so.
+
+To end both restrictions, set `tiering.accepted_epoch` on every node to the epoch that
+`cluster recover` printed. The setting does not affect a later recovery, also in a restored cluster, whose printed epochs
+continue above those of its source. A node ignores a value that no recovery has printed yet, and logs an error.

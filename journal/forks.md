@@ -69,3 +69,24 @@ Appends do not touch the timer index; a due timer is either enforced or moved. T
 last append's upper time bound with its own lower bound, so it is never early. An append that arrives after the deadline
 but before the check is accepted: after an outage, a live writer should win. The expiry job runs once a minute, which is
 too slow for a waiting reader, so timers share the release queue's one-second pass, and only in groups that have any.
+
+## Rules in detail
+
+The [manual](../docs/http-api.md#forks) leaves out these details.
+
+A `PUT` with `Stream-Forked-From: PATH` copies that stream's retained bytes up to `Stream-Fork-Offset`, by default the
+tail. `Stream-Fork-Sub-Offset` adds that many JSON messages or bytes.
+
+- A fork inherits the content type and, by default, the expiry, but not closure, producers, `Stream-Seq` or the writer
+  timeout. It issues its own tokens, and accepts those of its nearest 32 ancestors for inherited positions.
+- It exists once the copy is complete, which needs the bucket for cold bytes. An equal request continues an interrupted
+  copy, with the source's current range. Otherwise that copy is discarded after 30 s.
+- A stream that is deleted or expires while it has forks is *soft-deleted*: it answers 410, and its name is freed with
+  its last fork. A fork's `DELETE` waits for that, and gets 504 if the source's group does not answer.
+- A copy that takes longer than 27 s gets 504. Repeat the request until it succeeds.
+- `DELETE ?purge=true` deletes a stream, also a soft-deleted one, with all its descendants. Repeat it after a 504.
+  The token must allow `delete` for [each of them](../docs/conversations.md#delete-a-user).
+
+The router [reserves](../crates/router/src/procedures/fork.rs) the fork's name with a hidden row, pins the source,
+copies the bytes page by page, and makes the row visible. Every step is an idempotent log entry. The entry that removes
+a fork also queues the release of its pin.

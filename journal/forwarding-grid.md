@@ -58,3 +58,14 @@ alternating runs. The grid kept its 10 sockets for each node against 26, and no 
 - Measure again with writes that wait under CPU pressure. By calculation, 200,000 appends/s on 96 nodes put 700 messages a second on each of 18 links, against 70 on each of 88.
 - Change forwarders without a link reset, by reordering at the destination for a moment.
 - Let a cell's nodes be one row also after the cluster has grown, so that the hop across zones shares packets with replication.
+
+## Rules in detail
+
+The [manual](../docs/configuration.md) leaves out these details.
+
+In a cluster of more than `peer.max_mesh_nodes` nodes, which is 100 by default, a node does not connect to all others. The nodes form a grid, and each sends
+to its row, its column and the nodes with which it shares groups: about 70 of 1,000. Any other request, delivery or report passes through one
+*forwarder*, which adds a hop but no further crossing of zones. Replication is always direct.
+
+Each pair of nodes has two possible forwarders, and prefers a ready one. If both fail, it connects directly. When a forwarder fails, the
+requests through it are repeated and the tails through it are subscribed again, which clients see only as a delay.

@@ -74,3 +74,23 @@ Nodes report the size of their rows, and the size at which the rows alone would 
 - The planner assumes replicas of equal size.
 - On a large store, a full merge can hide the growth from the forecast's five minutes.
 - A leader with space accepts deletions although two followers have none. They then wait as above.
+
+## Rules in detail
+
+The [manual](../docs/runbooks.md#a-disk-is-filling-up) leaves out these details.
+
+`tailwater_minutes_until_appends_refused` extrapolates the last five minutes' growth of the rows and the untiered bytes.
+
+A node keeps a *reserve* of 128 MiB plus 12% of `node.memory_budget` for checkpoints. It also keeps the space that a merge of all its rows
+would need, which is a few percent of a small disk and a few hundred MiB of a large one.
+
+| Free space beyond that for merges | The node |
+|---|---|
+| Below twice the reserve | Drops its copies of uploaded bytes early |
+| Below the reserve | Hands over its leaderships. A group without a quorum of other nodes answers appends and creations with 503 `hot_budget_exhausted`. Reads, closures, deletions and uploads continue |
+| Below a quarter of the reserve, and below the size of the rows | As a leader, also refuses closures and deletions, which take space until the next merge |
+| None at all, because another program has taken it | Waits with its writes, as on a hung disk, and continues when space is free |
+
+Add nodes or enlarge the disks; service returns without a restart. A node whose rows exceed 90% of the space available to them gives replicas to
+nodes of its cell that are below 70%, as far as the zones allow. Repairs and drains may fill a destination completely. A moved replica's space is free within seconds.
+Deleting streams is a slow remedy: their names stay on disk for `storage.catch_up_window`, and their tombstones until the next [erasure round](../docs/tiering.md).

@@ -84,3 +84,21 @@ A second run of 110 s at `9a8446c`, on other machines, had a p99 of 39 ms in the
 |---|---|---|---|
 | 3% packet loss | Under 2 s | 213 | At most 60, except for one second with 86 |
 | Disk capped at 12 IOPS | Under 2 s | 112 | At most 66 |
+
+## Rules in detail
+
+The [manual](../docs/operations.md#readiness) leaves out these details.
+
+| Cause | Begins | Ends |
+|---|---|---|
+| Unverified | After a reboot, or with an old or empty disk | When all its replicas vote |
+| Catching up | At startup, or when most replicas lag | When at most 2% do. After a start, each must also have caught up once |
+| Cut off | It reaches under a third of its peers, and most groups have no quorum. Without replicas: it reaches under a third of the members and no coordinator, during seven of its reports | When it reaches them |
+| Slow | It acknowledges entries 4 times later than comparable nodes, and after 16 ms; half that at the lowest [weight](leader-weights.md#rules-in-detail), with four or more peers, all healthy. Each 1% of packet loss counts as 40 ms | After 5 s at normal speed, or up to 320 s on repeats |
+
+Stopping, drained, removed and [superseded](bucket-ownership.md#states-and-claims) nodes are unready too. A lagging, cut-off,
+slow or stopping node hands over its leaderships, and the last three end their SSE responses so that readers reconnect
+elsewhere.
+
+A node is compared with its own zone, so neither a distant zone nor a uniformly slow cluster ejects one. Slow nodes stay
+in service once a quarter of the nodes (one, below eight nodes) is unready.

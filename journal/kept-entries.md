@@ -72,3 +72,22 @@ Both properties hold within these bounds:
 | Two current copies while a follower is replaced | 10,570,863 |
 | A current copy, and a wipe or a rollback, while the leader is replaced | 1,723,126 |
 | A current copy and an election while the leader is replaced | 10,632,834 |
+
+## Rules in detail
+
+The [manual](../docs/recovery.md#what-is-kept) leaves out these details.
+
+| The reachable nodes have | The survivor keeps |
+|---|---|
+| The latest directories of a majority of the voters, or copies of them | Every acknowledged operation |
+| Less than that | What one of them knows to be committed, and what a majority of the voters' logs proves to be irreplaceable |
+
+A [copy](copied-directories.md#how-a-copy-is-recognized) counts as the latest directory unless the bucket, a running peer or the machine's
+`/dev/shm` shows a later one. Without such evidence, an old copy cannot be told from the latest copy of a voter that had fallen behind.
+The same holds for a rollback that [nothing detects](../docs/recovery.md#cluster-trust-disk). The recovery then lacks what was acknowledged since the copy. It can also keep a leader's last unacknowledged entries although a later
+leader has replaced them, so that their offsets get other bytes. For a copy, that needs a leader that crashed or was copied before it could step down, and
+also a voter whose log is missing, a change of voters, or two further elections.
+
+In a superseded cluster, a group keeps its most complete log if all its voters are reachable, and fewer than half of them are empty, damaged or
+copied files. An original that a drill has superseded therefore loses nothing. On outdated snapshots, that log can end with entries that the original
+replaced before it acknowledged them, so that their offsets get other bytes.

@@ -55,3 +55,11 @@ network, the lossy node's delay was 8-31 ms beside 7-31 ms for the others, and t
 | The `slow-nodes` scenario | A node with a CPU quota returned while still slow, because only confirmed slowness restarted its probation | Slow time cancels eight times as much fast time |
 | The same | A node with a lower ID displaced an equally slow one at each of its own ejections | IDs break ties only among ejected nodes |
 | The same | When a node returned, all waiting nodes left, and most of them returned 0.2-0.5 s later | Waiting nodes announce themselves, and leave in the order of their IDs |
+
+## Rules in detail
+
+The [manual](../docs/operations.md#readiness) leaves out these details.
+
+A node leads only `tailwater_leader_weight` of every 32 groups, if faster replicas can take the others. With three or
+more busy peers, its weight falls while its commits take 1.4 times as long as theirs, and over 8 ms. It rises in small
+steps below 1.2 times. After a restart under load, leaderships return over 10 s. After slowness, that takes up to 5 minutes, or 30 s while a third of its peers have a reduced weight too.

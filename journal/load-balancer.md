@@ -28,3 +28,18 @@ At the connection limit, health checks got 503, and the balancer then refused al
 
 Beyond the limit, a connection already got a second for one refusal. It now gets its answer instead if it asks for a health check or the metrics.
 With TLS, such connections were closed before the handshake, so each worker now admits 256 more.
+
+## Rules in detail
+
+The [manual](../docs/deployment.md#load-balancers) leaves out these details.
+
+| Requirement | Reason |
+|---|---|
+| It forwards each part of a response at once | Without `option http-no-delay`, HAProxy delays an SSE event by up to 200 ms |
+| It ends the responses of a dead node | An `EventSource` has no read timeout. The configuration does so after 11 s, or after 25 s if only the process hangs |
+| It closes idle connections to nodes within 5 minutes | A node closes them then, and a request that is sent at that moment gets 502 |
+| It forwards paths unchanged | nginx merges the slashes of `a//b` if `proxy_pass` ends in a path, and so names another stream |
+| It aborts a response that a node has aborted | Otherwise a browser takes a truncated read for a complete one and skips bytes, and the official client delivers an incomplete SSE event twice |
+
+HAProxy 2.6 aborts only over HTTP/1.1, so its configuration prefers that protocol, which limits a browser to six connections for each host name. The TypeScript client's readers [share one](../clients/typescript/README.md#connections).
+It must also use HTTP/1.1 to the nodes, so each tail behind it takes one of a node's [connections](../docs/http-api.md#limits).

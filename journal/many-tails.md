@@ -63,3 +63,58 @@ dropped about one event in a hundred broke the promise `TailContinuity` six time
 
 None of those checks found that a node missed the disconnection of an HTTP/1.1 client. It still answers a `POST` whose client has shut down its sending side, so the tails
 stayed open until a heartbeat failed. A stream with a TTL of 2 s showed it, by expiring 25 s or more after its reader had left. Only writes are now answered after the input has ended.
+
+## Rules in detail
+
+The [manual](../docs/http-api.md#many-tails-in-one-response) leaves out these details.
+
+### Events of a shared response
+
+The data of each event is one JSON object. Its `index` is the item's, counted from zero without blank lines.
+
+```text
+data:{"index":0,"data":"","content_type":"text/plain","next_offset":"0000000000000001_0000000000000000"}
+
+data:{"index":0,"data":"Hello","next_offset":"0000000000000001_0000000000000005","up_to_date":true}
+
+data:{"index":1,"status":404,"problem":{"code":"stream_not_found","detail":"the stream does not exist","status":404}}
+```
+
+| Key | Meaning |
+|---|---|
+| `data` | An array of whole messages for a JSON stream, a string of whole characters for a `text/*` stream, and base64 otherwise |
+| `encoding` | `base64` if `data` is encoded. Invalid UTF-8 in a text stream is too, and so is everything with `?encoding=base64`. A JSON stream then yields the text of its array |
+| `next_offset` | The offset at which the item resumes after this event |
+| `content_type` | Only in an item's first event, whose `data` is empty and whose `next_offset` is where the item starts |
+| `up_to_date` | `true` if the event has reached the stream's tail |
+| `close_reason` | The stream is closed, and this is the item's last event |
+| `problem` | The item has failed, with the [error](../docs/http-api.md#errors) that a `GET` would get. A deletion gives 404. `stream-start-offset` accompanies `offset_trimmed`. After a 503, request the item again once `retry-after` seconds have passed |
+| `partial` | `true` if `data` is the base64 of an incomplete JSON array. Join its bytes with those of the item's next events, through the first one with a `next_offset` |
+
+A JSON message comes in partial events only if it exceeds 64 KiB, or exceeds 1 KiB on a node that has reached its limit of live reads. So an item that is
+large, cold or failing never holds up the others. Items at their tails also go before those that catch up. They still share the link's
+bandwidth, so on a slow one, load long histories with separate requests.
+
+The response ends once every item has ended. Like any SSE response, it also ends at a shutdown, a rotation, or the expiry of its token. Then request the
+unfinished items again, each from its last `next_offset`. To add or remove items, replace the request in the same way. `heartbeat=` works as for a `GET`.
+If partial events have followed that offset, add the number of their decoded bytes to the item as `partial_bytes`, and it continues with the next
+byte. Its first event is then an empty partial one. Without `partial_bytes`, the message is sent again from its start.
+
+Each item needs the `read` permission, renews its stream's TTL, and counts as one live read. A malformed line fails the whole request with 400, while an
+invalid name or offset fails only its item. The query may not have `offset`, `tail_bytes`, `tail_messages`, `before` or `max_bytes`.
+
+### The command line and Rust
+
+`tailwater tail-many NAME...` follows streams [on one connection](../docs/http-api.md#many-tails-in-one-response), and prints each event as a line of JSON:
+
+```json
+{"stream":"chat/1","data":"Hello","next_offset":"0000000000000001_0000000000000005"}
+{"stream":"chat/1","close_reason":"completed"}
+{"stream":"chat/2","error":"the stream does not exist (HTTP 404)"}
+```
+
+`data` is an array for a JSON stream and a string for valid text. Anything else is base64, and has `"encoding":"base64"`. To continue later, pass
+`--resume NAME=OFFSET` with each stream's last `next_offset`. The command ends with its last stream, and has status 1 if any has failed.
+
+In Rust, `Client::open_tails` returns a `TailSet`, to which you can add and from which you can remove streams at any time. A stream that is unavailable
+is retried in a request of its own for `retry_timeout`, so it interrupts no other.

@@ -43,3 +43,11 @@ the rest of its body. Both waits now have a timeout, and a test holds the budget
 ```sh
 cargo run -p tailwater-object-server --example request_rate -- EXISTING_DIRECTORY
 ```
+
+## Rules in detail
+
+The [manual](../docs/testing.md#the-object-store-server) leaves out these details.
+
+`tailwater object-store`, which `tailwater dev` starts, is a durable S3 server without authentication. Objects hold up
+to 512 MiB. It lacks multipart uploads, `aws-chunked` bodies, presigned URLs, user metadata and MD5 ETags. `GET /_keys`
+lists keys, `GET /_stats` counts objects and requests, and `PUT /_faults` replaces the active

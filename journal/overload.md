@@ -91,3 +91,47 @@ are two thirds idle. With four in flight, the third row's version stored 160-200
 - At the onset, the queue already holds a second, so all streams are refused briefly and throughput dips for 1-2 s.
 - Reads have no window. 120,000 tails that reconnected after an outage caused refusals of writes for about 3 s.
 - The project's clients retry a producer's pipelined appends independently, unlike the generator.
+
+## Rules in detail
+
+The [manual](../docs/http-api.md#overload) leaves out these details.
+
+### Limits of connections and waits
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Requests per HTTP/2 connection | 10,000 at once | The client queues |
+| HTTP/2 cancellations and frames without progress | 30,000 per connection in 15 s, plus one per response frame | `GOAWAY` |
+| Connections | 90% of the open-file limit, 100,000 per worker, and one per 16 KiB (TLS: 64 KiB) of `node.memory_budget` | 503, except for health checks and `/metrics`; closed at once above 95% of the open-file limit |
+| Connections that have carried a live read | Seven eighths of the connection limit | 503 for a live read on any other connection, which then closes |
+| Live reads | One per 16 KiB of that budget | 503 |
+| Live reads of one token subject, and their connections | Seven times what is still free of each limit, so at most seven eighths of it | 503 |
+| Unsent output, incomplete input and unfinished downloads | A share of that budget | The longest stalled client is aborted |
+| Time to an answer, apart from sending the body and a long-poll's wait | 27 s | 503, or 504 if the request may have had an effect |
+| A large body's wait for memory; all waits of a large write | 15 s; 20 s, of which an upload that waits for memory uses up to 18 s | 503 |
+| Forks above 64 KiB that copy at once | 8 per worker | 503 after 5 s |
+| Stalled client | 30-45 s; 5 minutes for a whole upload or an idle connection | 408 or closed |
+
+### Queues
+
+A leader grants each worker thread of each node a credit of unanswered writes, which shrinks while the leader falls
+behind. Further writes wait at the receiving node, where streams take turns. Low-rate connections, with at most 64 writes
+or batch items in progress, have a queue of their own. While they write, a saturated leader gives up about a tenth of its
+throughput to answer them sooner.
+
+A write gets 503 `overloaded` after waiting for 2 s. Once waits exceed 1 s, or request memory is nearly full, the node
+also refuses whole streams in turn, which keeps the other streams' wait at 100-400 ms. It sends each refusal after
+0.2 s, or after up to 2 s while refusals outnumber stored appends, to slow down immediate retries. In a lasting overload, `Retry-After` grows to at most 7 s, so that refused appends return only as fast as the node stores
+others. A client that ignores it lowers everybody's throughput. A pipelined append also waits for its predecessor, so its answer can take over 5 s.
+
+Requests whose groups have had no leader for 2 s may hold a quarter of the request memory once half of it is in use. Beyond that, the newest ones
+get 503 without waiting.
+
+Writes above 64 KiB, large batches, forks and long replays yield to live traffic.
+
+Reads cannot take the capacity of writes, and reads from the object store cannot take that of other reads. Beside live traffic, each cycle of a worker starts
+only about a millisecond's worth of catch-up reads, so appends, tails and health checks do not wait behind a flood of them. When reads
+exceed their share, they wait in a queue in which clients take turns. A client is the `sub` claim of its token, or the token
+itself if it has no such claim, or the connection if the cluster uses no tokens. A read that would wait for more than about 1 s
+in a queue gets 503: `storage_unavailable` if it waits for the object store, and `overloaded` otherwise. Once a response has begun, each of
+its later pages may wait for up to 20 s.

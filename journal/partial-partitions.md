@@ -39,3 +39,15 @@ Simulated time, three nodes, 24 writers and tails, a 15 s fault (`crates/node/te
   receiver, and a failed transfer is followed by 500 ms of writes. The two changes were not measured separately.
 - The simulator reported replicas that voted without having rejoined. Its check did not see relayed messages; it now
   decodes them.
+
+## Rules in detail
+
+The [manual](../docs/architecture.md#placement-and-failure-detection) leaves out these details.
+
+A shard's groups share one failure detector. When a peer's connection closes, or it is silent for 700 ms, the groups
+that it led hold staggered elections with pre-vote. A group without contact for 3 s does so too. Messages between two
+nodes that cannot reach each other are [relayed](../crates/node/src/relay/mod.rs) through a third. A node whose disk
+stalls, or that is otherwise [unhealthy](../docs/operations.md#readiness), transfers its leaderships, or resigns if the transfers time out.
+So does one that reaches its quorum only through relays.
+
+A large message holds up the heartbeats behind it. For up to 10 s, its arriving bytes count as contact at both ends of the link.

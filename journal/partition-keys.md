@@ -52,3 +52,35 @@ The goals were 1 ms by key and 5 ms for any other prefix. **The first is met onl
   spread between rounds, and the row store's read path was being replaced, so the change was not kept.
 - Any other prefix still costs 80 µs for each group: a quorum round, a blocking job and a seek in each sorted run. The goal leaves 1.6 µs. That needs one query and one confirmation for each
   worker instead of each group, and a filter that skips the groups without the prefix. It was not attempted.
+
+## Rules in detail
+
+The [manual](../docs/conversations.md) leaves out these details.
+
+| Name | Partition key |
+|---|---|
+| `user/7/~/chat/42` | `user/7/~/` |
+| `user/7/~/chat/42/~/draft` | `user/7/~/` |
+| `user/7/chat/42` | None: the whole name is hashed |
+
+`tailwater cluster init --partition-delimiter TEXT` and the same option of `tailwater dev` choose another delimiter of
+up to 16 bytes, or none with `''`. It cannot change later, and a [restore](../docs/recovery.md#cluster-restore) inherits it. Clusters that were
+created by release 0.2 or earlier have none. `GET /v1/routes` shows it as `partition_delimiter`.
+
+`GET /v1/streams` takes `prefix`, `after` (a name), `limit` (1 to 1,000, the default) and `order`, which is `name` or
+[`-updated`](../docs/conversations.md#list-newest-first). With `include_deleted=true`, which the body confirms as `includes_deleted`, it
+also lists soft-deleted and just expired streams. `GET /v1/metadata/{name}` returns one element of `streams`, and does not restart a TTL.
+
+Names are in bytewise order. Pass `next_after` as `after`, to any node, until it is `null`; an earlier page can be short
+or empty. A page reflects every write that was acknowledged before its request. A listing is not a snapshot, but a stream
+that exists throughout appears exactly once.
+
+A `prefix` with a [partition key](../docs/conversations.md#partition-keys) queries one group. For any other prefix, each page queries
+every group and gets 503 if one is unavailable, so use those only for administration. Each worker thread spends at most a
+twentieth of its time on such pages while it has live traffic, and otherwise half. [Clients](../docs/http-api.md#overload) take turns. A page gets 503
+`overloaded` after waiting for 5 s behind its own client's pages or behind other clients, and at once if 16 of its client's wait.
+
+A token that allows only `delete` on that prefix is enough. It may list a prefix with a partition key if it sends `include_deleted=true`, and
+then gets `null` in place of the attributes. If a stream has a fork outside the token's scopes, its purge gets 401 `token_insufficient`, and
+that stream and its forks remain. Only if that fork is created during the purge can some of them be deleted already. A token with `delete`
+on the empty prefix completes the purge, which the command and `purge_prefix` stop at the first such stream.

@@ -153,3 +153,79 @@ timeouts and starved groups that had never been tried. Groups now queue by their
 | Simulator | A wiped node took an old map from its seed, found no replica missing, and reported ready. The next wipe then destroyed a majority. | After an untrusted start, readiness waits for the coordinator's map. |
 | `dev --nodes 100` on an overloaded machine | Each idle node had 204 to 212 sockets. Slow paths search for a relay among all nodes, which is the likely cause. | Relays come from eight fixed nodes, and idle connections close. The median fell to 51. |
 | Reading the router | Idle tails on 1,000 nodes would cost each router about 5,000 pings a second. | 100 a second in all. A paused leader of idle tails is then noticed in up to 10 s instead of 0.7 s. |
+
+## Rules in detail
+
+The [manual](../docs/operations.md) leaves out these details.
+
+### Fields of `cluster status --json`
+
+| Field | Meaning |
+|---|---|
+| `groups_total`, `groups_available` | All groups, and those whose leader has reported |
+| `groups_unavailable`, `unavailable_group_ids` | Groups without a leader, and the first 100 of them. A leadership transfer briefly puts a group here or in the next row |
+| `groups_unknown`, `unknown_group_ids` | The rest. This is brief after a coordinator change; otherwise the answering node cannot connect to the leader |
+| `groups_under_replicated` | Groups with a voter that is down, unverified or catching up |
+| `groups_zone_dependent` | Groups that the loss of one zone would stop |
+| `groups_moving`, `groups_to_move` | Running moves, and those plus the planned ones (`null` before a plan) |
+| `remaining_seconds.rebuild`, `.moves`, `.upload_backlog` | Estimates of when no group will be under-replicated, when the moves and drains will end, and when the uploads will have caught up. Each extrapolates the last ten minutes at most, and is `null` unless that work is shrinking |
+| `coordinator`, `map_version` | The metadata group's leader, and the version of the [cluster map](../docs/architecture.md#placement-and-failure-detection) |
+| `nodes[].state` | `active`, `dead`, `draining`, `drained` or `removing` |
+| `nodes[].connection_error` | Why the answering node got no report from that node, such as a timeout, an expired certificate or another version |
+| `nodes[].last_store_error` | The age and the text of the node's last error from the object store, if it is under five minutes old |
+| `nodes[].row_bytes`, `row_capacity_bytes`, `is_disk_full` | The size of the node's rows, the size at which they would [fill its disk](../docs/runbooks.md#a-disk-is-filling-up), and whether it is full |
+| `remedies` | Why groups wait, and what you can do |
+
+Each node also has `is_reachable`, `is_ready`, `replica_count`, `leader_count`, `leader_load` (requests a second, plus
+one per 4 KiB written), `untiered_bytes`, `hot_budget_bytes` and `upload_backlog_segments`.
+
+Status opens a new connection to each node. Established connections outlast their certificate, so a cluster can still
+serve while these handshakes fail. Status then names the error, and advises no command that can lose data.
+
+The cluster is settled when no group is unavailable, unknown, under-replicated or to be moved. Above 32 nodes, status
+comes from periodic reports, which are up to 5 s old at 1,000 nodes.
+
+### Administrative endpoints
+
+The `cluster` commands call these paths under `/v1/cluster/` on the client port.
+
+| Request | JSON body | Errors |
+|---|---|---|
+| `GET status` | | |
+| `GET top`, which returns `total`, `streams`, `prefixes`, `subjects` and `unreachable_nodes` | | 503 `not_ready` |
+| `GET` or `POST settings`, which return each key's override or `null` | The text of each changed key, or `null` to remove its override | 400 `invalid_setting`, 503 `not_ready` or `metadata_unavailable` |
+| `POST init` | `groups`, `replicas` | 400 `invalid_cluster` or `invalid_object_store`, 409 `already_initialized`, 503 `seed_unavailable` |
+| `POST restore` | Optional `from`, `branch`, `replicas`, `accept_loss` | The same, 400 `invalid_source`, 503 `storage_unavailable` |
+| `POST finalize-upgrade`, which returns `previous_version` and `cluster_version` | | 409 `upgrade_refused`, 503 `metadata_unavailable` or `storage_unavailable` |
+| `POST drain`, `undrain`, `remove` | `nodes` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `change_refused`, 503 `metadata_unavailable` |
+| `POST claim-bucket`, which answers once the cluster is the owner | Optional `accept_loss` | 400 `invalid_confirmation`, 409 `cluster_superseded`, `bucket_in_use` or `missing_objects`, 503 `metadata_unavailable` or `storage_unavailable`, 504 `outcome_unknown` |
+| `POST trust-disk`, which returns `replica_count` | `node`, `skip_bucket_check` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `directory_superseded`, 503 `not_ready`, `storage_unavailable` |
+| `POST resume`, which answers once every group is available | | 409 `bucket_in_use`, 503 `not_ready` or `groups_unavailable` |
+| `GET recover`, which returns `plan_id`, `unreachable_nodes`, `is_superseded`, `groups` and `missing_objects` | | 409 `node_removed`, 503 `recovery_unavailable` |
+| `POST recover`, which returns `epoch` | `plan_id` | The same, 400 `invalid_confirmation`, 409 `plan_changed`, `bucket_in_use` or `epochs_exhausted` |
+
+Each of a plan's `groups` has `group`, `survivor`, `last_entry`, `committed_index`, `unconfirmed`, `missing_voters` and `has_quorum`.
+`GET recover/unconfirmed` lists `objects`, and `GET recover/unconfirmed/NAME` returns one's
+[operations](../docs/recovery.md#what-is-kept). An `entry` can occur in several objects.
+
+### Joins, balancing and repairs
+
+Start each with an empty data directory, an unused `node.id`, the cluster's `object_store.*` settings, and any member in
+`cluster.seeds`. It serves at once, and its replicas arrive in the background. Start several together, so that no
+replica moves twice. A node with its data may restart at another address or in another zone. Host names in
+`peer.advertise` are resolved for each connection. A new node with the `peer.advertise` of a running member exits.
+
+Replicas are balanced by count within each zone, and repairs go first. A move that exceeds `cluster.move_timeout` is
+cancelled, and its group queues behind the others.
+
+Leaderships are balanced by request rate, over nodes and worker threads. Each moves at most once a minute, and only
+among its group's replicas, so hot groups that share all their nodes stay on those nodes.
+
+The node copies its replicas from all their leaders at once, as fast as [appends allow](../docs/capacity.md#background-traffic), and at least fast
+enough to finish in about 40 minutes. Once the first replicas have arrived, `cluster status` prints the estimated time left.
+
+Without a quorum in the metadata group, requests and failover continue, while joins, repairs and balancing wait.
+
+`drain` and `remove` wait unless given `--no-wait`, and are refused if fewer nodes than replicas would remain. The nodes
+keep forwarding requests until you stop them. A removed node's ID can join again with an empty data directory, at any
+address. A process on the removed node's directory then exits.

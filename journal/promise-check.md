@@ -80,3 +80,33 @@ The search for erased bytes must find live ones. Five defects were also put into
   No test damaged a table during a pending merge; one does now, and passes.
 - The first version never saw `no_leader` or `hot_budget_exhausted`, because its faults were too short. A run now fails without them.
 - The search for live bytes missed them in two runs, probably because they moved between files meanwhile. It now pauses the processes.
+
+## Rules in detail
+
+The [manual](../docs/testing.md#the-fault-harness) leaves out these details.
+
+### The fault harness
+
+`run` starts a local cluster, injects faults, and checks the clients' history against each [guarantee](../docs/guarantees.md).
+It also fails if a node crashes, exceeds its memory budget or stays unready. `--help` lists the scenarios and faults. It
+needs `ptrace` and `sock_diag`, and its seed fixes the faults but not their timing.
+
+`--large-streams N` adds streams of tens of MiB, with appends of 8 MiB and SSE readers that stall. Combine it with the fault
+`slow-links`, which limits the byte rate. An answer is due within 30 s, and so is a tail's next event or its end once the stream has grown.
+
+A failed run keeps its history for `check FILE` and `show FILE --stream N`. The clients share no code with the server.
+After a 503 they send other bytes, so a refused append that was stored is visible. They also read random ranges, from the end and
+compressed, and the checker computes which range each request had to return.
+
+A [feed](../docs/feeds.md) with three partitions covers all of a run's streams, unless the cluster's version has no feeds. Its consumers read during the faults. The checker requires
+one event for each state that a response has shown, in order, and a cause for each event and each gap.
+
+Local reboots keep unsynced writes, and local nodes share a clock. For real machines, use `record --endpoint URL,...`
+without TLS or tokens and with clocks within 0.5 s, and end your own faults before the recording ends.
+
+### The second checker
+
+`tests/promises/run.py target/release/tailwater` is a separately written check that takes about 5 minutes. It adds
+overload, pipelining, purges, listings, erasure and late attempts with incarnation conditions, and confirms that it rejects a falsified
+history. After the faults, it starts 3,000 writer timeouts at once, and sends 3,000 concurrent requests at each of the
+[limits](../docs/http-api.md#limits) of a name, a header, a head, JSON, a batch item's line, a batch and a body. With `--short`, the last two get 12. No node may exceed its memory budget.

@@ -51,3 +51,101 @@ node's death. Alone, and with a later server, the latter had 149 ms.
 | Silent connections | A 2 s attempt timeout that doubles. A timeout also replaces the endpoint's pool, whose idle connections may be silent too |
 | Requests that are unsafe when late | `delete` keeps the long timeout. `trim("now")` resolves the tail first, so that a retry discards no newer bytes |
 | A node's own 500 | Permanent. Only a 5xx without a node's error code counts as a proxy's |
+
+## Rules in detail
+
+The [manual](../clients/python/README.md) leaves out these details.
+
+### Options and streams
+
+| Option | Meaning |
+|---|---|
+| `http_client` | An `httpx.AsyncClient` that replaces aiohttp. Appends are still batched, but each request takes about five times the CPU time |
+
+| Method | Does |
+|---|---|
+| `stream.update_metadata(patch, if_unchanged=)` | [Changes](../docs/conversations.md#change-attributes-and-expiry) `attributes`, `ttl_seconds` or `expires_at`. With a `StreamInfo` in `if_unchanged`, fails with `stale_metadata_version` after another patch, or with `outcome_unknown` if that may have been its own |
+| `stream.trim(offset)` | Discards the bytes before `offset`. For `"now"`, the token must also allow `HEAD` |
+
+### Producers
+
+`create_producer` takes text or bytes, and the stream's content type if that is not `text/plain`.
+`create_message_producer` takes JSON values for an `application/json` stream. Each value is stored whole, once and in
+order. The exception is a high surrogate at the end of a text: it waits for its other half, and an unpaired one becomes U+FFFD.
+
+| Method | Returns when |
+|---|---|
+| `submit(value)` | The value is queued, and at most about 5 MiB is unacknowledged. This is not an acknowledgement |
+| `append(value)`, `flush()` | All values so far are durable |
+| `close(reason)` | All values are durable, and the stream is closed |
+
+Inside its `with` block, a producer renews the stream's writer timeout, so a tool call may take longer than that timeout.
+The renewals end when the producer fails or is fenced, or its process dies. In asyncio, do not block the event loop meanwhile.
+If the task is cancelled while it leaves the block, the closure continues in the background. The client's `close` waits up to 2 s for such closures,
+and then up to 2 s for the barriers of failed producers.
+If a node or proxy refuses a value, the block closes the stream as `failed`. After a `RetryTimeoutError` the stream stays
+open, so that a new producer can continue it.
+
+A value without an encoding, such as `nan`, raises `ValueError` or `TypeError`. The producer then stores the earlier values and refuses all
+later ones, because they may come from a task or thread that has not seen the error. Its `with` block closes the stream as `failed`.
+If your program catches the error in order to skip the value, create the producer with `skips_refused_values=True`.
+
+For fencing, pass `identity=ProducerIdentity(id, epoch)`, and never give two producers the same epoch. The check for
+`epoch_in_use` delays the first append by one round trip, and cannot detect two simultaneous starts.
+
+- Concurrent appends travel in batches of up to 512 KiB, one for each leader. An append usually waits up to 20 ms for
+  others, and not at all on an idle client. If a proxy refuses a batch, appends are sent singly for a minute.
+- A producer's unsent values merge into one append, so a process that is behind sends fewer, larger appends.
+- Each endpoint has at most 32 requests with appends and 32 other requests in flight, plus a connection for each reader.
+- An active client reads `/v1/routes` once a second, if its token allows the operation `routes`. For a leader that
+  is neither in `endpoints` nor allowed, it uses a configured endpoint with `?route=KEY`.
+
+### Readers
+
+| Method | `data` of a chunk |
+|---|---|
+| `read_messages(offset)` | A list of whole JSON messages. An integer beyond Python's limit of 4,300 digits is a `Decimal` |
+
+A page is held in memory, and is the whole stream if you pass no bound. It also has `is_up_to_date` and `close_reason`.
+Adjacent text pages of a `text/*` stream concatenate to its whole text, in which invalid UTF-8 becomes U+FFFD.
+
+`data` is a list of messages for a JSON stream, a string for a `text/*` stream, and bytes otherwise. A stream that cannot be read, for
+example after its deletion, ends with an event whose `error` is set, and the others continue. A stream that is only unavailable is retried
+without limit, and delays no other. To change the set, call the method again with each stream's last `offset`. All streams share one
+token, so a token function receives the longest common prefix of their names.
+
+### Retries
+
+| Event | Behavior |
+|---|---|
+| Network error, 408, 429, or 5xx except 501, 505 and `storage_corrupt` | Retries at the next endpoint. After all have failed, or after `overloaded`, waits 1-1.5 times `Retry-After-Ms` or `Retry-After`, plus a backoff of up to 1 s |
+| No answer for 2 s, plus 8 s for each MiB sent | The same. The limit then doubles, up to `idle_timeout` |
+| A reader receives no heartbeat for 5 s | The same |
+| Failures for `retry_timeout`, plus 8 s for each MiB of an append | `RetryTimeoutError`. A live reader that has connected once retries without limit |
+| 401 | If `token` is a function, calls it for a new token. A second 401 in a row is an error |
+| The `token` function raises | Retries as after a network error, unless it raised a `TailwaterError` |
+
+`stream.connection_state` covers the handle's producers and readers, and `get_stream(name, on_connection_state=function)`
+reports each change. The function runs in the event loop, so it must not block or call a `Client`. The `tailwater` logger
+reports retries at level `INFO`.
+
+| State | Meaning |
+|---|---|
+| `connecting` | No request has had an outcome yet |
+| `connected` | A node has answered, and no request is being retried |
+| `reconnecting` | A request is being retried |
+| `disconnected` | The last retries timed out or were cancelled |
+
+### Measured throughput
+
+The [TypeScript client's benchmark](../clients/typescript/README.md#throughput) also runs [one `AsyncClient`](../clients/python/tests/benchmark_producers.py),
+with `submit`, conversations of 20 tokens/s, and a new stream for each response. In `clients/typescript`:
+
+```sh
+TEST_PROGRAM=../../target/release/tailwater npm run bench -- --python ../python/.venv/bin/python --conversations 2000
+```
+
+With Python 3.11 on an idle 32-core AMD EPYC virtual machine, one run of 300 s with `--signal SIGKILL`, in which a node dies, has a p50 of
+24 ms, a p99 of 149 ms and a p99.9 of 224 ms.
+
+This load takes 0.93 cores. Awaited appends cannot merge, so use `submit` for this many conversations.

@@ -85,3 +85,16 @@ The gate sees only its own worker. Many gateways that read from one leader can s
   slots at the same moment, and none came free within a second. a8f5d122 keeps an eighth of each queue for clients with no other read. 100 seeds then passed.
 - In the router's new queue, reads for groups without a leader held up all others. They now fail at their turn, once the search has outlasted an election.
 - The shard took its reserved read bytes as the sign that it should probe the disk. Without them, a hung disk went unnoticed, which two existing tests showed.
+
+## Rules in detail
+
+The [manual](../docs/architecture.md#a-read) leaves out these details.
+
+The leader confirms its leadership with a quorum round, without relying on clocks. It returns bytes from memory, or else
+reads fragments or objects through a consistent view of the last checkpoint. Every block is verified first. A worker reads
+[small pages](../crates/tiering/src/read/immediate.rs) itself if they are in the page cache, for about 1 ms in each turn, and leaves all others to a thread pool.
+
+A read carries its [deadline, client and class](../crates/types/src/request_context.rs). It can wait for memory
+[in the router](../crates/router/src/requests/read_admission.rs), and then on the leader's node in a [queue](../crates/tiering/src/read/queue.rs) for the disk
+and one for the object store. The leader reports a cold page to the router, which keeps memory free for other reads and for writes.
+Only the router repeats a lost attempt, only the fetch repeats a failed GET, and a full queue's refusal goes to the client.

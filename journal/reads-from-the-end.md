@@ -54,3 +54,33 @@ An answer to HTTP/1.0 stays uncompressed too. Without a length it would end with
 
 A model compares 1,500 random ranges of trimmed forks with the gateway's answers. The fault harness's promise `Ranges` checks them on real processes.
 13,557 ranges in four runs of 75 s with 27 kinds of faults, and 3,069 in two runs with large streams, had no violation.
+
+## Rules in detail
+
+The [manual](../docs/http-api.md#reading-from-the-end) leaves out these details.
+
+### Ranges
+
+| Parameter | Meaning | With `live=` |
+|---|---|---|
+| `tail_messages=N` | Instead of `offset`, on a JSON stream: starts N messages before the end | Both modes |
+| `tail_bytes=N` | Instead of `offset`: starts at most N bytes before the end | Both modes |
+| `before=OFFSET` | Ends there instead of at the tail | No |
+| `max_bytes=N` | Ends at most N bytes after the start | Long-poll |
+
+- `tail_bytes` and `max_bytes` never divide a JSON message or a character of a `text/*` stream. If not even one fits into N bytes, the
+  response has that one. N counts [offsets](../docs/http-api.md#json-streams), so the body of a JSON response is one byte longer.
+- If the stream retains less than you ask for, the response starts at its first retained message or character. With zero, it starts at the end.
+- `Stream-First-Offset` is the position at which the response starts, and `Stream-Start-Offset` that of the first retained byte. To page
+  backward, pass the former as `before` until both are equal or the response is empty. Appends do not move such pages.
+- `before` is checked like `offset`. It must not be trimmed, beyond the tail, inside a JSON message or before `offset`.
+- `Stream-Up-To-Date` and `Stream-Closed` appear only if the response ends at the tail. Its `ETag` names the range, so it changes when the tail moves the range.
+- To resume a live read, replace `tail_*` by `offset`. `Last-Event-ID` overrides `tail_*`, so an `EventSource` needs no change.
+
+### Compressed reads
+
+With `Accept-Encoding: gzip`, which browsers and `curl --compressed` send, a catch-up read of at least 1 KiB is compressed. It then has a weak
+`ETag`, and usually no `Content-Length`. Offsets still count the original bytes. A node does not compress live reads, content whose
+first 2 KiB do not shrink, or answers to HTTP/1.0, where a truncated body would look complete. nginx needs `proxy_http_version 1.1`.
+
+Beside live traffic, compression gets about an eighth of a worker's time, or 12 MB/s. Further responses are sent uncompressed.

@@ -83,3 +83,53 @@ A group that `cluster recover` started empty ignores its earlier objects after i
 deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.
 
 The tests are in `crates/node/tests/lifecycle/restore.rs`. Three of them fail without these rules.
+
+## Rules in detail
+
+The [manual](../docs/recovery.md#cluster-restore) leaves out these details.
+
+Stop the old cluster, start empty nodes with the same `object_store.*` settings, and run the command. Add
+`--from CLUSTER_ID` if the bucket has several clusters. The new cluster has a new ID, the old group count, and any
+number of nodes and `--replicas`. Each group answers 503 until it has copied its objects, and continues across restarts.
+The old prefix is only read; delete it afterwards. If you abandon a restored cluster, keep its prefix until the next
+restore has started, which then assigns other stream IDs. Each restore uses one of the 999 [epochs](../docs/recovery.md#cluster-recover),
+above those of every restored cluster in the bucket.
+
+| Data | After a restore |
+|---|---|
+| Changes after a group's last upload | Lost, deletions included: about `tiering.flush_interval`, or the length of a store outage |
+| Bytes, offset tokens, content types, expiry settings, attributes, times of the last update, trims, deletions | Kept |
+| `Stream-TTL` and retention | Start again, because no object records a read, a keep-alive or an outage. A stream under retention shows the restore as its last append |
+| Open streams | Closed as `failed`, so that no offset is reused |
+| Changes that a recovery discarded | Stay discarded, unless their group has uploaded nothing since, or the lost voters had already erased the bytes |
+| Retries of stored appends | Get their original offset for a stream's first four producers; otherwise 409 |
+| Feeds | Kept, without their events. Each partition starts again with a [gap](../docs/feeds.md#gaps) |
+| Forks | Independent streams, which no longer accept their source's tokens |
+
+A group waits for a missing, empty or corrupt object, and the command fails and names it. `--accept-loss` continues without
+missing and empty objects; replace a corrupt one with an empty one. Streams then lose their bytes up to the gap's end, or from its
+start if it is newer than the last heartbeat, and deleted streams can return. A missing heartbeat also needs
+`--accept-loss`, and nothing then tells copies of the cluster apart. In a bucket that only release 0.1 has
+used, only gaps between a group's last erasure round and its last object are noticed.
+
+The command refuses a cluster whose own restore had not finished at its last heartbeat: restore from that cluster's
+source, or accept the loss. It cannot tell if only release 0.1 has run that cluster.
+
+If [copies of the cluster](../docs/deployment.md#the-bucket) have used the bucket, only the owner's objects are restored. If no copy has
+claimed the bucket since, or the takeover delay had not passed, the command lists the candidates: choose one with
+`--branch ID`. Each node logs its `branch_id` at its start. An object whose writer is unknown counts as missing, and the
+error names the record that makes it count.
+
+### A restore after a recovery
+
+A restore follows the record in `<cluster ID>/recoveries/` from a group's last epoch back to its first. These cases need
+`--accept-loss`:
+
+| The error names | Cause | With `--accept-loss` |
+|---|---|---|
+| `recoveries/` | The record is missing, or has version 1 and two recoveries that may have used different survivors | Each epoch continues the previous one that has objects. To leave an epoch out, remove its objects and reference lists from a copy of the bucket |
+| An object that may lack bytes | Lost voters may have rewritten it from objects that precede an earlier recovery or a restart of all nodes | The later object is used. To use the others, remove it from a copy of the bucket |
+| An object to take bytes from | The lost voters had merged the survivor's objects into it | A stream that was used after the recovery keeps its final offset. Other discarded changes in that object return |
+
+To get the earlier streams of a group that `cluster recover` started empty, restore a copy of the bucket without
+`<cluster ID>/<epoch>/<group>/` and `<cluster ID>/references/<group>/`. That can bring deleted streams back.

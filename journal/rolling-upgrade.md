@@ -58,3 +58,31 @@ version 3; this build supports version 1", and the SHA-256 of every file stays t
   decode, so it would pass with an ungated version of those.
 - The responses and files in the golden test are listed by hand. A trait that ties each control request to its response type would remove that list.
 - The harness does not use TLS, zones, `cluster set` or more than 15 nodes, so forwarding between cells is not tested across releases.
+
+## Rules in detail
+
+The [manual](../docs/upgrades.md) leaves out these details.
+
+### The pause of an upgrade
+
+With a client that polls `/readyz`, an upgrade and its rollback paused a stream's writes for at most 110 to 199 ms, and no attempt
+failed. That is from three runs of [`tailwater-harness run upgrade-pauses --streams 8 --duration 84s`](../docs/testing.md#the-upgrade-test), with three nodes,
+3,072 groups and 2,000 appends a second on four AMD EPYC cores. On saturated cores, the pause reached 650 ms, and two of about 200 restarts caused a 504.
+
+### What the upgrade test checks
+
+The script builds the *baseline*, an earlier commit with cluster version 3, whose hash is in the script. It needs a clone with
+that commit, and reuses the compiled dependencies in `target/debug`. The scenario starts a cluster of that executable. Under
+the same checked load as `run`, it upgrades one node, rolls it back, upgrades all, rolls all back, upgrades again and finalizes.
+Each restart follows SIGTERM or SIGKILL, and is followed by random faults. The scenario also checks these promises:
+
+| When | Check |
+|---|---|
+| While both releases run | Every node refuses `finalize-upgrade`, and names the outdated members |
+| Before the finalization | Feeds are refused, nothing is archived, and the baseline restores a copy of the bucket |
+| After each restart | No replica's [state checksum](../docs/runbooks.md#a-replica-has-diverged) has differed |
+| After the finalization | Streams that the baseline wrote are archived and read, and a feed reports their deletion |
+| At the end | The baseline refuses a stopped and a crashed node's directory, and changes no byte of it |
+
+`upgrade-pauses` takes the same steps with SIGTERM, and without faults or the restore. During each step, `tailwater bench` must have all its writes
+acknowledged, and reports the [longest pause](../docs/upgrades.md#upgrade-a-running-cluster), on which the test sets no limit.

@@ -24,3 +24,30 @@ answers with changes 2,409 B and 125 B. The whole map grows with the nodes, to a
 
 - Clients still rebuild their table of all groups after each change.
 - `tailwater bench` still fetches whole maps.
+
+## Rules in detail
+
+The [manual](../docs/http-api.md#routing) leaves out these details.
+
+A successful stream response names the leader, or the answering node if the leader is unready.
+`Stream-Preferred-Endpoint` is its `http.advertise`, for tokens that allow `routes`. `Stream-Route` is a key such as
+`n3`, which reveals no address. Give browsers the stream's URL with `?route=KEY`, and let a
+[load balancer](../deploy/haproxy/haproxy.cfg) map it to the node.
+
+A stream's leader is `leaders[XXH3-64(key) % group_count]`, with seed 0. The key is the decoded name in UTF-8, through the
+first occurrence of `partition_delimiter` if that is not `null` and [the name contains it](../docs/conversations.md). If that node is
+unready or fails, use a ready one of its `peers`, and otherwise any ready node. Peers share groups with it, so they forward in packets that they send anyway, and
+one of them will be the next leader. Do not leave a silent leader sooner than after about 700 ms: no other node can complete its requests before an
+[election](../docs/architecture.md#placement-and-failure-detection), and forwarding them slows a busy cluster further. The map lags by about 0.5 s with up to 200 nodes, and does not change while the
+metadata group has no leader.
+
+The whole map has about 140 KB with 1,000 nodes. To get only its changes, also pass your map's `ETag` as `?since=`, as Tailwater's
+clients do. Replace or add each changed node by its `id`, and set the leader of each listed group:
+
+```json
+{"changed_nodes": [{"id": 3, "url": "http://10.0.0.3:4437", "zone": "c", "ready": false, "route": "n3", "peers": [1, 2]}],
+ "changed_leaders": [[2, 1], [5, 2]]}
+```
+
+The response's `ETag` names the result. You still get the whole map if yours is not among the node's last 32, if a node has been
+removed, or if it is shorter.

@@ -1,6 +1,6 @@
 # The row archive
 
-**State: released as cluster version 5.** [The manual](../docs/archive.md) describes its behavior, and [What remains](#what-remains) its limits.
+**State: released as cluster version 5.** [The manual](../docs/tiering.md#the-row-archive) describes its behavior, and [What remains](#what-remains) its limits.
 
 ## The problem
 
@@ -157,3 +157,81 @@ The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the 
 5. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
 6. Three seeds failed just before b5b00d4f. `archive-feeds` 1054 and `archive-restore` 260 missed the limit of item 4. `archive-restore` 609 exceeded a shard's memory budget, because
    apply checks the limit of unsaved changes only after a flush of up to 4,096 entries. See also [stored reads that stay refused](bugs/stored-reads-stay-refused.md).
+
+## Rules in detail
+
+The [manual](../docs/tiering.md#the-row-archive) leaves out these details.
+
+### What stays local
+
+The archive needs [cluster version](../docs/upgrades.md#cluster-versions) 5. It changes no answer: offsets, receipts, fences, closures,
+listings, [feeds](../docs/feeds.md), retention and erasure are the same for an archived stream. A write brings the rows back, and so does a read that renews a TTL.
+
+| Stays local | Until |
+|---|---|
+| A stream with a running writer timeout, or with bytes that are not uploaded | That ends |
+| A stream that will expire within about one `tiering.archive_delay` | It expires or is renewed |
+| A stream whose rows exceed 64 KiB, a feed's partition, and the pin of a fork | It is deleted |
+
+A group archives only while its cluster [may delete objects](bucket-ownership.md#states-and-claims). To keep all rows local, also in a restore, set the delay to `3650d`, or above the
+longest retention and TTL.
+
+### The table cache
+
+Every replica also downloads its group's tables into `archive/`, at 70 to 360 B for each stream, while they fit into half of the disk's spare space.
+`storage.archive_cache` lowers that limit, and `0B` turns the cache off. With enough disk space, an archived stream therefore needs the bucket no more
+than any other.
+
+| Request | If the table is not cached | In an outage of the store |
+|---|---|---|
+| For an archived stream | One more round trip to the bucket | 503, or 504 for a write. Never 404, and the name cannot be created again |
+| The creation of a new name | Nothing. A filter sends at most one name in two million to the bucket | It succeeds, except for such a name |
+| A listing | One round trip for each page. Without a partition key or a prefix that ends in a slash, it reads up to seven blocks in every group | 503, if a table may have its prefix |
+
+Reads of tables have their own queue, so reads of history cannot delay them. Each reading client takes turns there with all writes together and
+with all listings together. A request that would wait over a second gets 503.
+
+### Background work
+
+A group's leader makes four passes in each `tiering.archive_delay`, or one in each 32nd of `streams.erasure_deadline` if that is shorter. A pass does this:
+
+1. If any archived stream will soon expire, it reads all tables and brings those streams' rows back. They then expire as punctually as others.
+2. It writes the idle streams into a new *run* of tables, reads that back from the bucket, and only then deletes their rows.
+3. It merges runs, so that at most seven remain. Such merges yield to appends, as [background traffic](../docs/capacity.md#background-traffic).
+4. Once a deletion or a replacement of attributes is half as old as `streams.erasure_deadline`, it merges all runs, at `tiering.compaction_rate`. That erases names and attributes from the tables and the caches.
+
+Replaced tables stay in the bucket for twice `tiering.archive_delay`, but for at most a quarter of the erasure deadline, and at least for `tiering.gc_grace`.
+That is 42 hours by default. A [forced recovery](../docs/recovery.md#cluster-recover) from a replica or a backup that is no older still finds its tables.
+
+A [restore](../docs/recovery.md#cluster-restore) rebuilds the rows from the streams' objects, and needs no table. It archives as it goes, so each group keeps the rows of about 65,000 streams
+on its disks, besides those of one object and of deleted or expiring streams.
+
+### A lost table
+
+If the bucket lacks a table, `cluster status` reports `missing_objects`. Any voter that has cached the table uploads it again. Otherwise:
+
+- requests for its names, and listings that need it, get 503;
+- the group cannot merge that run, so the erasure of names and the removal of expired archived streams wait.
+
+| Remedy | Result |
+|---|---|
+| Copy the object back from a backup of the bucket | Nothing is lost |
+| [`cluster restore`](../docs/recovery.md#cluster-restore) on empty nodes | Every stream returns with its uploaded bytes, and is closed |
+| `tailwater cluster claim-bucket --accept-loss` | The streams that were refused are given up |
+
+The last command covers only the tables that are missing when it runs. A group gives them up once it may delete objects, and each of its voters has answered that it has
+no copy. That starts within about 10 s of the next request that needs such a table, or with the next pass. The names then answer 404 and can be created again, with a new
+incarnation, and every feed gets a `gap`. The filter of a lost table also matches one unrelated name in 16 million, whose stream is given up too.
+
+The bytes of those streams stay in the bucket, where neither retention nor erasure reaches them, and a later restore brings the streams back. A source of
+a lost fork keeps its pin. Treat a corrupt table, which the log names, as a lost one: delete the object.
+
+### Metrics of the archive
+
+| Metric | Meaning |
+|---|---|
+| `tailwater_archived_streams` | The part of `tailwater_streams` that has no local rows |
+| `tailwater_tiering_archived_streams_total` | Streams that this node has archived as a leader |
+| `tailwater_tiering_archive_lookups_total` | Searches for a name without local rows, which include creations |
+| `tailwater_tiering_archive_gets_total` | Reads of tables from the bucket, for requests, merges and the cache |
+| `tailwater_tiering_archive_merges_total` | Merges of runs |

@@ -37,3 +37,29 @@ and all have expired 15 s after the pause.
 - The leader does not see writes that a router sheds, or clients that cannot reach the cluster. This and the previous limit
   [fired timers early](bugs/timer-fires-while-appends-wait.md).
 - Segments carry wall times, so the time between a cluster's loss and its restore counts toward retention.
+
+## Rules in detail
+
+The [manual](../docs/tiering.md#retention) leaves out these details.
+
+A changed `streams.retention` applies to existing streams. A shorter value takes effect once every member runs with it,
+so a mistyped setting removes nothing early unless all nodes have it. A starting node expires nothing by retention until a majority of the live members has reported its values. After an upgrade from a release without the file `retention`, nothing
+expires by retention until every member that is not drained, also a dead one, has started or been removed. `cluster status` names the stopped members
+that a value waits for. A backlog is removed as bulk work, at 500 to 1,000 streams a second for each
+worker thread, and faster while streams are created faster.
+
+The TTL, retention and the writer timeout pause while the stream's group cannot accept appends, and for up to 3 s a minute while a
+replica is silent. They ignore wall-clock steps and a minority of fast clocks, and fire about 0.1 s late, once a majority confirms the time.
+A stall that only one of the leader's checks finds, which run every 500 ms, delays them by about a second and is then counted.
+They count the time in which clients cannot reach any node.
+
+While a node delays or refuses a request that would restart a stream's timer, that timer does not fire, nor for 4 to 7 s afterwards. Other streams' timers
+pause only if the delayed ones cannot be named: when a worker has over 64 KiB of such names, or a batch is delayed before its body has arrived.
+
+A tail renews its stream's TTL, and so does a download. If its node crashes, pauses or is cut off, it counts for another 25 s, even if the stream's
+leader fails too. That is longer than a cut-off node keeps a tail open. The cluster cannot tell a paused node from a crashed one, so a longer pause does
+not count, and neither does a slow client that still receives buffered bytes after that time. In return, a stream can expire up to 25 s late after such a
+fault, or if its tail ends soon after a change of its leader.
+
+A leader's crash delays retention by up to 10 minutes, and the others by up to 2 s or a third of the group's idle
+time.

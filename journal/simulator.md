@@ -3,7 +3,7 @@
 ## Problem
 
 Fault tests with real processes reach a few interleavings a minute and cannot repeat one. The promises need many thousands
-of runs, each replayable, of the code that ships. [docs/simulator.md](../docs/simulator.md) describes the result.
+of runs, each replayable, of the code that ships. [docs/testing.md](../docs/testing.md#the-simulator) describes the result.
 
 ## Choices
 
@@ -88,3 +88,94 @@ With the extension of a joined fork switched off, 12 of the first 15
 seeds of `overtaking` fail.
 
 Control calls have no size limit or rate here, and the budgets still count the product's own estimates.
+
+## Rules in detail
+
+The [manual](../docs/testing.md#the-simulator) leaves out these details.
+
+### What fails a run
+
+The default scenario, `swarm`, gives 1 to 7 nodes a random subset of the workloads and faults. Its limits are often
+tiny, so that kilobytes reach the paths that gigabytes reach in production. `--help` lists the other scenarios.
+
+Faults overlap freely, except that only a minority of a group loses synced data at a time and only one clock is wrong.
+Every append is unique, and a model of each stream checks every response against the [guarantees](../docs/guarantees.md). A run
+also fails if:
+
+- an append is acknowledged or a vote granted before its WAL sync, or an unverified replica counts toward a quorum;
+- two processes are verified by one clean stop;
+- a Raft safety property is violated, or replicas differ at the same log index, or report different state checksums;
+- a crash or power loss destroys synced data;
+- an object key is reused, or a referenced object is missing;
+- accounted memory exceeds its budget;
+- an append takes over 15 s while only a minority is faulty;
+- two minutes after the faults, a group is unhealthy, or untiered bytes, orphans, deleted bytes or requests remain.
+
+### Scenarios
+
+The scenario `forwarding` is the swarm on 6 to 21 nodes that [forward through a grid](forwarding-grid.md#rules-in-detail).
+
+The scenario `overtaking` is the swarm on links with a byte rate, where small messages overtake large ones as in the server's
+transport. `large-records` has such links, production limits and records of up to 8 MiB; a seed can need several GB of memory.
+Both also repeat forks without an offset while the source grows.
+
+The scenario `barriers` is the swarm with producers that are abandoned. It fails if one of their attempts is stored after a
+[barrier](../docs/http-api.md#barriers), or if a barrier fails a running producer.
+
+The scenario `tail-ttl` pauses or cuts off a node whose tails alone keep their streams alive. It fails if a stream never expires. In every
+scenario, the model fails a stream that expires sooner than its TTL after a read or a tail.
+
+The scenario `metadata` updates, deletes and lists the streams of one [partition key](../docs/conversations.md). It fails if a late update takes effect, a listing is
+stale, incomplete or not newest first, replaced attributes stay in the bucket, or a restore changes the listing.
+
+The scenarios `feeds`, `feeds-recovery` and `feeds-upgrade`, and a quarter of the swarm's seeds, create, close, delete and expire streams under a [feed](../docs/feeds.md),
+while other feeds come and go. Some seeds have outboxes of a few events, or a retention of a second. A seed fails if an event is repeated or out of order, if no gap follows a
+missing one, if a gap has no overflow or recovery as its cause, or if a restore loses the feed.
+
+The scenarios whose names start with `archive`, and a fifth of the swarm's seeds, [archive](../docs/tiering.md#the-row-archive) streams within a second. Most repeat another
+scenario, and also fail if a table or its cached copy keeps a deleted stream. The others lose tables, recover from a survivor that lacks a merge, flood the lookups, and
+bound the delay of an expiry and the local rows of a restore.
+
+The scenario `settings` changes the [cluster's settings](../docs/configuration.md#changing-settings-without-a-restart) between extreme values under the swarm's faults. It also fails if a
+node lacks a committed change.
+
+The scenario `slow-nodes` slows CPUs, disks and links for up to 100 s. It fails if a healthy node is
+[ejected](../docs/operations.md#readiness), a node is ejected over four times, more than a quarter of the nodes stay ejected for
+3 s, the only slow node serves or leads after 10 s, or a recovered node never returns.
+
+In the scenario `slow-store`, one client requests several times more history than a slow store delivers. It fails if an append or
+a read of new bytes is delayed, a refusal is late, a second client's reads are mostly refused, or refusals continue after the store has recovered.
+
+The scenarios `12-node-traffic` to `1000-node-traffic` [count](cells.md#up-to-1000-nodes-in-the-simulator) each node's
+peers and the messages for each append. They fail if routed appends need more than a cell's peers or 4.5 messages each.
+
+After a drill has superseded the cluster, the simulated operator runs `cluster recover`. That may close the streams that its groups created in
+earlier epochs, and leaves those groups with fewer voters for a while, but must lose no byte.
+
+The scenario `sole-voter-catch-up` recovers a group whose appends overwrite its log memory during each snapshot transfer. It fails unless the group has all its voters within 15 s, and
+then tolerates a minority's failure. The swarm, too, requires those voters under load before it checks the availability.
+
+The scenario `file-copies` moves all nodes after clean stops, and starts any number of them on outdated copies of their files.
+
+The scenario `undetectable-copy` starts a sole voter on a copy that [nothing can detect](directory-check.md#sole-voters), so its seeds can fail.
+
+The CI seeds must reach the rare paths in `tools/sim/tests/seeds.rs`. A path that fewer than 15 of them reach could be missed by
+chance, so it gets a directed scenario such as `failed-cold-reads`. The [journal](simulator.md) shows which
+check catches which planted bug.
+
+HTTP, TLS, TCP, the LSM row store and the S3 client are not simulated. Neither are CPU time, heap use and interleavings
+inside a blocking task. Simulated forks lack the HTTP deadline, so a slow one can fail the check of 30 s.
+
+### Extending the simulator
+
+Add a file, and a line in its directory's `mod.rs`:
+
+| Directory | A file holds |
+|---|---|
+| [`workloads`](../tools/sim/src/workloads) | A client that sends requests |
+| [`faults`](../tools/sim/src/faults) | A change to the cluster, which it undoes before it returns |
+| [`invariants`](../tools/sim/src/invariants) | A check of messages, samples or the settled cluster |
+| [`scenarios`](../tools/sim/src/scenarios) | Settings and a script |
+
+Check with `verify!`, count with `count_path`, and draw only from `random.rs`. Simulated crates must not use threads,
+system clocks, unseeded randomness, randomly ordered maps, unbiased `select!` or `tokio::sync::watch`.

@@ -181,3 +181,18 @@ A history check of 150 s with four nodes on three cores, 4,000 operations/s and 
 6. Plain clients, with `peer.max_mesh_nodes=0` and long cycles together. A forwarded append waits for a cycle at each hop, and its producer has one in flight.
 7. Count stolen time as pressure, and let the few idle groups of a node in a large cluster share its heartbeat's packet.
 8. Compare the TypeScript client's merging with pipelining at these latencies.
+
+## Rules in detail
+
+The [manual](../docs/architecture.md#long-cycles) leaves out these details.
+
+On a small machine, packets can cost more than the appends in them, and much of that cost lies outside the process. A node therefore
+[measures](../crates/server/src/cpu_pressure.rs) how long its workers wait for a CPU. When they wait for more than a sixth of the time, it runs
+[long cycles](../crates/server/src/pacing.rs) of 1 ms, which grow to 20 ms as the wait approaches half of the time. A long cycle reads all sockets, does all
+that follows on this node, including the WAL sync, and then writes each socket once. A node's packets then depend on its sockets and its cycle, and no longer on its appends.
+A node with very few operations, or with over 60,000 a second for each worker, gains nothing from them and runs none. The measurement needs Linux's `/proc/thread-self/schedstat`.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `node.max_batch_delay` | `1ms` | Scales all batching. A busy node sleeps for up to half of it, and delays a small write to a busy socket by up to 5 times it. A node that is [short of CPU time](../docs/architecture.md#long-cycles) runs cycles of up to 20 times it, or 20 ms. `0ms` disables both. At most `10ms` |
+| `node.busy_polling` | `true` with more cores than `node.threads` | Above about 5,000 appends/s per worker, idle workers poll instead of sleeping. That saves 1.5-2 ms, and shows as CPU use |

@@ -114,3 +114,30 @@ It does not detect:
 - Give the operator a command that names the correct replica. Today an outvoted correct one can only be saved.
 - Save a diverged replica's state when a move removes it, and count it as unhealthy in placement.
 - Hash only the first 240 bytes of an append, where XXH3 has a shorter path, if a saturated profile shows over 1%. That needs a cluster version.
+
+## Rules in detail
+
+The [manual](../docs/runbooks.md#a-replica-has-diverged) leaves out these details.
+
+Every replica executes its group's log, so a bug in one release can give it another state than the others have. The
+replicas of a group therefore compare a checksum of their state: every 10 s, or every minute if the group has logged fewer than
+100 entries since. An idle group compares nothing.
+
+A replica whose checksum differs from that of a matching majority has *diverged*. It stops answering requests, uploading
+and serving as a copy for others, also after a restart. It keeps its log and its vote, so the group keeps its quorum, and the node
+keeps serving its other groups. The alert `TailwaterReplicasDiverged` fires, and `cluster status` names the node and the groups.
+
+| The group's voters | What happens | What to do |
+|---|---|---|
+| All are up and run the same executable | The node saves the replica's state in `diverged/` in its data directory, and copies that of a peer | Report the bug, and check the node's memory |
+| One runs another executable, or is down | The replica stays stopped, because two upgraded replicas can share a bug and outvote the correct one | See below |
+| No majority matches | All replicas keep answering | Start any stopped voter. If all differ, [drain](../docs/operations.md) the node that you trust least |
+
+Executables count as the same only if their bytes are equal, so builds for two architectures do not. Draining the node
+also replaces a diverged replica, but does not save its state.
+
+Only an operator deletes the [files](../docs/formats.md#data-directory) in `diverged/`, and [erasure](../docs/tiering.md#erasure) does not cover them.
+A node does not rebuild a replica while it lacks the disk space for that file, or already has three of the group.
+
+The comparison detects a difference, and does not prevent it: until the next comparison, a leader can answer and upload from a wrong state. It covers
+what the log has changed since release 0.3, and the first KiB of each append. It does not read the disk or the bucket, which have

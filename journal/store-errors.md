@@ -32,3 +32,14 @@ It does not see a timeout, which is the caller's: a dropped request looks like a
 
 Each method has its own interval, so that cold reads cannot delay uploads. A request that would wait for over a second fails at once.
 In the unit test, a store that accepts 60 of 350 requests a second gets over 55 a second, and refuses fewer than 2. No real provider was tested.
+
+## Rules in detail
+
+The [manual](../docs/deployment.md#the-bucket) leaves out these details.
+
+`cluster init` first tests that the store and the credentials allow PUT, create-only PUT (`If-None-Match: *`), HEAD of a missing key, LIST
+and bulk DELETE, and names the first that fails. For a store without bulk deletions, set `object_store.use_ambient_credentials` and
+`AWS_DISABLE_BULK_DELETE=true`. Do not move objects to an archive class that needs a restore before a GET.
+
+`cluster status` shows a node's last error from the store for five minutes, and the node logs one every 10 s at most. After `SlowDown`, `ServerBusy`
+or a 429, a node spaces out its requests of that method until the store refuses only about one a second.

@@ -50,3 +50,49 @@ There is no index by that time, because each append would move its row. A listin
 - A router caches the expiry of a tailed stream, and renews by it. A change of the expiry ends the subscription, so the existing handling of lost subscriptions covers all its races.
 - A client cannot tell its own lost success from another's patch. Treating an equal patch at the previous version as a duplicate would let two clients both increment a
   counter from 5 to 6. So a conditional update reports an unknown outcome, and a plain one repeats the patch.
+
+## Rules in detail
+
+The [manual](../docs/conversations.md) leaves out these details.
+
+A stream's `updated_at` is the time of its creation, or of its last append, closure or `PATCH`. Reads, trims and keep-alives do not
+change it. Within a partition key, a later write has a later time, unless the clocks of most replicas have been set back by more than 10 s.
+For a stream that was last changed under release 0.2 or earlier, the time is an estimate.
+
+| Key | A value | `null` |
+|---|---|---|
+| `attributes` | An object that is merged into the attributes. In it, `null` removes a key. The result may have 1 KiB | Removes all attributes |
+| `ttl_seconds` | Replaces the expiry by a `Stream-TTL` | Removes the TTL, if the stream has one |
+| `expires_at` | Replaces the expiry by a `Stream-Expires-At` | Removes that time, if the stream has one |
+
+Listings and `GET /v1/metadata/{name}` return the attributes. A fork starts without any. They survive a [restore](../docs/recovery.md#cluster-restore) once they
+are uploaded, and [erasure](../docs/tiering.md#erasure) removes those that were replaced or whose stream is gone.
+
+Every `PATCH` restarts a TTL, and none revives a stream that has expired. A stream whose expiry is removed has the cluster's
+[retention](../docs/tiering.md#retention), which starts again then, as does a writer timeout. Open tails and downloads renew a new TTL.
+A `PUT` confirms the stream only with its current expiry.
+
+A `PATCH` needs a token that allows `write`. It also needs `delete` if the new expiry is earlier. For that comparison, a TTL and the retention
+count from now.
+
+Concurrent patches are applied one after the other, so none loses another's keys. To keep a delayed attempt from undoing a later patch, or to
+change a value only if nobody else has, send these headers:
+
+| Header | Source | If it is not the current one |
+|---|---|---|
+| `Stream-Incarnation` | The [lookup](../docs/http-api.md#incarnations), or `incarnation` in a listing | 410 `stream_recreated` |
+| `Stream-Metadata-Version` | The lookup, the last `PATCH`, or `metadata_version` in a listing | 412 `stale_metadata_version` |
+
+The version is opaque. Each `PATCH`, forced recovery and restore changes it, and appends do not. After an attempt with an unknown outcome, a 412
+can also mean that this attempt has succeeded.
+
+Tailwater's clients always send both headers. Their plain update repeats the patch with the new version after a 412, so a lost answer can
+make them apply it twice during the call. Their conditional update applies it at most once.
+
+| | Rust | Python | TypeScript |
+|---|---|---|---|
+| List newest first | `Client::list_newest_streams` | `client.list_newest_streams(prefix, limit=)` | `client.listNewestStreams(prefix, { limit })` |
+| Read one stream's entry | `Stream::get_entry` | `stream.get_metadata()` | `stream.getEntry()` |
+| Update | `Stream::update_metadata` | `stream.update_metadata(patch)` | `stream.updateMetadata(patch)` |
+| Conditional update | `Stream::update_metadata_if_unchanged` | `stream.update_metadata(patch, if_unchanged=)` | `stream.updateMetadata(patch, { ifUnchanged })` |
+| Delete a user | `Client::list_purgeable_streams`, `Stream::purge` | `client.purge_prefix(prefix)` | `client.purgePrefix(prefix)` |

@@ -72,3 +72,48 @@ It independently found the first two weak points above, and `Shard` has methods 
 
 It added the commit and the acknowledgement to the table of an append, corrected two of its entry points, and renamed the
 gateway's "busy" connection, which was easy to confuse with `ClientClass::Busy`.
+
+## Rules in detail
+
+The [manual](../docs/architecture.md) leaves out these details.
+
+### A node
+
+Each worker thread owns some client connections, one router, and one *shard* with a share of the node's replicas. It
+never blocks, because disk work runs on other threads. Under light load nothing waits. A busy node runs its workers in common
+[cycles](../crates/server/src/batch_clock.rs) and [merges small writes](../crates/gateway/src/transport/write_delay.rs), so that more
+messages share each sync and packet.
+
+A node passes through three [phases](../crates/node/src/node.rs): empty, [joined](../crates/node/src/joined.rs) and
+[running](../crates/node/src/running.rs). Each phase builds the services that it can support. They reach a shard only
+through a [`WorkerRequest`](../crates/node/src/worker_request.rs), or with the result of a job that it has started.
+
+### The functions of an append
+
+1. The gateway parses the POST, and the router sends it to the group's leader. The router's session gives each of its
+   own retries the answer of the attempt that took effect. A producer tuple deduplicates the client's retries.
+2. The leader's shard checks its budgets, and sends the log entry to the followers in parallel with its own WAL sync.
+3. Once a quorum has synced it, the state machine decides offset, deduplication and closure, identically on every
+   replica.
+4. The shard replies, and pushes the bytes once to each node that has readers.
+
+[`node/worker.rs`](../crates/node/src/worker.rs) is the loop that connects the router, the shard and the WAL.
+
+| Step | Start at | Continues in |
+|---|---|---|
+| Read the socket | `run_turn` in [`gateway/transport/connection.rs`](../crates/gateway/src/transport/connection.rs) | [`http/session.rs`](../crates/http/src/session.rs), [`gateway/transport/exchange.rs`](../crates/gateway/src/transport/exchange.rs) |
+| Parse and authorize | `parse_request` and `start_response` in [`gateway/service/dispatch.rs`](../crates/gateway/src/service/dispatch.rs) | [`gateway/protocol/request.rs`](../crates/gateway/src/protocol/request.rs), [`gateway/service/write.rs`](../crates/gateway/src/service/write.rs) |
+| Send to the leader | `submit_client_write` in [`router/handle.rs`](../crates/router/src/handle.rs) | [`router/requests/mod.rs`](../crates/router/src/requests/mod.rs); between nodes, [`server/transport/outbound.rs`](../crates/server/src/transport/outbound.rs) and [`server/transport/inbound.rs`](../crates/server/src/transport/inbound.rs); then [`node/dispatch.rs`](../crates/node/src/dispatch.rs) |
+| Admit and propose | `admit_write` in [`replication/admission.rs`](../crates/replication/src/admission.rs) | [`replication/writes.rs`](../crates/replication/src/writes.rs), [`replication/proposals.rs`](../crates/replication/src/proposals.rs) |
+| Replicate | `flush_output` in [`replication/shard.rs`](../crates/replication/src/shard.rs) | [`replication/wal.rs`](../crates/replication/src/wal.rs), [`replication/appends.rs`](../crates/replication/src/appends.rs); on followers, [`raft/follower.rs`](../crates/raft/src/follower.rs) |
+| Sync the WAL | `commit_pending` in [`node/wal.rs`](../crates/node/src/wal.rs) | [`storage/wal/writer.rs`](../crates/storage/src/wal/writer.rs) |
+| Commit | `handle_saved` and `handle_append_response` in [`raft/leader.rs`](../crates/raft/src/leader.rs) | [`raft/quorum.rs`](../crates/raft/src/quorum.rs) |
+| Apply | `apply_entries` in [`replication/apply.rs`](../crates/replication/src/apply.rs) | [`streams/append.rs`](../crates/streams/src/append.rs), [`streams/buffer.rs`](../crates/streams/src/buffer.rs) |
+| Acknowledge | `answer_write` in [`replication/writes.rs`](../crates/replication/src/writes.rs) | `receive_reply` in [`router/requests/retry.rs`](../crates/router/src/requests/retry.rs), `describe_append` in [`gateway/service/write.rs`](../crates/gateway/src/service/write.rs) |
+| Push to the readers' nodes | `push_event` in [`replication/subscriptions`](../crates/replication/src/subscriptions/mod.rs) | `receive_push` in [`router/tails/subscription.rs`](../crates/router/src/tails/subscription.rs), [`router/tails/fan_out.rs`](../crates/router/src/tails/fan_out.rs) |
+| Deliver to a reader of many streams | `poll_next` in [`gateway/service/multi_tail`](../crates/gateway/src/service/multi_tail/mod.rs) | [`gateway/protocol/multi_tail`](../crates/gateway/src/protocol/multi_tail/mod.rs) |
+| Deliver to a reader | `poll_next` in [`gateway/service/event_stream.rs`](../crates/gateway/src/service/event_stream.rs) | [`router/tails/reader.rs`](../crates/router/src/tails/reader.rs), [`gateway/protocol/sse.rs`](../crates/gateway/src/protocol/sse.rs) |
+| Checkpoint | `write_checkpoint` in [`node/checkpoint.rs`](../crates/node/src/checkpoint.rs) | [`replica-store/writer.rs`](../crates/replica-store/src/writer.rs), [`segment/writer.rs`](../crates/segment/src/writer.rs) |
+| Seal | `run_tiering` in [`tiering/scheduler.rs`](../crates/tiering/src/scheduler.rs) | [`tiering/flush/seal.rs`](../crates/tiering/src/flush/seal.rs) |
+| Upload | `upload_backlog` in [`tiering/flush/upload.rs`](../crates/tiering/src/flush/upload.rs) | [`tiering/flush/encode.rs`](../crates/tiering/src/flush/encode.rs), [`tiering/transfer.rs`](../crates/tiering/src/transfer.rs) |
+| Commit the object and trim | `commit_object` in [`streams/manifest.rs`](../crates/streams/src/manifest.rs) | [`replica-store/maintenance.rs`](../crates/replica-store/src/maintenance.rs) |

@@ -106,3 +106,73 @@ was busy, so the absolute figures are high.
 - Batch intervals of 1 ms and 8 ms instead of 3 ms cost 7.9 and 7.5 µs, against 7.3 (one run). Neither a semi-space of 64 MiB nor disabled
   pretenuring helped the old code (8.4 and 9.1 µs, against 7.8-8.0).
 - Not built: holding each token for its successor. It would save about a fifth of the thread, but add a whole token interval to p99.
+
+## Rules in detail
+
+The [manual](../clients/typescript/README.md) leaves out these details.
+
+### Producers
+
+While they wait, `pipeFrom` and `keepAlive` renew the writer timeout at least after each idle second, so give a source that may hang a
+timeout of its own. They reject with `FencedError` when a successor fences the producer.
+
+Pass `producer.signal` to the model request. It aborts when the producer fails, and within about 1 s of a closure by another
+client. Outside those two methods, an idle producer watches for a closure for ten minutes.
+
+`submit` and `pipeFrom` join a surrogate pair that two strings split, and store a half that is left at `close` as U+FFFD.
+`append` refuses a half, which it could not make durable. After a refused value the producer stays usable, unless you have already
+passed the next one without waiting, which would leave a gap.
+
+A producer has a random ID unless you give it an `identity` (`id` and `epoch`) for fencing. Never give two producers the same
+epoch. The check for `epoch_in_use` delays the first append by one round trip, and cannot detect two simultaneous starts.
+
+A single active producer has up to four requests in flight. Several share `POST /v1/batch` requests of up to 512 KiB, with one small append
+in flight each. Waiting values merge into appends of up to 1 MiB. Each node gets at most 32 concurrent append requests, and 64
+others apart from reads. Only appends with the same token share a batch, so give a backend one prefix token.
+
+If that token allows the operation `routes`, a client that batches sends each request to its streams' leader:
+
+| The leader's URL is | The request goes to |
+|---|---|
+| In `endpoints` | That node |
+| Accepted by the synchronous option `isNodeAllowed(url)`, and reachable | That node, with the token |
+| Any other | One of `endpoints`, with the `?route=` key for a load balancer |
+
+The only dependency, `hash-wasm`, is imported with the first route map. A busy client in Node.js 20.16 or later uses the built-in HTTP
+modules, with one HTTP/2 session for each TLS origin, unless the `fetch` option is set, or the global `fetch` or its dispatcher is replaced.
+After 256 concurrent appends, those sessions run in a worker thread, if the runtime allows one.
+
+### Retries
+
+| Event | Behavior |
+|---|---|
+| Network error, 408, 429, or 5xx except 501, 505 and `storage_corrupt` | Repeats the request at the next endpoint. After all have failed, or after `overloaded`, waits 1-1.5 times `Retry-After-Ms` (or `Retry-After`) plus a backoff of up to 1 s |
+| No response for 2.5 s, or no heartbeat for 5 s | The same. The timeout grows with the last response time and repeated timeouts, up to `idleTimeoutMs` (30 s), which `fork` and listings always get. An upload adds 10 s for each MB, at first at most `idleTimeoutMs`, and doubles that after each of three timeouts |
+| Failures for `retryTimeoutMs` (60 s) | `RetryTimeoutError`. A live reader that has connected once retries without limit |
+| 401 | If `token` is a function, calls it with the stream name for a new token. A second 401 in a row is an error |
+| The `token` function throws | Retries as after a network error, unless it threw a `TailwaterError` |
+
+`client.connectionState` is `connecting`, `connected`, `reconnecting` while any request is being retried, or `disconnected`
+after the last one has given up. The option `onConnectionStateChange` reports each change, and `onRetry` each failed attempt.
+
+### Measured throughput
+
+The benchmark produces conversations of 20 tokens/s and 300 B a token from one process, over TLS to three local nodes. Each response of
+20-500 tokens is a new stream. Other processes read every stream, verify every byte, and time each token from its scheduled send.
+
+```sh
+TEST_PROGRAM=../../target/release/tailwater npm run bench -- --conversations 5000 --seconds 300
+```
+
+The table has 5,000 conversations, with Node.js 20 on an idle 32-core AMD EPYC virtual machine. The nodes and readers use about 13 cores.
+
+| Runs | Further options | p50, ms | p99, ms | p99.9, ms |
+|---|---|---|---|---|
+| Three of 300 s | `--signal SIGKILL`: a node dies | 11-12 | 32-40 | 70-94 |
+| One of 20 s | `--method append`, which cannot merge a backlog | 14 | 43 | 56 |
+| One of 20 s | `--timer-per-token`: a costlier application | 13 | 28 | 42 |
+| One of 20 s | `--one-endpoint`: one node forwards everything | 13 | 56 | 101 |
+
+The second of the node's death has a p99 of 73-80 ms, and the worst second of all had 157 ms. The process uses 1.1 cores and 450 MiB.
+That includes about two thirds of the application's thread, of which the benchmark's token source takes over a third. An application that
+does more for each token carries fewer conversations. A saturated process merges tokens, so its latency rises gradually.

@@ -54,3 +54,27 @@ With one stream, all three had a p50 of 2.9-3.4 ms.
 | The 50 newest streams | 2-3 ms of 10 | 8 ms of 5,000 |
 | `purgePrefix`, one run | 7 ms for 10 | 1.8 s for 5,000 |
 | The chat page until it shows ten turns, in Chromium and Firefox behind HAProxy | 171-228 ms with 10 turns | 197-297 ms with 2,000 |
+
+## Rules in detail
+
+The [manual](../clients/typescript/README.md#readers) leaves out these details.
+
+A missing stream fails with `stream_not_found`. With `waitForCreation: true`, the reader instead checks for it at least once a second, until
+its `signal` aborts. The offset `"now"` then means the start of the new stream. A deletion still ends the reader with that error, and so does a missing
+stream if `offset` is a saved one.
+
+With `live: false`, a reader sends plain `GET` requests, whose answers are compressed except in Node.js. For live readers the client chooses one of three modes, or takes the option `liveReadMode`.
+
+| Mode | Is the default | Uses |
+|---|---|---|
+| `shared` | In a browser | One `POST /v1/read` response for up to 1,000 readers with the same token |
+| `long-poll` | If `fetch` cannot stream a response, as in React Native | A request for each chunk. A silent connection is replaced after 30 s |
+| `sse` | Otherwise | One response for each reader |
+
+- **Give a page one token for all its streams.** A `token` function must return the same string for them, so cache it until it is about to expire.
+  Readers with different tokens need a connection each, and a browser opens only six to a host over HTTP/1.1.
+- A shared response is replaced when a reader starts or is aborted, which delays the others by one round trip. A reader that is 4 MiB behind
+  leaves it until its consumer has caught up.
+- Four tabs of an origin keep a shared response open, always including the one that has the focus when it connects or polls. Further tabs poll each second.
+  That needs Web Locks, which browsers offer to HTTPS pages and to `localhost`.
+- If a proxy withholds events, the client notices that within about 8 s, and uses `long-poll` for the next five minutes.

@@ -46,3 +46,38 @@ the cluster. The node now looks for the catalog first.
 
 A later test found a third. The coordinator's cached status became JSON, so that it is extensible, but its receiver
 still decoded postcard. No test failed, because a cluster of more than 32 nodes then fell back to polling every node.
+
+## Rules in detail
+
+The [manual](../docs/upgrades.md) leaves out these details.
+
+`tailwater cluster status` prints the cluster version and each node's release. With `--json`, `cluster_version` is the
+former, `nodes[].version` is the newest cluster version that a node supports, and `nodes[].release` is its release.
+The metrics are `tailwater_cluster_version` and `tailwater_node_version`.
+
+The last command changes nothing while a member runs an older release or does not answer, and names that member. Dead
+and drained members count, because they can return. It needs the bucket and the metadata group. If it fails with 503,
+run it again: a repetition is harmless.
+
+Before a node opens its data directory, it reads the version that is saved there, and asks some seeds and members for
+theirs. In these cases it exits with an error that names the cause, and leaves the directory as it was:
+
+| Cause | What to do |
+|---|---|
+| The cluster was finalized at a version that the binary lacks | Start the newer binary |
+| The binary no longer supports the cluster's version | Start the release in between, and finalize its upgrade |
+| A node of release 0.2 or earlier answers, and this directory is not upgraded yet | Stop all nodes first, or start the previous binary |
+
+Nodes that do not answer delay the start by at most a second. An outdated binary can therefore start if it is cut off,
+or during the finalization. It then applies nothing of the new version, and exits once it reaches a member.
+
+A [restore](../docs/recovery.md#cluster-restore) needs binaries that support the lost cluster's version. Before the finalization, the previous
+release can still restore. A [forced recovery](../docs/recovery.md) keeps the highest version that any running node has saved.
+If all surviving disks are from before the finalization, finalize again.
+
+The earlier release cannot open a directory after that start. Before it serves, each node converts its `rows/` directory at
+about 100 MB/s. That needs about 35 MB of free space, without which the start waits. An interrupted conversion continues at the next start.
+
+After release 0.1, the first start needs every voter. If a node reboots, moves or gets a new container in between,
+`cluster status` can show [`unclaimed`](bucket-ownership.md#states-and-claims). Nothing is then erased until you run
+`tailwater cluster claim-bucket`, which by default succeeds 10 minutes after 0.1 has stopped.

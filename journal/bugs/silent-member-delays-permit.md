@@ -17,7 +17,7 @@
 **Causes.**
 
 1. Before its challenge, and again before its heartbeat, the coordinator asks every member for its directory report. Each time, a silent member costs the `CALL_TIMEOUT` of 2 s.
-   Three real nodes on moved directories served 7.2 and 7.3 s after SIGSTOP of a follower, and twice 3.3 s after SIGKILL. The manual promises [about 3 s](../../docs/bucket.md#copies-of-a-cluster).
+   Three real nodes on moved directories served 7.2 and 7.3 s after SIGSTOP of a follower, and twice 3.3 s after SIGKILL. The manual promises [about 3 s](../bucket-ownership.md#states-and-claims).
 2. `Arbitration::run_checks` notices the end of its term only between checks, so the obsolete challenge delayed term 5 by 4.3 s.
 
 This seed's store also took up to 486 ms for each request, which extends each challenge by design. No fix was attempted.

@@ -4,7 +4,7 @@
 
 **How it showed.** The availability check got `NoLeader` for 20 s while one of five nodes could not send. That fault is not the cause: no node had a serving permit.
 All nodes had lost power at 4.9 s, and the store had stalled from 9.6 s to 17.5 s. The coordinator wrote its challenge at 17.6 s, and no heartbeat until the run ended at 37.8 s.
-The check is right, because the manual promises service [about 3 s](../../docs/bucket.md#copies-of-a-cluster) after the bucket answers.
+The check is right, because the manual promises service [about 3 s](../bucket-ownership.md#states-and-claims) after the bucket answers.
 
 **Cause.** Since [37d78af5](slow-listing-defeats-challenge.md), `Arbitration::check_bucket` sleeps after its challenge for three times the duration of the preceding listing,
 so that a running copy can answer through a slow store. It takes one listing that has waited out a stall for the store's latency, and does not list again during the sleep.
