@@ -5,9 +5,6 @@ use std::ops::Range;
 use tailwater_sim::{Summary, find_scenario, run_seed, run_seeds};
 
 /// Paths that the fixed swarm seeds must reach, so that a passing run means something.
-///
-/// Any change of the server changes every seed's run, so a path that `n` seeds reach on average is missed with
-/// probability `exp(-n)`. A path with `n` below 15 needs a directed scenario instead.
 const REQUIRED_PATHS: &[&str] = &[
     "archived stream checked",
     "available during a lasting outage",
@@ -62,6 +59,14 @@ const REQUIRED_PATHS: &[&str] = &[
     "unacknowledged record is stored",
 ];
 
+/// The most seeds that run after a test's fixed ones, while a required path is missing.
+///
+/// Any change of the server changes every seed's run, so a path that `n` seeds reach on average is missed with
+/// probability `exp(-n)`. A path with `n` below 15 even with these seeds needs a directed scenario.
+const MAX_EXTRA_SEED_COUNT: u64 = 240;
+/// Whole batches run, so that the seeds of a test do not depend on the scheduling of its threads.
+const EXTRA_SEED_BATCH_SIZE: u64 = 8;
+
 fn assert_seeds_pass(scenario: &str, seeds: Range<u64>) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let summary = run_seeds(find_scenario(scenario).unwrap(), seeds, thread_count, |_, _| true);
@@ -69,11 +74,18 @@ fn assert_seeds_pass(scenario: &str, seeds: Range<u64>) -> Summary {
     summary
 }
 
-fn assert_seeds_reach(scenario: &str, seeds: Range<u64>, paths: &[&str]) {
-    let coverage = assert_seeds_pass(scenario, seeds).coverage;
-    let is_missing = |path: &&&str| coverage.get(**path).is_none_or(|&count| count == 0);
-    let missing_paths: Vec<_> = paths.iter().filter(is_missing).collect();
-    assert!(missing_paths.is_empty(), "no seed of {scenario} reached {missing_paths:?}");
+/// Runs `seeds`, and then the following seeds until each of `paths` has been reached. All of them must pass.
+fn assert_seeds_reach(scenario: &str, mut seeds: Range<u64>, paths: &[&str]) {
+    let (mut missing_paths, end_seed) = (paths.to_vec(), seeds.end + MAX_EXTRA_SEED_COUNT);
+    loop {
+        let coverage = assert_seeds_pass(scenario, seeds.clone()).coverage;
+        missing_paths.retain(|path| coverage.get(path).is_none_or(|&count| count == 0));
+        if missing_paths.is_empty() {
+            return;
+        }
+        assert!(seeds.end < end_seed, "no seed of {scenario} below {end_seed} reached {missing_paths:?}");
+        seeds = seeds.end..seeds.end + EXTRA_SEED_BATCH_SIZE;
+    }
 }
 
 #[test]
@@ -190,10 +202,8 @@ fn keep_promises_while_small_messages_overtake_large_ones() {
 
 #[test]
 fn store_no_abandoned_attempt_after_a_barrier() {
-    let coverage = assert_seeds_pass("barriers", 0..40).coverage;
-    for path in ["abandoned attempt excluded", "barrier acknowledged", "barrier index adopted"] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["abandoned attempt excluded", "barrier acknowledged", "barrier index adopted"];
+    assert_seeds_reach("barriers", 0..40, &paths);
 }
 
 #[test]
@@ -219,31 +229,25 @@ fn replay_seeds_exactly() {
 
 #[test]
 fn change_membership_under_faults() {
-    let coverage = assert_seeds_pass("membership", 0..100).coverage;
-    for path in
-        ["node added", "node declared dead", "node drained", "node removed", "membership change refused"]
-    {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths =
+        ["node added", "node declared dead", "node drained", "node removed", "membership change refused"];
+    assert_seeds_reach("membership", 0..100, &paths);
 }
 
 #[test]
 fn change_settings_under_faults() {
-    let coverage = assert_seeds_pass("settings", 0..30).coverage;
-    assert!(coverage.contains_key("settings changed"));
+    assert_seeds_reach("settings", 0..30, &["settings changed"]);
 }
 
 #[test]
 fn upgrade_roll_back_and_finalize_under_faults() {
-    let coverage = assert_seeds_pass("upgrade", 0..60).coverage;
-    for path in [
+    let paths = [
         "node rolled back",
         "finalization refused",
         "upgrade finalized under faults",
         "outdated binary refused",
-    ] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    ];
+    assert_seeds_reach("upgrade", 0..60, &paths);
 }
 
 #[test]
@@ -304,7 +308,7 @@ fn catch_up_under_load() {
 
 #[test]
 fn catch_up_with_group_that_overwrites_its_log() {
-    assert!(assert_seeds_pass("hot-group-catch-up", 0..1).coverage["log memory reserved"] > 0);
+    assert_seeds_reach("hot-group-catch-up", 0..1, &["log memory reserved"]);
 }
 
 #[test]
@@ -314,20 +318,18 @@ fn add_voters_to_a_sole_voter_under_load() {
 
 #[test]
 fn expire_streams_and_empty_the_bucket() {
-    assert!(assert_seeds_pass("retention", 0..40).coverage["expired_streams"] > 0);
+    assert_seeds_reach("retention", 0..40, &["expired_streams"]);
 }
 
 #[test]
 fn restore_cluster_under_faults() {
-    assert!(assert_seeds_pass("restore", 0..40).coverage["restored_bytes"] > 0);
+    assert_seeds_reach("restore", 0..40, &["restored_bytes"]);
 }
 
 #[test]
 fn force_recovery_under_faults() {
-    let coverage = assert_seeds_pass("forced-recovery", 0..60).coverage;
-    for path in ["recovery forced", "recovery without loss", "recovery interrupted", "discarded bytes"] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["recovery forced", "recovery without loss", "recovery interrupted", "discarded bytes"];
+    assert_seeds_reach("forced-recovery", 0..60, &paths);
 }
 
 #[test]
@@ -402,16 +404,12 @@ fn create_feed_only_after_finalized_upgrade() {
 
 #[test]
 fn settle_forks_after_faults() {
-    let coverage = assert_seeds_pass("forks", 0..100).coverage;
-    for path in ["fork abandoned", "fork refused", "soft-deleted read", "closed by writer timeout"] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["fork abandoned", "fork refused", "soft-deleted read", "closed by writer timeout"];
+    assert_seeds_reach("forks", 0..100, &paths);
 }
 
 #[test]
 fn eject_few_slow_nodes_without_flapping() {
-    let coverage = assert_seeds_pass("slow-nodes", 0..12).coverage;
-    for path in ["slow link ejected no node", "only slow node stayed ejected", "node ejected again"] {
-        assert!(coverage.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["slow link ejected no node", "only slow node stayed ejected", "node ejected again"];
+    assert_seeds_reach("slow-nodes", 0..12, &paths);
 }
