@@ -61,7 +61,7 @@ impl LayoutTracer {
         let difference: String = self.lines.symmetric_difference(&expected_lines).map(format_line).collect();
         assert!(
             difference.is_empty(),
-            "{path:?} differs:\n{difference}If docs/upgrades.md allows this change, run the test with {UPDATE_VARIABLE}=1"
+            "{path:?} differs:\n{difference}If CONTRIBUTING.md allows this change, run the test with {UPDATE_VARIABLE}=1"
         );
     }
 

@@ -1,4 +1,4 @@
-//! Runs seeds of the simulator. See `docs/simulator.md`.
+//! Runs seeds of the simulator. See `docs/testing.md`.
 
 use std::fmt;
 use std::io::IsTerminal;

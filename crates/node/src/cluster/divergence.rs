@@ -22,7 +22,8 @@ pub(super) fn describe_divergences(reports: &BTreeMap<NodeId, NodeReport>) -> Ve
         if !report.diverged_groups.is_empty() {
             remedies.push(format!(
                 "Node {node} has stopped answering for {}, because its state differs from that of a majority. It is \
-                 rebuilt from that majority once all voters are up and run the same binary. See docs/upgrades.md first.",
+                 rebuilt from that majority once all voters are up and run the same binary. \
+                 See docs/runbooks.md#a-replica-has-diverged first.",
                 name_groups(&report.diverged_groups)
             ));
         }
@@ -37,7 +38,7 @@ pub(super) fn describe_divergences(reports: &BTreeMap<NodeId, NodeReport>) -> Ve
     if !groups.is_empty() {
         remedies.push(format!(
             "The replicas of {} differ, and no majority matches, so all of them keep answering. Start any stopped \
-             voter, and see docs/upgrades.md.",
+             voter, and see docs/runbooks.md#a-replica-has-diverged.",
             name_groups(&groups)
         ));
     }

@@ -1,4 +1,4 @@
-//! Fixes the layouts of the messages between nodes, and of the small files and objects. See `docs/upgrades.md`.
+//! Fixes the layouts of the messages between nodes, and of the small files and objects. See `CONTRIBUTING.md`.
 
 use tailwater_layouts::LayoutTracer;
 use tailwater_placement::{ClusterDescriptor, ClusterMap, MemberChangeError, NodeReport, NodeUsage};
