@@ -40,3 +40,5 @@ That node's `cluster.seeds` must list all initial nodes, or a name with their ad
 as their seed. The counts of groups (1 to 65,536) and replicas (1, 3 or 5), and the
 [partition delimiter](../docs/conversations.md#partition-keys), cannot change later. If a seed's name leads only to the node itself, the command
 requires `--replicas`.
+
+A node ignores SIGHUP, because it reloads its keys and certificates by itself.
