@@ -63,7 +63,7 @@ The [manual](../docs/security.md) leaves out these details.
 ### Tokens
 
 With `auth.keys_file`, every request except `/healthz`, `/readyz` and `OPTIONS` needs a JWT of up to 8 KiB. Send it as
-`Authorization: Bearer TOKEN`, or as `?token=` for an `EventSource`; a proxy may log the latter. Sign it with
+`Authorization: Bearer TOKEN`, or as `?token=` for an `EventSource`; a proxy may log the latter.
 
 `exp` is required, `nbf` has 60 s of leeway, and any `aud` must include `tailwater`. Names are not percent-encoded. End
 a prefix with `/`, because `user/7` also covers `user/70`. Set `sub` to the user or tenant: all tokens with the same `sub`

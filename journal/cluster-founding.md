@@ -36,7 +36,7 @@ rolled-back node forms no quorum with a lagging one. A crash between the founder
 
 The [manual](../docs/deployment.md#create-the-cluster) leaves out these details.
 
-That node's `cluster.seeds` must list all initial nodes, or a name with their addresses. They must be running and empty. The others need only that node
+On the node that gets `cluster init`, `cluster.seeds` must list all initial nodes, or a name with their addresses. They must be running and empty. The others need only that node
 as their seed. The counts of groups (1 to 65,536) and replicas (1, 3 or 5), and the
 [partition delimiter](../docs/conversations.md#partition-keys), cannot change later. If a seed's name leads only to the node itself, the command
 requires `--replicas`.

@@ -32,8 +32,7 @@ included yet.
 
 The [manual](../docs/configuration.md) leaves out these details.
 
-or `TAILWATER_*` variable is an error. Durations look like `500ms` or `90d`, up to 100 years, and sizes like `64MiB`. Lists are TOML
-arrays or comma-separated.
+An unknown `TAILWATER_*` variable is an error, like an unknown key. A duration is at most 100 years.
 
 | Key | Default | Meaning |
 |---|---|---|

@@ -74,7 +74,7 @@ rarely returned before the faults ended. The directed scenario has no random fau
 
 The [manual](../docs/testing.md) leaves out these details.
 
-It first installs, builds and lints on all cores. Then it runs as many test suites at once as the cores allow. Each suite has cores to itself,
+`.ci/run` first installs, builds and lints on all cores. Then it runs as many test suites at once as the cores allow. Each suite has cores to itself,
 its own temporary directory and `/dev/shm`, and a network with only a loopback interface, so a test cannot download anything.
 All processes of a suite end with it.
 

@@ -66,7 +66,7 @@ was uploaded at the full rate for a minute can therefore still outlast the 120 s
 The [manual](../docs/tiering.md#erasure) leaves out these details.
 
 Each group rewrites the objects with removed bytes in rounds, which start at most four fifths of the deadline apart.
-Each node rewrites its WAL and row store four times per deadline. The deadline holds if:
+Each node rewrites its WAL and row store four times per deadline.
 
 Merges use only the rate that erasure leaves, and wait while the node's disk is below its reserve. If that disk holds the bucket, a rewrite needs twice its
 output plus up to 40 MiB of free space, or plus 4 MiB if it drops seven eighths of its input. The removed bytes in that object, and the names of its group's

@@ -125,7 +125,7 @@ The [manual](../docs/feeds.md) leaves out these details.
 
 ### Requests
 
-These requests need `admin` on the empty prefix, and [cluster version](../docs/upgrades.md#cluster-versions) 4. An ID has 1 to 64 ASCII
+The requests for feeds need `admin` on the empty prefix, and [cluster version](../docs/upgrades.md#cluster-versions) 4. An ID has 1 to 64 ASCII
 letters, digits, `-` or `_`. A cluster has at most eight feeds.
 
 | Request | Does | Success |

@@ -160,16 +160,16 @@ starts the epoch's stream IDs at a random number. From version 2 on, the header 
 
 Since version 6 of the local rows, a group's own row can end with the ranges of segments that the node retains for [missing objects](bucket-ownership.md#repair-of-missing-objects).
 
-object. The metadata of a run that set a stream's attributes [starts with them](../crates/types/src/metadata.rs). A merge keeps the last ones.
+In a segment, the metadata of a run that set a stream's attributes [starts with them](../crates/types/src/metadata.rs). A merge keeps the last ones.
 
 ### Archive tables
 
-Tables have their keys from the same sequence as segments, and a restore skips them. The archive adds these rows, and
+Tables have their keys from the same sequence as segments, and a restore skips them. A deletion marker has a sequence number.
 
 A table is a sequence of zstd blocks and an 8-byte trailer: `TWA`, the version (1) and four zero bytes. A block holds
 about 32 KiB of records, which are sorted by name. A record is a stream's name and at most 64 KiB of [its rows](../crates/streams/src/archive/record.rs), each
 with a length. The table has no index of its own. Its [index pages](../crates/archive/src/index.rs) are replicated rows,
-each for about 2,048 names:
+each for about 2,048 names.
 
 The [filters](../crates/archive/src/filter.rs) are the binary fuse filters of `xorf` 0.13. The first has the low half of
 each name's 128-bit XXH3, and the second has the high half, so one absent name in 16 million passes both. The first also

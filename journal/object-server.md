@@ -50,4 +50,4 @@ The [manual](../docs/testing.md#the-object-store-server) leaves out these detail
 
 `tailwater object-store`, which `tailwater dev` starts, is a durable S3 server without authentication. Objects hold up
 to 512 MiB. It lacks multipart uploads, `aws-chunked` bodies, presigned URLs, user metadata and MD5 ETags. `GET /_keys`
-lists keys, `GET /_stats` counts objects and requests, and `PUT /_faults` replaces the active
+lists keys, `GET /_stats` counts objects and requests, and `PUT /_faults` replaces the active faults.

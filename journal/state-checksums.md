@@ -130,7 +130,7 @@ keeps serving its other groups. The alert `TailwaterReplicasDiverged` fires, and
 | The group's voters | What happens | What to do |
 |---|---|---|
 | All are up and run the same executable | The node saves the replica's state in `diverged/` in its data directory, and copies that of a peer | Report the bug, and check the node's memory |
-| One runs another executable, or is down | The replica stays stopped, because two upgraded replicas can share a bug and outvote the correct one | See below |
+| One runs another executable, or is down | The replica stays stopped, because two upgraded replicas can share a bug and outvote the correct one | Follow the [runbook](../docs/runbooks.md#a-replica-has-diverged) |
 | No majority matches | All replicas keep answering | Start any stopped voter. If all differ, [drain](../docs/operations.md) the node that you trust least |
 
 Executables count as the same only if their bytes are equal, so builds for two architectures do not. Draining the node
@@ -141,3 +141,4 @@ A node does not rebuild a replica while it lacks the disk space for that file, o
 
 The comparison detects a difference, and does not prevent it: until the next comparison, a leader can answer and upload from a wrong state. It covers
 what the log has changed since release 0.3, and the first KiB of each append. It does not read the disk or the bucket, which have
+checksums of their own.
