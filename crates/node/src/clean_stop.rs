@@ -101,6 +101,11 @@ fn decode_stop_record(content: &[u8]) -> Option<(StopRecord, Predecessors)> {
     }
 }
 
+/// Returns whether `content` is that of an intact file `clean-stop`.
+pub(crate) fn is_stop_record(content: &[u8]) -> bool {
+    decode_stop_record(content).is_some()
+}
+
 /// Returns whether `published` is of a directory that the one with `own` generations has replaced by a rejoin.
 fn is_predecessor(published: &ReplicaGenerations, own: &ReplicaGenerations) -> bool {
     let orderings: BTreeSet<_> =

@@ -12,7 +12,7 @@ use tailwater_replication::{DependentCounts, GroupStatus};
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_trust::{
     BucketEvidence, DirectoryOrigin, DirectoryState, Evidence, PositionComparison, ReplicaGenerations,
-    Verdict, decide_replica_trust,
+    Successor, Verdict, decide_replica_trust,
 };
 use tailwater_types::{GroupId, Trust, WalPosition};
 use tokio::time::{Instant, sleep, timeout};
@@ -62,7 +62,7 @@ pub(crate) struct DirectoryCheck {
     evidence: Mutex<Evidence>,
     progress: Mutex<Progress>,
     /// The result of [`Self::check_lost_replicas`].
-    had_successor_at_start: Mutex<Option<bool>>,
+    successor_at_start: Mutex<Option<Successor>>,
     /// Held from a decision until the workers have applied it, so that they receive the verdicts in order.
     verdict_lock: tokio::sync::Mutex<()>,
 }
@@ -82,7 +82,9 @@ impl DirectoryCheck {
             fingerprints: joined.fingerprints.clone(),
             tiering: tiering.clone(),
             run_history: run_history.clone(),
-            had_successor_at_start: Mutex::new(evidence.was_outdated.then_some(true)),
+            successor_at_start: Mutex::new(
+                Some(evidence.known_successor).filter(|&known| known == Successor::Voter),
+            ),
             evidence: Mutex::new(evidence),
             progress: Mutex::default(),
             verdict_lock: Default::default(),
@@ -113,13 +115,15 @@ impl DirectoryCheck {
                 self.evidence.lock().bucket = BucketEvidence::Overdue;
             }
             max_duration = POLL_INTERVAL;
-            if self.get_verdict().has_successor {
+            let has_claimant_voted =
+                self.has_known_successor() && self.get_successor() == Some(Successor::Voter);
+            if has_claimant_voted || self.get_verdict().successor == Successor::Voter {
                 self.record_successor().await;
             }
         }
         self.progress.lock().branch_ids = Some(Vec::new());
         self.record_obsolete_positions(&initial).await;
-        if std::mem::take(&mut self.evidence.lock().was_outdated) {
+        if std::mem::take(&mut self.evidence.lock().known_successor) != Successor::None {
             RunHistory::save_outdated(&self.node, None).await;
         }
         self.progress.lock().is_finished = true;
@@ -143,9 +147,10 @@ impl DirectoryCheck {
         progress.state != DirectoryState::Current
     }
 
-    /// Saves for later runs that the node has run on a later directory.
+    /// Saves for later runs that the node has voted on a later directory.
     async fn record_successor(&self) {
-        if !std::mem::replace(&mut self.evidence.lock().was_outdated, true) {
+        if std::mem::replace(&mut self.evidence.lock().known_successor, Successor::Voter) != Successor::Voter
+        {
             tracing::warn!("this node has served from a later data directory");
             let generations = self.evidence.lock().initial_generations.clone();
             RunHistory::save_outdated(&self.node, Some(&generations)).await;
@@ -272,7 +277,7 @@ impl DirectoryCheck {
         if self.progress.lock().dependents.suspended_count > 0 {
             return self.check_observers(&[]).await;
         }
-        !self.evidence.lock().was_outdated
+        !self.has_known_successor()
             && self.has_unverified_dependents()
             && self.check_observers(&self.run_history.obsolete_positions).await
     }
@@ -345,9 +350,13 @@ impl DirectoryCheck {
         self.has_known_successor() || self.get_origin() == DirectoryOrigin::UnconfirmedMove
     }
 
-    /// Returns [`Evidence::was_outdated`].
+    fn get_known_successor(&self) -> Successor {
+        self.evidence.lock().known_successor
+    }
+
+    /// Returns whether [`Evidence::known_successor`] is present.
     pub(crate) fn has_known_successor(&self) -> bool {
-        self.evidence.lock().was_outdated
+        self.get_known_successor() != Successor::None
     }
 
     /// Returns [`Evidence::is_stale_by_observer`].
@@ -362,25 +371,40 @@ impl DirectoryCheck {
 
     /// Returns whether there is evidence of a later directory. Waits until the bucket answers.
     pub(crate) async fn find_outdated(&self) -> bool {
-        let bucket = BucketEvidence::Answered(self.compare_positions().await.0);
-        decide_replica_trust(&Evidence { bucket, ..self.evidence.lock().clone() }).has_successor
+        self.find_successor().await != Successor::None
     }
 
-    /// Collects the evidence for [`Self::has_later_directory`]. [`Self::check_directory`] does not ask the bucket about
+    async fn find_successor(&self) -> Successor {
+        let bucket = BucketEvidence::Answered(self.compare_positions().await.0);
+        decide_replica_trust(&Evidence { bucket, ..self.evidence.lock().clone() }).successor
+    }
+
+    /// Collects the evidence for [`Self::get_successor`]. [`Self::check_directory`] does not ask the bucket about
     /// replicas that are lost anyway, as those of a copy are.
     pub(crate) async fn check_lost_replicas(&self) {
+        let known_successor = self.get_known_successor();
         let replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
-        let is_needed = self.is_copy() || replicas.iter().any(|replica| replica.evidence.is_only_suspected());
+        let is_needed = known_successor == Successor::Claimant
+            || self.is_copy()
+            || replicas.iter().any(|replica| replica.evidence.is_only_suspected());
         let is_lacked = |position: &WalPosition| !self.run_history.obsolete_positions.contains(position);
-        let has_successor = is_needed
-            && (self.list_observed_positions().await.iter().any(is_lacked) || self.find_outdated().await);
-        self.had_successor_at_start.lock().get_or_insert(has_successor);
+        let successor = if !is_needed {
+            Successor::None
+        } else if self.list_observed_positions().await.iter().any(is_lacked) {
+            Successor::Voter
+        } else {
+            self.find_successor().await
+        };
+        self.successor_at_start.lock().get_or_insert(successor.max(known_successor));
     }
 
-    /// Returns whether the node is known to have run on a later directory than the one that this run started from.
+    /// Returns the evidence that the node has run on a later directory than the one that this run started from.
     /// Returns `None` until the bucket has answered.
-    pub(crate) fn has_later_directory(&self) -> Option<bool> {
-        if self.has_known_successor() { Some(true) } else { *self.had_successor_at_start.lock() }
+    pub(crate) fn get_successor(&self) -> Option<Successor> {
+        match self.get_known_successor() {
+            Successor::Voter => Some(Successor::Voter),
+            known => self.successor_at_start.lock().map(|successor| successor.max(known)),
+        }
     }
 
     /// Returns whether the directory is a copy, or this node has no serving permit and its directory is outdated.

@@ -12,7 +12,7 @@ use tailwater_replication::{
     encode_empty_batch, encode_initial_voter_state,
 };
 use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalWriter};
-use tailwater_trust::{Evidence, StartupEvidence, Verdict, decide_replica_trust};
+use tailwater_trust::{Evidence, StartupEvidence, Successor, Verdict, decide_replica_trust};
 use tailwater_types::{GroupId, LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
@@ -208,8 +208,9 @@ impl JoinedNode {
             has_external_change,
             saved_origin: record.origin,
         };
-        let was_outdated = run_history.was_outdated || claim == StopClaim::Lost;
-        let evidence = Evidence { startup, was_outdated, ..Evidence::default() };
+        let claimant = if claim == StopClaim::Lost { Successor::Claimant } else { Successor::None };
+        let known_successor = run_history.known_successor.max(claimant);
+        let evidence = Evidence { startup, known_successor, ..Evidence::default() };
         let Verdict { trust, is_lost_by_fingerprint, origin, .. } = decide_replica_trust(&evidence);
         let may_be_refused =
             trust == Trust::Lost || (trust == Trust::Unverified && marker.load_position().is_none());

@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 use tailwater_placement::MemberState;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{BranchId, Ownership, WriteAccess, get_transfer_timeout, retry_with_limit};
-use tailwater_trust::ReplicaGenerations;
+use tailwater_trust::{ReplicaGenerations, Successor};
 use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
+use crate::clean_stop::is_stop_record;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
 use crate::local_node::LocalNode;
 use crate::service::Shared;
@@ -31,7 +32,7 @@ use crate::worker_request::WorkerRequest;
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
 /// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
-/// After such a discovery, it has the generations with which that run started.
+/// After such a discovery, it has the generations with which that run started, and before it the lost stop record.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
 /// The positions that observers knew, and the directory lacked, when none of its replicas was as old as them any more.
 const OBSOLETE_POSITIONS_PATH: &str = "obsolete-positions";
@@ -67,8 +68,8 @@ pub(crate) struct RunHistory {
     pub obsolete_positions: Vec<WalPosition>,
     /// The content of [`OUTDATED_PATH`] at the start of this run.
     pub outdated_generations: Option<ReplicaGenerations>,
-    /// Whether [`OUTDATED_PATH`] existed at the start of this run.
-    pub was_outdated: bool,
+    /// What [`OUTDATED_PATH`] showed at the start of this run.
+    pub known_successor: Successor,
 }
 
 /// Creates or durably removes the empty file `path`. Blocks on disk. A node must run on a full disk, so it only logs errors.
@@ -114,7 +115,11 @@ impl RunHistory {
             obsolete_positions: (disk.read_file(OBSOLETE_POSITIONS_PATH)?)
                 .and_then(|content| OBSOLETE_POSITIONS_FORMAT.decode(&content).ok())
                 .unwrap_or_default(),
-            was_outdated: flag.is_some(),
+            known_successor: match &flag {
+                None => Successor::None,
+                Some(content) if is_stop_record(content) => Successor::Claimant,
+                Some(_) => Successor::Voter,
+            },
             outdated_generations: flag.and_then(|content| GENERATIONS_FORMAT.decode(&content).ok()),
         };
         if tip.sequence == 0 {

@@ -24,7 +24,7 @@ pub struct LogEvidence {
     pub last_counted: Option<LogPosition>,
     /// The replica's trust, which its owner may lower.
     pub trust: Trust,
-    /// Whether the owner has evidence that the node has run on a later disk.
+    /// Whether the owner has evidence that the node has voted on a later disk.
     pub is_outdated: bool,
 }
 
@@ -48,7 +48,7 @@ impl LogEvidence {
         !self.has_entry(entry) && self.term_ends.iter().any(|end| end.term > entry.term)
     }
 
-    /// Returns whether nothing but a changed fingerprint suggests that the replica has forgotten anything.
+    /// Returns whether nothing but a changed fingerprint or a lost claim suggests that the replica has forgotten anything.
     fn is_presumed_current(&self) -> bool {
         self.trust != Trust::Lost || (self.is_only_suspected() && !self.is_outdated)
     }

@@ -13,14 +13,40 @@ pub struct Evidence {
     pub bucket: BucketEvidence,
     /// The generations before any rejoin that has followed evidence of a later directory.
     pub initial_generations: ReplicaGenerations,
-    /// Whether an earlier verdict, a lost claim or an observer has shown a later directory, in any run.
-    pub was_outdated: bool,
+    /// What an earlier verdict, a lost claim or an observer has shown about a later directory, in any run.
+    pub known_successor: Successor,
     /// Whether an observer knows a position that the directory lacks. The run with that position has voted.
     pub is_stale_by_observer: bool,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
     pub is_resumed: bool,
     /// Whether [`crate::Verdict::origin`] no longer applies, after a rejoin, a recovery or `cluster trust-disk`.
     pub is_origin_resolved: bool,
+}
+
+/// The evidence that a node has run on a later directory, from the weakest to the strongest.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Successor {
+    /// There is none.
+    #[default]
+    None,
+    /// Another process has claimed the directory's clean stop. It may have voted, or be a copy that nothing counted on.
+    Claimant,
+    /// The bucket or an observer has a position that the directory lacks. The run with that position has voted.
+    Voter,
+}
+
+impl Successor {
+    /// Returns whether a forced recovery must assume that a replica with `saved_trust` has forgotten acknowledgements.
+    ///
+    /// The claimant of a copy's clean stop is normally its source. That of an original may be a copy of the cluster, and
+    /// the assumption would then cut acknowledged entries although only a minority has lost data.
+    pub fn outdates_replica(self, saved_trust: Trust) -> bool {
+        match self {
+            Self::None => false,
+            Self::Claimant => saved_trust == Trust::Lost,
+            Self::Voter => true,
+        }
+    }
 }
 
 /// What the files, the freshness marker and the claim of a clean stop show.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{Generation, GroupId, Trust};
 
-pub use evidence::{BucketEvidence, Evidence, PositionComparison, StartupEvidence, StopClaim};
+pub use evidence::{BucketEvidence, Evidence, PositionComparison, StartupEvidence, StopClaim, Successor};
 
 /// The result of [`decide_replica_trust`].
 #[derive(Debug, Clone)]
@@ -25,8 +25,8 @@ pub struct Verdict {
     pub is_lost_by_fingerprint: bool,
     /// Whether the directory is a copy.
     pub origin: DirectoryOrigin,
-    /// Whether there is evidence that the node has run on a later directory.
-    pub has_successor: bool,
+    /// The evidence that the node has run on a later directory.
+    pub successor: Successor,
     /// Applies to the replicas for which no other voter has vouched.
     pub state: DirectoryState,
     /// Which of them vote as lost.
@@ -86,19 +86,25 @@ pub fn decide_replica_trust(evidence: &Evidence) -> Verdict {
     let origin = if evidence.is_origin_resolved { DirectoryOrigin::Original } else { origin };
     let (state, restriction) = match &evidence.bucket {
         BucketEvidence::Pending => (DirectoryState::Unchecked, VoteRestriction::All),
-        BucketEvidence::Overdue if evidence.was_outdated => (DirectoryState::Outdated, VoteRestriction::All),
+        BucketEvidence::Overdue if evidence.known_successor != Successor::None => {
+            (DirectoryState::Outdated, VoteRestriction::All)
+        }
         BucketEvidence::Overdue if evidence.is_resumed && !evidence.is_stale_by_observer => {
             (DirectoryState::Unknown, VoteRestriction::None)
         }
         BucketEvidence::Overdue => (DirectoryState::Unknown, VoteRestriction::All),
         BucketEvidence::Answered(comparison) => evaluate_positions(evidence, comparison),
     };
-    let has_successor = state == DirectoryState::Outdated;
+    let successor = match &evidence.bucket {
+        _ if state != DirectoryState::Outdated => Successor::None,
+        BucketEvidence::Answered(comparison) if comparison.lacks_valid_position => Successor::Voter,
+        _ => evidence.known_successor,
+    };
     let (state, restriction) = match origin {
         DirectoryOrigin::UnconfirmedMove => (DirectoryState::Outdated, VoteRestriction::All),
         _ => (state, restriction),
     };
-    Verdict { trust, is_lost_by_fingerprint, origin, has_successor, state, restriction }
+    Verdict { trust, is_lost_by_fingerprint, origin, successor, state, restriction }
 }
 
 fn decide_startup_trust(evidence: &StartupEvidence) -> (Trust, DirectoryOrigin) {
@@ -140,7 +146,8 @@ fn evaluate_positions(
     if !comparison.lacks_valid_position {
         // The winner of a lost claim may have published nothing.
         // Like a run that an observer has heard, it has continued every generation of this directory.
-        let has_unpublished_successor = evidence.was_outdated && !comparison.lacks_any_position;
+        let has_unpublished_successor =
+            evidence.known_successor != Successor::None && !comparison.lacks_any_position;
         return match has_unpublished_successor {
             true => (DirectoryState::Outdated, VoteRestriction::UpTo(own.clone().into())),
             false => (DirectoryState::Current, VoteRestriction::UpTo(Arc::default())),
@@ -163,4 +170,26 @@ fn evaluate_positions(
         }
     };
     (DirectoryState::Outdated, restriction)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outdate_original_replica_after_lost_claim_only_with_later_position() {
+        for (lacks_position, saved_trust, is_outdated) in
+            [(false, Trust::Unverified, false), (false, Trust::Lost, true), (true, Trust::Unverified, true)]
+        {
+            let bucket = BucketEvidence::Answered(PositionComparison {
+                lacks_any_position: lacks_position,
+                lacks_valid_position: lacks_position,
+                ..PositionComparison::default()
+            });
+            let evidence = Evidence { known_successor: Successor::Claimant, bucket, ..Evidence::default() };
+            let verdict = decide_replica_trust(&evidence);
+            assert_eq!(verdict.state, DirectoryState::Outdated);
+            assert_eq!(verdict.successor.outdates_replica(saved_trust), is_outdated);
+        }
+    }
 }

@@ -110,6 +110,14 @@ impl Cluster {
         copy
     }
 
+    /// Stops all machines permanently.
+    pub fn retire_machines(&self) {
+        for machine in self.list_machines() {
+            machine.is_retired.set(true);
+            machine.kill_process();
+        }
+    }
+
     async fn start(
         settings: Settings,
         bucket: Arc<Bucket>,

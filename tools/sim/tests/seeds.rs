@@ -292,6 +292,11 @@ fn keep_promises_while_any_nodes_run_on_copied_files() {
 }
 
 #[test]
+fn lose_nothing_in_recovery_beside_lost_claim_and_wiped_disk() {
+    assert_seeds_reach("lost-claim", 0..8, &["operator discards the claimant of a clean stop"]);
+}
+
+#[test]
 fn serve_appends_and_other_readers_while_cold_reads_overload_a_slow_store() {
     assert_seeds_pass("slow-store", 0..3);
 }

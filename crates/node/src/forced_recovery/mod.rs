@@ -490,10 +490,12 @@ impl ForcedRecovery {
         }
         let mut replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
         if replicas.iter().any(|replica| replica.evidence.is_only_suspected()) {
-            let Some(is_outdated) = self.directory_check.has_later_directory() else {
+            let Some(successor) = self.directory_check.get_successor() else {
                 return RecoveryResponse::Starting;
             };
-            replicas.iter_mut().for_each(|replica| replica.evidence.is_outdated = is_outdated);
+            for replica in &mut replicas {
+                replica.evidence.is_outdated = successor.outdates_replica(replica.saved_trust);
+            }
         }
         let members = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
         RecoveryResponse::Replicas(replicas, members)

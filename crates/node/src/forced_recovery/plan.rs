@@ -177,11 +177,20 @@ fn plan_group(
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
     let logs = replicas.filter(|(_, replica)| replica.epoch == best.epoch);
-    let logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
+    // A suspected original, such as the loser of a claim, may be current, or may have forgotten acknowledgements.
+    // The survivor keeps what either case requires.
+    let kept_indexes = [false, true].map(|are_originals_outdated| {
+        let build_evidence = |(node, replica): (NodeId, &ReplicaReport)| {
+            let mut evidence = replica.evidence.clone();
+            evidence.is_outdated |= are_originals_outdated && replica.saved_trust != Trust::Lost;
+            (node, evidence)
+        };
+        find_kept_index(membership, &logs.clone().map(build_evidence).collect::<Vec<_>>())
+    });
     // The operator discards the later directories of a superseded cluster. Without them, an election would keep the
     // most complete log.
     let keeps_whole_log = has_quorum || (is_superseded && can_elect_on_any_directories);
-    let committed_index = find_kept_index(membership, &logs).filter(|_| !keeps_whole_log);
+    let committed_index = kept_indexes.into_iter().flatten().max().filter(|_| !keeps_whole_log);
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,

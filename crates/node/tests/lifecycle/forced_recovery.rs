@@ -2,6 +2,7 @@
 
 mod corrupt_rows;
 mod evidence;
+mod lost_claims;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -8,7 +8,7 @@ mod observers;
 mod positions;
 mod reachable;
 mod rollback;
-mod undetected;
+pub mod undetected;
 
 use std::sync::Arc;
 use std::time::Duration;

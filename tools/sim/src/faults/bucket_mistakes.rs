@@ -61,10 +61,7 @@ pub(super) async fn start_cluster_copy(cluster: Rc<Cluster>) {
             process.spawn(async move { drop(router.submit_write(name, Operation::Delete).await) });
         }
     }
-    for machine in copy.list_machines() {
-        machine.is_retired.set(true);
-        machine.kill_process();
-    }
+    copy.retire_machines();
     drop(holds);
     resolve_conflicts(&cluster).await;
 }
@@ -137,7 +134,7 @@ fn update_stream_epochs(cluster: &Cluster) {
 }
 
 /// Runs the commands that the status advises.
-async fn resolve_conflicts(cluster: &Cluster) {
+pub(crate) async fn resolve_conflicts(cluster: &Cluster) {
     let mut conflict_time = Instant::now();
     while conflict_time.elapsed() < CONFLICT_FREE_DURATION {
         sleep(POLL_INTERVAL).await;

@@ -13,6 +13,7 @@ mod forks;
 mod large_cluster;
 mod leader_change;
 mod lifecycle;
+mod lost_claim;
 mod membership;
 mod metadata;
 mod peer_traffic;
@@ -73,6 +74,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "sole-voter-catch-up", run: || catch_up::run_sole_voter_catch_up().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
+    Scenario { name: "lost-claim", run: || lost_claim::run_lost_claim().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "metadata", run: || metadata::run_metadata().boxed_local() },
     Scenario { name: "feeds", run: || feeds::run_feeds().boxed_local() },

@@ -191,7 +191,7 @@ enum CutEvidence {
 }
 
 /// Returns the index of the process that leads the first stream's group.
-async fn find_leader_index(processes: &[Process]) -> usize {
+pub async fn find_leader_index(processes: &[Process]) -> usize {
     for (index, process) in processes.iter().enumerate() {
         let statuses = process.node.list_group_statuses().await;
         if statuses.iter().any(|status| status.group == build_name(0).get_group(8) && status.is_available) {

@@ -1,0 +1,145 @@
+//! What `cluster recover` keeps beside a directory that has lost the claim of its clean stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_testkit::FaultyStore;
+use tokio::time::{sleep, timeout};
+
+use super::{get_stream_info, try_recovery};
+use crate::build_name;
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::identity::snapshot_to_new_machine;
+use crate::ownership::create_tiered_cluster;
+use crate::ownership::undetected::{append_text, find_leader_index};
+use crate::store_binding::connect_faulty_store;
+
+struct Voter {
+    id: u32,
+    machine: Machine,
+    process: Option<Process>,
+}
+
+impl Voter {
+    fn get_process(&self) -> &Process {
+        self.process.as_ref().unwrap()
+    }
+
+    fn start(&mut self, launcher: &mut Launcher) {
+        self.process = Some(launcher.start_node(self.id, &self.machine).unwrap());
+    }
+
+    /// Returns the process that has claimed this voter's clean stop on a snapshot of its disk.
+    async fn start_claimant(&self, launcher: &mut Launcher) -> Process {
+        let claimant = launcher.start_node(self.id, &snapshot_to_new_machine(&self.machine)).unwrap();
+        claimant.wait_for_router().await;
+        claimant
+    }
+}
+
+/// Returns the leader of the first stream's group, a follower, and a follower that has stopped cleanly.
+async fn stop_follower(launcher: &mut Launcher) -> ([Voter; 3], Arc<FaultyStore>) {
+    let store = connect_faulty_store(launcher);
+    let (machines, processes) = create_tiered_cluster(launcher).await;
+    let leader_index = find_leader_index(&processes).await;
+    let mut nodes = (1..).zip(processes);
+    let mut voters = machines.map(|machine| {
+        let (id, process) = nodes.next().unwrap();
+        Voter { id, machine, process: Some(process) }
+    });
+    voters.rotate_left(leader_index);
+    voters[2].process.take().unwrap().node.record_clean_stop(launcher.store_url, None).await;
+    (voters, store)
+}
+
+/// Starts `voters`, recovers the first stream's group, and returns the length of that stream.
+async fn recover_first_stream(launcher: &mut Launcher, voters: &mut [&mut Voter]) -> u64 {
+    voters.iter_mut().for_each(|voter| voter.start(launcher));
+    sleep(Duration::from_secs(10)).await;
+    let process = voters[0].get_process();
+    let plan = process.node.plan_recovery().await.unwrap();
+    assert!(plan.groups.iter().any(|planned| planned.group == build_name(0).get_group(8)), "{plan:?}");
+    try_recovery(process).await.unwrap();
+    get_stream_info(process, 0).await.tail_offset.0
+}
+
+#[test]
+fn keep_acknowledged_append_beside_dead_voter_if_claimant_was_isolated() {
+    for has_restarted in [false, true] {
+        run_test(async |mut launcher| {
+            let ([mut leader, follower, mut stopped], _) = stop_follower(&mut launcher).await;
+            let network = launcher.switch_to_new_network();
+            stopped.start_claimant(&mut launcher).await;
+            launcher.network = network;
+            let end = append_text(leader.get_process(), "last").await.unwrap();
+            drop((leader.process.take(), follower));
+            if has_restarted {
+                stopped.start(&mut launcher);
+                stopped.process.take().unwrap().wait_for_router().await;
+            }
+            let length = recover_first_stream(&mut launcher, &mut [&mut leader, &mut stopped]).await;
+            assert_eq!(length, end.offset.0, "an acknowledged append is cut");
+        });
+    }
+}
+
+/// The claimant's disk is the only lost one. The other two voters move to current copies.
+#[test]
+fn keep_append_that_claimant_has_acknowledged() {
+    run_test(async |mut launcher| {
+        let ([mut leader, mut follower, mut stopped], store) = stop_follower(&mut launcher).await;
+        let claimant = stopped.start_claimant(&mut launcher).await;
+        store.state.lock().is_down = true;
+        wait_until(async || claimant.is_ready().await).await;
+        follower.process = None;
+        let end = append_text(leader.get_process(), "last").await.unwrap();
+        drop((leader.process.take(), claimant));
+        store.state.lock().is_down = false;
+        (leader.machine, follower.machine) = (leader.machine.copy_files(), follower.machine.copy_files());
+        let length =
+            recover_first_stream(&mut launcher, &mut [&mut leader, &mut follower, &mut stopped]).await;
+        assert_eq!(length, end.offset.0, "an acknowledged append is cut");
+    });
+}
+
+/// The claimant and the follower replace the crashed leader's last append, and then both their disks are lost.
+fn assert_overwritten_append_is_cut(is_store_down: bool, is_copy: bool) {
+    run_test(async |mut launcher| {
+        let ([mut leader, follower, mut stopped], store) = stop_follower(&mut launcher).await;
+        launcher.add_faults(|faults| faults.cut_links.extend((1..=3).map(|id| (leader.id, id))));
+        timeout(Duration::from_millis(50), append_text(leader.get_process(), "old")).await.ok();
+        leader.process = None;
+        let claimant = stopped.start_claimant(&mut launcher).await;
+        sleep(Duration::from_millis(100)).await;
+        store.state.lock().is_down = is_store_down;
+        wait_until(async || append_text(follower.get_process(), "new").await.is_some()).await;
+        sleep(Duration::from_secs(30)).await;
+
+        drop((follower, claimant));
+        launcher.clear_faults();
+        store.state.lock().is_down = false;
+        if is_copy {
+            stopped.machine = stopped.machine.copy_files();
+        }
+        let length = recover_first_stream(&mut launcher, &mut [&mut leader, &mut stopped]).await;
+        assert_eq!(length, build_name(0).as_str().len() as u64, "an offset has two values");
+    });
+}
+
+#[test]
+fn cut_overwritten_append_if_claimant_has_published_a_position() {
+    assert_overwritten_append_is_cut(false, false);
+}
+
+#[test]
+fn cut_overwritten_append_if_loser_of_claim_is_a_copy() {
+    assert_overwritten_append_is_cut(true, true);
+}
+
+/// Expected to fail: the disks and the bucket equal those after an isolated claimant.
+/// See journal/bugs/recovery-after-copy-and-wipe-cuts-appends.md.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn cut_overwritten_append_if_claimant_has_published_no_position() {
+    assert_overwritten_append_is_cut(true, false);
+}
