@@ -164,15 +164,14 @@ fn plan_group(
         Some(replica.map_or(Trust::Lost, get_field))
     };
     let get_trust = |node| find_trust(node, |replica| replica.evidence.trust);
+    let get_saved_trust = |node| find_trust(node, |replica| replica.saved_trust);
     let membership = &best.membership;
-    let can_elect_on_any_directories =
-        can_elect_unanimously(membership, |node| find_trust(node, |replica| replica.saved_trust));
     // No directory restricts a vote in the metadata group, unless it has a sole voter.
     let has_sole_voter = membership.voters.iter().any(|&voter| has_quorum(membership, |node| node == voter));
     let ignores_directories = group == map.get_metadata_group() && !has_sole_voter;
     let has_quorum = has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
         || can_elect_unanimously(membership, get_trust)
-        || (ignores_directories && can_elect_on_any_directories);
+        || (ignores_directories && can_elect_unanimously(membership, get_saved_trust));
     let is_missing =
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
@@ -188,8 +187,10 @@ fn plan_group(
         find_kept_index(membership, &logs.clone().map(build_evidence).collect::<Vec<_>>())
     });
     // The operator discards the later directories of a superseded cluster. Without them, an election would keep the
-    // most complete log.
-    let keeps_whole_log = has_quorum || (is_superseded && can_elect_on_any_directories);
+    // most complete log, once each unreachable voter has an empty disk.
+    let can_elect_with_empty_disks =
+        can_elect_unanimously(membership, |node| get_saved_trust(node).or(Some(Trust::Lost)));
+    let keeps_whole_log = has_quorum || (is_superseded && can_elect_with_empty_disks);
     let committed_index = kept_indexes.into_iter().flatten().max().filter(|_| !keeps_whole_log);
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {

@@ -181,6 +181,31 @@ fn keep_acknowledged_append_whose_commit_survivor_has_not_saved() {
     });
 }
 
+/// A drill has taken over the bucket. Of the voters with the append, only the leader returns.
+#[test]
+fn keep_acknowledged_append_of_superseded_original_beside_dead_voter() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let leader_index = find_leader_index(&processes).await;
+        let lagging_index = (leader_index + 1) % 3;
+        let leader = processes.remove(leader_index);
+        processes.retain(|process| process.node.get_config().node_id.0 != lagging_index as u32 + 1);
+        let snapshots = snapshot_machines(&machines);
+        let end = append_text(&leader, "last").await.unwrap();
+        drop((leader, processes));
+        let copies = launcher.start_nodes(&snapshots);
+        sleep(Duration::from_secs(30)).await;
+        drop(copies);
+
+        let originals = [leader_index, lagging_index]
+            .map(|index| launcher.start_node(index as u32 + 1, &machines[index]).unwrap());
+        wait_for_ownership(&originals, Ownership::Superseded).await;
+        recover_groups(&originals[0]).await;
+        let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
+        assert_eq!(tail_offset, end.offset, "an acknowledged append is cut");
+    });
+}
+
 /// What shows that a leader's last append was not acknowledged by a voter that is now missing.
 #[derive(Clone, Copy, PartialEq)]
 enum CutEvidence {
