@@ -42,6 +42,27 @@ Voter A holds an entry, B runs on a copy without it, and C is gone. Either A and
 replaced the entry. If the bucket or a peer has a later position of B, it is the second. If A has stepped down without the commit, the entry was not acknowledged.
 Otherwise the disks and the bucket are equal in both, and the recovery keeps the entry, as release 0.2 did.
 
+## A lost claim
+
+Node 3 stops cleanly. Some process claims that stop, and publishes no position. Leader 1 appends an entry and loses power, node 2's disk is gone, and
+node 3 starts on its original directory. Two histories end with these disks and this bucket:
+
+| The claimant | The entry | Lost disks | Correct result |
+|---|---|---|---|
+| A drill | Nodes 1 and 2 have acknowledged it | One | Keep it |
+| Node 3 on a new disk, in an outage of the store | Nodes 2 and 3 have replaced it | Two | Cut it |
+
+| Option | Result |
+|---|---|
+| The loser of a claim is outdated | It [cuts acknowledged entries](bugs/recovery-after-copy-and-wipe-cuts-appends.md) in the first history |
+| The loser is current | It cuts an entry that the claimant has acknowledged, beside two current copies: `keep_append_that_claimant_has_acknowledged` |
+| A claimant votes only after it has published a position | Not built. Each clean restart would wait for a permit and another PUT. A node that moves during an outage rejoins without a claim, and still leaves no evidence |
+| Keep what the rule keeps under either assumption | Chosen. It fails in the second history |
+
+The first history is within the fault model, and the second is not. The second was also the remaining case already if the outage began before the
+claim. Now it is that case until the claimant's first publication, about a second later. The model checker has no claims in its recoveries, so tests of
+whole nodes and the simulator's `lost-claim` cover this.
+
 ## Wrong guesses
 
 - The leader's record was first written only by its quorum check. An isolated leader steps down earlier, through the failure detector, so
@@ -83,11 +104,11 @@ The [manual](../docs/recovery.md#what-is-kept) leaves out these details.
 | Less than that | What one of them knows to be committed, and what a majority of the voters' logs proves to be irreplaceable |
 
 A [copy](copied-directories.md#how-a-copy-is-recognized) counts as the latest directory unless the bucket, a running peer or the machine's
-`/dev/shm` shows a later one. Without such evidence, an old copy cannot be told from the latest copy of a voter that had fallen behind.
+`/dev/shm` shows a later one. An original directory that has only [lost a claim](#a-lost-claim) counts as the latest too. Without such evidence, an old copy cannot be told from the latest copy of a voter that had fallen behind.
 The same holds for a rollback that [nothing detects](../docs/recovery.md#cluster-trust-disk). The recovery then lacks what was acknowledged since the copy. It can also keep a leader's last unacknowledged entries although a later
 leader has replaced them, so that their offsets get other bytes. For a copy, that needs a leader that crashed or was copied before it could step down, and
 also a voter whose log is missing, a change of voters, or two further elections.
 
-In a superseded cluster, a group keeps its most complete log if all its voters are reachable, and fewer than half of them are empty, damaged or
+In a superseded cluster, a group keeps its most complete log unless a majority of its voters is unreachable, empty, damaged or
 copied files. An original that a drill has superseded therefore loses nothing. On outdated snapshots, that log can end with entries that the original
 replaced before it acknowledged them, so that their offsets get other bytes.

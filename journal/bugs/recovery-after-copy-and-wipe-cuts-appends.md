@@ -1,16 +1,21 @@
-# A recovery after a drill and a wiped disk cuts acknowledged operations
+# A recovery after a drill and a wiped disk cut acknowledged operations
 
-**Status: open.** `tailwater-sim 9119912` fails at a4dd9279. It is one of two failures in the swarm's seeds 9100000 to 9119999.
+**Found by** the simulator's swarm: seed 9119912 at a4dd9279, one of two failures in 20,000 seeds.
 
-| Time (s) | Event, with three nodes and three replicas |
-|---|---|
-| 0.69 | Node 3 stops cleanly. Nodes 1 and 2 keep acknowledging |
-| 0.77 | A copy of the cluster starts on the same bucket, and claims node 3's clean stop |
-| 1.10 | All nodes lose power |
-| 1.3-4.9 | A file in one node's `hot/` is corrupted, and node 2 starts with an empty WAL |
-| 33.4 | The cluster is superseded, and the operator runs `cluster recover`. Node 1 survives |
+**How it showed.** Node 3 of three stopped cleanly, and a drill on the same bucket claimed that stop. Nodes 1 and 2 kept acknowledging until a power
+loss, after which node 2 had an empty disk. `cluster recover` cut the operations of the last 0.1 s, which only node 1 still had. One stream was closed
+at 496 of 688 bytes, and a deleted stream returned. The cut entries were exported.
 
-The operations that were acknowledged from 1.005 s on are missing afterwards. One stream is closed at 496 of 688 bytes, and a deleted stream has returned.
+**Cause.** The lost claim alone made node 3 count as outdated. The [keep rule](../kept-entries.md) therefore saw one current log of three, and kept only
+the saved commit. The first notes took the cluster for superseded, but that message was a second drill's. The seed's corrupt hot file was irrelevant.
 
-The cause is not confirmed. Only node 1 can have had those entries, and it may not have saved their commit. The [keep rule](../kept-entries.md) then cuts and exports them, unless it counts
-a majority of the directories as the latest. The swarm requires that this recovery loses nothing, because the copy has served no client. Nobody has checked the export, or whether earlier commits have the same fault.
+**Fix.** Only a position in the bucket or on a peer outdates an original directory. After a lost claim without one, the survivor keeps what is
+required if the claimant has voted, and what is required if it has not. Copied files that lose a claim remain outdated.
+
+**Cost.** [One history](../kept-entries.md#a-lost-claim) has the same disks and bucket, and needs the cut. A majority of the disks is lost in it. Its test,
+`cut_overwritten_append_if_claimant_has_published_no_position`, would have passed before, and is expected to fail.
+
+**The same mistake elsewhere.** A superseded group kept its log beside a wiped voter, but cut it beside a dead one. Both now keep it.
+
+**Tests.** Without the fix, the seed and 8 of 8 seeds of the scenario `lost-claim` fail, and so does
+`keep_acknowledged_append_beside_dead_voter_if_claimant_was_isolated`. `keep_acknowledged_append_of_superseded_original_beside_dead_voter` fails without the second change.
