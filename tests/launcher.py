@@ -33,7 +33,8 @@ def send_request(
     timeout: float = 35,
 ) -> Response:
     parts = urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
+    connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
+    connection = connection_type(parts.netloc, timeout=timeout)
     all_headers = {"Content-Type": "application/octet-stream", **(headers or {})}
     try:
         connection.request(method, f"{parts.path}?{parts.query}".rstrip("?"), body, all_headers)
@@ -45,17 +46,22 @@ def send_request(
         connection.close()
 
 
-def fetch_body(url: str, method: str = "GET", body: bytes | None = None) -> bytes | None:
+def fetch_body(
+    url: str, method: str = "GET", body: bytes | None = None, headers: Mapping[str, str] | None = None
+) -> bytes | None:
     """Returns `None` unless the response is a success."""
-    response = send_request(method, url, body, timeout=30)
+    response = send_request(method, url, body, headers, timeout=30)
     return response.body if 200 <= response.status < 300 else None
 
 
-def fetch_healthy_status(endpoints: Sequence[str]) -> dict[str, Any] | None:
+def fetch_healthy_status(
+    endpoints: Sequence[str], headers: Mapping[str, str] | None = None
+) -> dict[str, Any] | None:
     """Returns the cluster's status if all `endpoints` are ready, and every group has all its replicas."""
     if any(fetch_body(f"{endpoint}/readyz") is None for endpoint in endpoints):
         return None
-    status: dict[str, Any] = json.loads(fetch_body(f"{endpoints[0]}/v1/cluster/status") or "{}")
+    body = fetch_body(f"{endpoints[0]}/v1/cluster/status", headers=headers)
+    status: dict[str, Any] = json.loads(body or "{}")
     is_available = status.get("initialized") and status["groups_available"] == status["groups_total"]
     return status if is_available and status["groups_under_replicated"] == 0 else None
 
@@ -154,7 +160,7 @@ class Launcher:
         return self.spawn_process([self.program, "object-store", *options], "store")
 
     def spawn_node(
-        self, node: int, settings: Iterable[str], command_prefix: Sequence[str] = ()
+        self, node: int, settings: Iterable[str], command_prefix: Sequence[str] = (), program: str = ""
     ) -> subprocess.Popen[bytes]:
         """`settings` are `KEY=VALUE`, and a later one wins."""
         all_settings = [
@@ -167,7 +173,7 @@ class Launcher:
             *settings,
         ]
         options = [f"--set={setting}" for setting in all_settings]
-        command = [*command_prefix, self.program, "server", "--insecure", *options]
+        command = [*command_prefix, program or self.program, "server", "--insecure", *options]
         return self.spawn_process(command, f"node-{node}")
 
     def kill_children(self) -> None:

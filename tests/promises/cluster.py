@@ -1,17 +1,18 @@
-"""Server processes on loopback, and their faults. Every method blocks."""
+"""Server processes on loopback. Every method blocks."""
 
 import contextlib
 import json
 import os
 import random
 import re
-import shutil
 import signal
 import socket
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -27,8 +28,8 @@ from launcher import (
     wait_until,
 )
 
-# The other modules import these from the launcher through this one.
-__all__ = ["WAIT_TIMEOUT_SECONDS", "fetch_body"]
+# The other modules import this from the launcher through this one.
+__all__ = ["WAIT_TIMEOUT_SECONDS"]
 
 MEMORY_BUDGET_BYTES = 512 << 20
 ERASURE_DEADLINE_SECONDS = 30
@@ -42,15 +43,30 @@ SETTINGS = [
     "tiering.compaction_interval=2s",
     "tiering.gc_interval=2s",
     "tiering.gc_grace=0s",
-    f"streams.erasure_deadline={ERASURE_DEADLINE_SECONDS}s",
 ]
-STORE_FAULTS: list[dict[str, Any]] = [
-    {"error_rate": 0.1, "ambiguous_error_rate": 0.1, "corrupt_read_rate": 0.05, "latency_p50_ms": 10},
-    {"stall": True},
-    {"outage": True},
-    {},
-    {},
-]
+ZONE_COUNT = 3
+ALL_OPERATIONS = "read,write,close,delete,admin,metrics,routes"
+
+
+@dataclass
+class ClusterOptions:
+    program: str
+    directory: Path
+    seed: int
+    node_count: int = 4
+    group_count: int = 24
+    settings: list[str] = field(default_factory=list)
+    """For the nodes that run `program`."""
+    previous_program: str = ""
+    """The executable that the nodes run until they are upgraded."""
+    has_zones: bool = False
+    is_secure: bool = False
+    """Whether both ports use TLS, and requests need a token."""
+    erasure_deadline_seconds: int = ERASURE_DEADLINE_SECONDS
+
+
+def get_zone(node: int) -> str:
+    return f"zone-{node % ZONE_COUNT}"
 
 
 def find_free_addresses() -> Iterator[str]:
@@ -62,10 +78,15 @@ def find_free_addresses() -> Iterator[str]:
 
 
 class Cluster(Launcher):
-    def __init__(self, program: str, directory: Path, settings: list[str], seed: int) -> None:
+    def __init__(self, options: ClusterOptions) -> None:
         self.free_addresses = find_free_addresses()
-        super().__init__(program, directory, next(self.free_addresses))
-        self.settings, self.random = settings, random.Random(seed)
+        super().__init__(options.program, options.directory, next(self.free_addresses))
+        self.options, self.random = options, random.Random(options.seed)
+        self.settings = [*SETTINGS, f"streams.erasure_deadline={options.erasure_deadline_seconds}s"]
+        self.headers: dict[str, str] = {}
+        self.unauthorized_headers: dict[str, str] = {}
+        self.outdated_nodes = set(range(1, options.node_count + 1) if options.previous_program else ())
+        """The nodes that start `previous_program`."""
         self.addresses: dict[int, tuple[str, str]] = {}
         """The client and peer address of each member."""
         self.endpoints: list[str] = []
@@ -77,11 +98,31 @@ class Cluster(Launcher):
         """For each run of a node, the node and its greatest resident bytes."""
         self.last_node = 0
 
-    def start_cluster(self, group_count: int) -> None:
+    def read_command_output(self, *arguments: str) -> str:
+        return subprocess.run([self.program, *arguments], capture_output=True, text=True, check=True).stdout
+
+    def create_token(self, *options: str) -> str:
+        keys_option = f"--keys={self.directory / 'keys/token-keys.json'}"
+        return self.read_command_output("token", keys_option, *options).strip()
+
+    def generate_keys(self) -> None:
+        """The commands and Python's TLS clients find the authority in this process's environment."""
+        output = self.read_command_output("keys", "generate", f"--directory={self.directory / 'keys'}")
+        for section, values in tomllib.loads(output).items():
+            self.settings += [f"{section}.{key}={value}" for key, value in values.items()]
+        os.environ["SSL_CERT_FILE"] = os.environ["TAILWATER_CA_FILE"] = str(self.directory / "keys/ca.pem")
+        os.environ["TAILWATER_TOKEN"] = self.create_token("--all", f"--allow={ALL_OPERATIONS}")
+        self.headers = {"authorization": f"Bearer {os.environ['TAILWATER_TOKEN']}"}
+        other_token = self.create_token("--prefix=other/", "--allow=read,write")
+        self.unauthorized_headers = {"authorization": f"Bearer {other_token}"}
+
+    def start_cluster(self) -> None:
+        if self.options.is_secure:
+            self.generate_keys()
         self.start_store()
-        for node in [self.add_member() for _ in range(4)]:
+        for node in [self.add_member() for _ in range(self.options.node_count)]:
             self.start_node(node)
-        self.run_cluster_command("init", f"--groups={group_count}", "--replicas=3")
+        self.run_cluster_command("init", f"--groups={self.options.group_count}", "--replicas=3")
         self.wait_until_replicated()
 
     def stop_cluster(self) -> None:
@@ -97,7 +138,7 @@ class Cluster(Launcher):
         return self.last_node
 
     def get_url(self, node: int) -> str:
-        return f"http://{self.addresses[node][0]}"
+        return f"{'https' if self.options.is_secure else 'http'}://{self.addresses[node][0]}"
 
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}"
@@ -113,7 +154,17 @@ class Cluster(Launcher):
             f"peer.share_connections={self.random.choice(['true', 'false'])}",
             f"cluster.seeds={','.join(peer for _, peer in self.addresses.values())}",
         ]
-        self.processes[node] = self.spawn_node(node, SETTINGS + settings + self.settings)
+        settings += [f"node.zone={get_zone(node)}"] * self.options.has_zones
+        is_outdated = node in self.outdated_nodes
+        settings += [] if is_outdated else self.options.settings
+        program = self.options.previous_program if is_outdated else self.program
+        self.processes[node] = self.spawn_node(node, self.settings + settings, program=program)
+
+    def terminate_node(self, node: int) -> None:
+        self.record_peak_memory(node)
+        self.processes[node].terminate()
+        if exit_code := self.processes[node].wait(WAIT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"node {node} exited with {exit_code} after SIGTERM")
 
     def record_peak_memory(self, name: int | str) -> None:
         if isinstance(name, int) and (peak_bytes := read_peak_memory_bytes(self.processes[name].pid)):
@@ -138,17 +189,29 @@ class Cluster(Launcher):
 
         wait_until(check_condition, description)
 
-    def run_cluster_command(self, *arguments: str) -> None:
-        def is_accepted() -> bool:
-            command = [self.program, "cluster", f"--endpoint={self.endpoints[0]}", *arguments]
-            return subprocess.run(command, capture_output=True, timeout=WAIT_TIMEOUT_SECONDS).returncode == 0
+    def try_cluster_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [self.program, "cluster", f"--endpoint={self.endpoints[0]}", *arguments]
+        return subprocess.run(command, capture_output=True, text=True, timeout=WAIT_TIMEOUT_SECONDS)
 
-        self.wait_until(f"cluster {arguments} succeeds", is_accepted)
+    def run_cluster_command(self, *arguments: str) -> None:
+        description = f"cluster {arguments} succeeds"
+        self.wait_until(description, lambda: self.try_cluster_command(*arguments).returncode == 0)
+
+    def fetch_body(self, path: str, method: str = "GET", body: bytes | None = None) -> bytes | None:
+        return fetch_body(self.endpoints[0] + path, method, body, self.headers)
+
+    def sum_metric(self, name: str) -> float:
+        """Counters cover only each node's current process."""
+        texts = (
+            fetch_body(f"{endpoint}/metrics", headers=self.headers) or b"" for endpoint in self.endpoints
+        )
+        pattern = re.compile(rf"^{name}(?:{{.*}})? (\S+)$", re.MULTILINE)
+        return sum(float(value) for text in texts for value in pattern.findall(text.decode()))
 
     def wait_until_replicated(self) -> None:
         """The next fault may then destroy a disk without leaving the fault model."""
         description = "every node is ready and every group has all its replicas"
-        self.wait_until(description, lambda: fetch_healthy_status(self.endpoints))
+        self.wait_until(description, lambda: fetch_healthy_status(self.endpoints, self.headers))
 
     def set_store_faults(self, faults: dict[str, Any]) -> None:
         url, body = f"http://{self.store_address}/_faults", json.dumps(faults).encode()
@@ -182,120 +245,3 @@ class Cluster(Launcher):
             for task in Path(f"/proc/{self.processes[node].pid}/task").iterdir():
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(task.name), cpus)
-
-    def inject_kill(self) -> None:
-        with self.stop_nodes(self.choose_nodes(self.random.choice([1, 2]))):
-            time.sleep(self.random.uniform(0, 3))
-
-    def inject_pause(self) -> None:
-        with self.pause_processes(self.choose_nodes(self.random.choice([1, 2]))):
-            time.sleep(self.random.uniform(1, 5))
-
-    def inject_reboot_of_all(self) -> None:
-        with self.stop_nodes(list(self.addresses)):
-            for node in self.addresses:
-                self.markers[node].unlink()
-
-    def inject_shutdown(self) -> None:
-        [node] = self.choose_nodes(1)
-        self.record_peak_memory(node)
-        self.processes[node].terminate()
-        if exit_code := self.processes[node].wait(WAIT_TIMEOUT_SECONDS):
-            raise RuntimeError(f"node {node} exited with {exit_code} after SIGTERM")
-        self.start_node(node)
-
-    def inject_wipe(self) -> None:
-        [node] = self.choose_nodes(1)
-        with self.stop_nodes([node]):
-            shutil.rmtree(self.get_data_directory(node))
-
-    def inject_rollback(self) -> None:
-        """One node lags. Of the two that hold its missing writes, one pauses and one gets an old disk."""
-        node, lagging_node, holder = self.choose_nodes(3)
-        directory, backup_directory = self.get_data_directory(node), self.directory / "backup"
-        with self.stop_nodes([node]):
-            shutil.copytree(directory, backup_directory)
-        # Like a snapshot below the file system, the backup is then not recognized as a copy.
-        (backup_directory / "fingerprint").unlink(missing_ok=True)
-        self.wait_until_replicated()
-        self.kill_process(lagging_node)
-        time.sleep(2)
-        with self.pause_processes([holder]):
-            with self.stop_nodes([node]):
-                shutil.rmtree(directory)
-                backup_directory.rename(directory)
-            self.start_node(lagging_node)
-            time.sleep(3)
-
-    def inject_store_kill(self) -> None:
-        self.kill_process("store")
-        self.inject_kill()
-        self.start_store()
-
-    def inject_replacement(self) -> None:
-        self.start_node(self.add_member())
-        self.wait_until_replicated()
-        [node] = self.choose_nodes(1)
-        self.run_cluster_command("drain", "--no-wait", str(node))
-        time.sleep(1)
-        self.inject_kill()
-        self.run_cluster_command("remove", str(node))
-        self.endpoints.remove(self.get_url(node))
-        self.kill_process(node)
-        del self.addresses[node]
-        shutil.rmtree(self.get_data_directory(node))
-
-    def start_load(self, options: str) -> None:
-        common_options = "--workload=zipf --streams=500 --duration=30s --readers=none --threads=2"
-        endpoint_option = f"--endpoint={','.join(self.endpoints)}"
-        command = [self.program, "bench", endpoint_option, *common_options.split(), *options.split()]
-        self.processes["bench"] = self.spawn_process(command, "bench")
-
-    def inject_quorum_loss(self) -> None:
-        """Outlasts the 20 s for which a node retries a request."""
-        with self.stop_nodes(self.choose_nodes(2)):
-            time.sleep(22)
-
-    def inject_full_hot_budget(self) -> None:
-        self.set_store_faults({"stall": True})
-        self.start_load("--rate=2000 --append-bytes=30000")
-        time.sleep(8)
-        self.kill_process("bench")
-
-    def inject_overload(self) -> None:
-        """Gives all nodes one CPU together, so that the offered load exceeds any machine's capacity."""
-        cpus = os.sched_getaffinity(0)
-        batch_option = self.random.choice(["", "--batch-interval=5ms"])
-        self.start_load(f"--rate=100000 --retry-policy=immediate {batch_option}")
-        time.sleep(1)
-        self.pin_nodes({self.random.choice(sorted(cpus))})
-        time.sleep(7)
-        self.random.choice([self.inject_kill, self.inject_pause])()
-        time.sleep(3)
-        self.kill_process("bench")
-        self.pin_nodes(cpus)
-
-    def inject_faults(self, names: list[str], duration_seconds: float) -> None:
-        """Injects every named fault at least once, each together with a fault of the object store."""
-        start_time, fault_count = time.monotonic(), 0
-        while fault_count < len(names) or time.monotonic() < start_time + duration_seconds:
-            if fault_count % len(names) == 0:
-                names = names.copy()
-                self.random.shuffle(names)
-            name, store_faults = names[fault_count % len(names)], self.random.choice(STORE_FAULTS)
-            # A node joins only after it has read the bucket.
-            store_faults = STORE_FAULTS[0] if name in ("inject_replacement", "inject_wipe") else store_faults
-            print(f"{time.monotonic():.1f} {name} {store_faults}", flush=True)
-            self.set_store_faults(store_faults)
-            getattr(self, name)()
-            self.set_store_faults({})
-            self.wait_until_replicated()
-            time.sleep(self.random.uniform(1, 3))
-            fault_count += 1
-
-
-ALL_FAULTS = [name for name in vars(Cluster) if name.startswith("inject_") and name != "inject_faults"]
-ALL_FAULTS += ["inject_overload", "inject_pause", "inject_kill"]
-SHORT_FAULTS = [
-    f"inject_{name}" for name in ["kill", "pause", "reboot_of_all", "shutdown", "wipe", "rollback"]
-]

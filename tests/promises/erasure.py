@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from cluster import ERASURE_DEADLINE_SECONDS, Cluster, fetch_body
+from cluster import ERASURE_DEADLINE_SECONDS, Cluster
 
 CANARY_BYTES = 600_000
 MATCH_BYTES = 24
@@ -14,8 +14,10 @@ MATCH_BYTES = 24
 
 def create_canary(cluster: Cluster, name: str) -> bytes:
     """Returns a sample from the middle of the stream, where its blocks hold no other stream's bytes."""
-    data, url = os.urandom(CANARY_BYTES), f"{cluster.endpoints[0]}/v1/stream/{name}"
-    cluster.wait_until(f"{name} exists", lambda: fetch_body(url, "PUT", data) is not None)
+    data = os.urandom(CANARY_BYTES)
+    cluster.wait_until(
+        f"{name} exists", lambda: cluster.fetch_body(f"/v1/stream/{name}", "PUT", data) is not None
+    )
     return data[CANARY_BYTES // 2 :][: 2 * MATCH_BYTES]
 
 
@@ -41,8 +43,7 @@ def check_erasure(cluster: Cluster, old_sample: bytes, live_sample: bytes) -> It
     new_sample = create_canary(cluster, "new-canary")
     yield bool(find_files(cluster, [new_sample])), "the search misses a hot stream"
     for name in ["old-canary", "new-canary"]:
-        url = f"{cluster.endpoints[0]}/v1/stream/{name}"
-        yield fetch_body(url, "DELETE") is not None, f"DELETE of {name} failed"
+        yield cluster.fetch_body(f"/v1/stream/{name}", "DELETE") is not None, f"DELETE of {name} failed"
     time.sleep(ERASURE_DEADLINE_SECONDS)
     paths = find_files(cluster, [old_sample, new_sample])
     yield not paths, f"deleted bytes remain in {paths}"

@@ -4,11 +4,11 @@ import asyncio
 import json
 import time
 from collections.abc import Iterable
-from typing import Any
 
 from checks import MAX_ANSWER_SECONDS, Report
-from client import Client, Response
+from client import Client
 from history import Operation
+from transport import Request, Response
 
 MAX_BODY_BYTES = 8 << 20
 MAX_BATCH_ITEM_COUNT = 1000
@@ -23,14 +23,12 @@ PADDING_BYTES = 63_000
 WRITER_TIMEOUT_SECONDS = 5
 RETRYABLE_STATUSES = (503, 504)
 TEXT_HEADERS = {"content-type": "text/plain"}
-Request = tuple[str, dict[str, Any], bytes]
-"""The method and path, the headers and the body."""
 
 
 async def send_request(client: Client, request: Request) -> tuple[Operation, Response]:
     # The client abandons some operations of the kind `append`.
     operation = Operation("create", time.monotonic())
-    return operation, await client.send_request(operation, *request)
+    return operation, await client.send_request(operation, request)
 
 
 async def send_until_answered(client: Client, request: Request) -> tuple[Operation, Response]:
@@ -56,14 +54,14 @@ async def check_burst(client: Client, report: Report, subject: str, requests: It
 def build_batch(padding_bytes: int, item_count: int) -> Request:
     separators = (",", ":" + " " * (padding_bytes // 3))
     line = json.dumps({"stream": "limits/text", "length": 1} | TEXT_HEADERS, separators=separators)
-    return "POST /v1/batch", {}, f"{line}\nx".encode() * item_count
+    return Request("POST /v1/batch", body=f"{line}\nx".encode() * item_count)
 
 
 async def check_limits(client: Client, report: Report, request_count: int) -> None:
     json_headers = {"content-type": "application/json"}
-    await send_until_answered(client, ("PUT /v1/stream/limits/json", json_headers, b""))
-    await send_until_answered(client, ("PUT /v1/stream/limits/text", TEXT_HEADERS, b""))
-    _, head = await send_until_answered(client, ("HEAD /v1/stream/limits/text", {}, b""))
+    await send_until_answered(client, Request("PUT /v1/stream/limits/json", json_headers))
+    await send_until_answered(client, Request("PUT /v1/stream/limits/text", TEXT_HEADERS))
+    _, head = await send_until_answered(client, Request("HEAD /v1/stream/limits/text"))
     cluster_id = head.headers["etag"].strip('"').split(":")[0]
     tag = f'"{cluster_id}:{2**63}:0:{2**63}"'
     creation_headers = {"content-type": "text/".ljust(MAX_FIELD_BYTES, "x"), "stream-ttl": MAX_TTL_SECONDS}
@@ -76,12 +74,12 @@ async def check_limits(client: Client, report: Report, request_count: int) -> No
     indexes = range(request_count)
     bursts: dict[str, Iterable[Request]] = {
         "name, content type and TTL": (
-            (f"PUT /v1/stream/{f'limits/{index}/'.ljust(MAX_NAME_BYTES, 'n')}", creation_headers, b"")
+            Request(f"PUT /v1/stream/{f'limits/{index}/'.ljust(MAX_NAME_BYTES, 'n')}", creation_headers)
             for index in indexes
         ),
         # In this order, each append waits for its predecessor.
         "producer, sequence and head": (
-            (
+            Request(
                 append,
                 producer_headers | {"producer-seq": index, "stream-seq": f"{index:0{MAX_FIELD_BYTES}}"},
                 b"x",
@@ -89,7 +87,7 @@ async def check_limits(client: Client, report: Report, request_count: int) -> No
             for index in reversed(indexes)
         ),
         "JSON nesting": (
-            (
+            Request(
                 "POST /v1/stream/limits/json",
                 json_headers,
                 b"[" * MAX_JSON_DEPTH + b"1" + b"]" * MAX_JSON_DEPTH,
@@ -105,7 +103,7 @@ async def check_limits(client: Client, report: Report, request_count: int) -> No
 async def check_large_requests(client: Client, report: Report, request_count: int) -> None:
     """Appends to a stream that `check_limits` has created."""
     await check_burst(client, report, "batch items", [build_batch(0, MAX_BATCH_ITEM_COUNT)] * request_count)
-    append = "POST /v1/stream/limits/text", TEXT_HEADERS, b"x" * MAX_BODY_BYTES
+    append = Request("POST /v1/stream/limits/text", TEXT_HEADERS, b"x" * MAX_BODY_BYTES)
     await check_burst(client, report, "body", [append] * request_count)
 
 
@@ -114,9 +112,9 @@ async def check_writer_timeouts(client: Client, report: Report, stream_count: in
 
     async def check_stream(path: str) -> None:
         headers = {"stream-writer-timeout": WRITER_TIMEOUT_SECONDS}
-        await send_until_answered(client, (f"PUT {path}", headers, b""))
+        await send_until_answered(client, Request(f"PUT {path}", headers))
         await asyncio.sleep(WRITER_TIMEOUT_SECONDS + MAX_TIMER_DELAY_SECONDS)
-        head, _ = await send_until_answered(client, (f"HEAD {path}", {}, b""))
+        head, _ = await send_until_answered(client, Request(f"HEAD {path}"))
         report.add_results("writer_timeouts", path, [(head.is_closed, head)])
 
     await asyncio.gather(*(check_stream(f"/v1/stream/timeouts/{index}") for index in range(stream_count)))

@@ -7,6 +7,7 @@ faults by other means, and end them before --duration does. The exit code is 0 o
 
 import argparse
 import asyncio
+import contextlib
 import pickle
 import random
 import resource
@@ -18,11 +19,20 @@ from pathlib import Path
 
 from checks import CHECKS, Report, StreamChecker
 from client import Client
-from cluster import ALL_FAULTS, MEMORY_BUDGET_BYTES, SHORT_FAULTS, WAIT_TIMEOUT_SECONDS, Cluster
+from cluster import (
+    ERASURE_DEADLINE_SECONDS,
+    MEMORY_BUDGET_BYTES,
+    WAIT_TIMEOUT_SECONDS,
+    Cluster,
+    ClusterOptions,
+)
 from erasure import check_erasure, create_canary
+from faults import ALL_FAULTS, SHORT_FAULTS, FaultyCluster
+from feeds import FEED_CHECKS, Feed, check_feed_completeness, consume_feed
 from history import Stream
 from limits import check_large_requests, check_limits, check_writer_timeouts
-from mutations import detect_mutation, list_mutation_names
+from mutations import FEED_MUTATIONS, detect_feed_mutation, detect_mutation, list_mutation_names
+from upgrade import upgrade_cluster
 from workload import Workload
 
 LOCAL_TIMEOUT_SECONDS = 40
@@ -34,26 +44,40 @@ EXPECTED_CODES = ["overloaded", "hot_budget_exhausted", "no_leader", "outcome_un
 """A local run without one of these has not exercised the corresponding promise."""
 
 
+async def wait_for_events(feed: Feed, streams: list[Stream]) -> None:
+    """After the timeout, the check names the missing events."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while not all(is_received for is_received, _ in check_feed_completeness(feed, streams)):
+                await asyncio.sleep(1)
+
+
 async def record_history(
-    workload: Workload, faults: Awaitable[None], concurrency: int, report: Report
+    workload: Workload, feed: Feed, faults: Awaitable[None], concurrency: int, report: Report
 ) -> None:
+    consumers = asyncio.create_task(consume_feed(workload.client, feed, workload.prefix))
     batches = asyncio.create_task(workload.client.send_batches())
     lifecycles = asyncio.create_task(workload.run_lifecycles(concurrency))
     try:
         await faults
         workload.is_stopping = True
-        await asyncio.wait_for(lifecycles, WAIT_TIMEOUT_SECONDS)
-        await asyncio.wait_for(workload.read_back_streams(), WAIT_TIMEOUT_SECONDS)
+        try:
+            await asyncio.wait_for(lifecycles, WAIT_TIMEOUT_SECONDS)
+        finally:
+            # Without it, a stuck lifecycle would make the unread appends of other streams look lost.
+            await asyncio.wait_for(workload.read_back_streams(), WAIT_TIMEOUT_SECONDS)
+        await wait_for_events(feed, workload.streams)
         report.add_results("recovery", "", [(True, "")])
     except (RuntimeError, TimeoutError) as error:
         print(f"The run stops: {error!r}", flush=True)
         report.add_results("recovery", "the run did not finish", [(False, repr(error))])
-    if batches.done():
-        batches.result()
+    for task in (batches, consumers):
+        if task.done():
+            task.result()
 
 
 async def check_bursts(cluster: Cluster, report: Report, large_request_count: int) -> None:
-    client = Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS)
+    client = Client(cluster.endpoints, cluster.headers, LOCAL_TIMEOUT_SECONDS)
     try:
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             await check_writer_timeouts(client, report, BURST_REQUEST_COUNT)
@@ -72,25 +96,52 @@ def excuse_pauses(cluster: Cluster, streams: list[Stream]) -> None:
                 operation.excused_seconds += max(0, overlap)
 
 
-def record_local_history(arguments: argparse.Namespace, directory: Path, report: Report) -> list[Stream]:
+def inject_faults(cluster: FaultyCluster, arguments: argparse.Namespace, report: Report) -> None:
+    if arguments.previous_program:
+        report.add_results("upgrade", "upgrade", upgrade_cluster(cluster))
+    cluster.inject_faults(*((SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)))
+    print(f"Faults: {dict(cluster.fault_counts)}")
+    print(f"Archived streams, on all replicas: {cluster.sum_metric('tailwater_archived_streams'):.0f}")
+
+
+def record_local_history(
+    arguments: argparse.Namespace, directory: Path, feed: Feed, report: Report
+) -> list[Stream]:
     random.seed(arguments.seed)
-    cluster = Cluster(arguments.program, directory, arguments.set, arguments.seed)
+    options = ClusterOptions(
+        arguments.program,
+        directory,
+        arguments.seed,
+        arguments.nodes,
+        arguments.groups,
+        arguments.set,
+        arguments.previous_program,
+        has_zones=arguments.zones,
+        is_secure=arguments.secure,
+        erasure_deadline_seconds=arguments.erasure_deadline,
+    )
+    cluster = FaultyCluster(options)
     try:
-        cluster.start_cluster(arguments.groups)
+        cluster.start_cluster()
         samples = create_canary(cluster, "old-canary"), create_canary(cluster, "live-canary")
-        workload = Workload(Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS))
-        schedule = (SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)
-        faults = asyncio.to_thread(cluster.inject_faults, *schedule)
-        asyncio.run(record_history(workload, faults, arguments.concurrency, report))
-        if not report.violations["recovery"]:
+        client = Client(cluster.endpoints, cluster.headers, LOCAL_TIMEOUT_SECONDS)
+        workload = Workload(client, cluster.unauthorized_headers)
+        faults = asyncio.to_thread(inject_faults, cluster, arguments, report)
+        asyncio.run(record_history(workload, feed, faults, arguments.concurrency, report))
+        if not report.violations["recovery"] and arguments.erasure_deadline == ERASURE_DEADLINE_SECONDS:
             report.add_results("erasure", "canary", check_erasure(cluster, *samples))
             cluster.wait_until_replicated()
             large_request_count = SHORT_LARGE_REQUEST_COUNT if arguments.short else BURST_REQUEST_COUNT
-            asyncio.run(check_bursts(cluster, report, large_request_count))
+            # One Python process cannot complete thousands of TLS handshakes within the connect timeout.
+            if not arguments.secure:
+                asyncio.run(check_bursts(cluster, report, large_request_count))
             cluster.wait_until_replicated()
     finally:
         cluster.stop_cluster()
     excuse_pauses(cluster, workload.streams)
+    for path in sorted(directory.glob("node-*.log")):
+        has_diverged = b"state checksums of replicas differ" in path.read_bytes()
+        report.add_results("state_checksums", path.name, [(not has_diverged, "reports a difference")])
     for node, peak_bytes in cluster.peak_memory_sizes:
         report.add_results(
             "memory", f"node {node}", [(peak_bytes <= MEMORY_BUDGET_BYTES, f"{peak_bytes} bytes")]
@@ -105,32 +156,42 @@ def record_local_history(arguments: argparse.Namespace, directory: Path, report:
     return workload.streams
 
 
-def record_remote_history(arguments: argparse.Namespace, report: Report) -> list[Stream]:
-    workload = Workload(Client(arguments.endpoint.split(","), REMOTE_TIMEOUT_SECONDS))
-    asyncio.run(record_history(workload, asyncio.sleep(arguments.duration), arguments.concurrency, report))
+def record_remote_history(arguments: argparse.Namespace, feed: Feed, report: Report) -> list[Stream]:
+    workload = Workload(Client(arguments.endpoint.split(","), {}, REMOTE_TIMEOUT_SECONDS), {})
+    faults = asyncio.sleep(arguments.duration)
+    asyncio.run(record_history(workload, feed, faults, arguments.concurrency, report))
     return workload.streams
 
 
-def check_history(streams: list[Stream], names: list[str], report: Report) -> None:
+def check_history(streams: list[Stream], feed: Feed, names: list[str], report: Report) -> None:
     for stream in streams:
         checker = StreamChecker(stream)
         for name in names:
             report.add_results(name, stream.name, CHECKS[name](checker))
+    for name, check_feed in FEED_CHECKS.items():
+        report.add_results(name, "feed", check_feed(feed, streams))
 
 
-def check_mutations(streams: list[Stream], names: list[str], report: Report) -> None:
+def check_mutations(streams: list[Stream], feed: Feed, names: list[str], report: Report) -> None:
     for name in (name for check_name in names for name in list_mutation_names(check_name)):
         report.add_results("mutations_detected", name, [(detect_mutation(name, streams), "not detected")])
+    for name in FEED_MUTATIONS:
+        report.add_results(
+            "mutations_detected", name, [(detect_feed_mutation(name, feed, streams), "not detected")]
+        )
 
 
-def print_report(streams: list[Stream], report: Report) -> None:
+def print_report(streams: list[Stream], feed: Feed, report: Report) -> None:
     answers = Counter((o.kind, o.status, o.code) for stream in streams for o in stream.operations)
     print(f"\n{answers.total()} operations on {len(streams)} streams")
     for kind in sorted({kind for kind, _, _ in answers}):
         counts = [
             f"{key[1]} {key[2]}".strip() + f": {answers[key]}" for key in sorted(answers) if key[0] == kind
         ]
-        print(f"  {kind:7}{', '.join(counts)}")
+        print(f"  {kind:9}{', '.join(counts)}")
+    resumed_count = sum(bool(o.partial_bytes) for stream in streams for o in stream.operations)
+    print(f"{resumed_count} items resumed with partial_bytes")
+    print(f"{len(feed.events)} feed events, and {sum(size for size, _ in feed.trims)} bytes trimmed unread")
     print(f"\n{'Check':28}{'Comparisons':>12}{'Violations':>12}")
     for name, violations in report.violations.items():
         print(f"{name:28}{report.comparison_counts[name]:12}{len(violations):12}")
@@ -146,6 +207,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=int, default=170, help="seconds of faults")
     parser.add_argument("--short", action="store_true", help="inject each brief fault once, and no overload")
     parser.add_argument("--concurrency", type=int, default=24, help="streams that are written at once")
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--zones", action="store_true", help="spread the nodes over three zones")
+    parser.add_argument("--secure", action="store_true", help="use tokens and TLS, and skip the bursts")
+    parser.add_argument("--previous-program", default="", help="start with this executable, and upgrade")
+    parser.add_argument(
+        "--erasure-deadline",
+        type=int,
+        default=ERASURE_DEADLINE_SECONDS,
+        help="seconds; the feed keeps its events for a quarter of it. Another value skips erasure and bursts",
+    )
     parser.add_argument("--groups", type=int, default=24)
     parser.add_argument("--seed", type=int, default=1, help="seeds the faults and the clients")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
@@ -157,18 +228,22 @@ def main() -> None:
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     directory = Path(tempfile.mkdtemp(prefix="tailwater-promises-"))
+    feed = Feed(retention_seconds=arguments.erasure_deadline // 4)
     if arguments.program:
-        streams, names = record_local_history(arguments, directory, report), list(CHECKS)
+        streams, names = record_local_history(arguments, directory, feed, report), list(CHECKS)
     else:
         # An unreachable machine cannot be told from a slow node.
-        streams, names = record_remote_history(arguments, report), [n for n in CHECKS if n != "answer_time"]
-    check_history(streams, names, report)
+        streams, names = (
+            record_remote_history(arguments, feed, report),
+            [n for n in CHECKS if n != "answer_time"],
+        )
+    check_history(streams, feed, names, report)
     # A short history may lack the rare operation that a mutation needs.
     if not arguments.short:
-        check_mutations(streams, names, report)
-    print_report(streams, report)
+        check_mutations(streams, feed, [n for n in names if arguments.secure or n != "authorization"], report)
+    print_report(streams, feed, report)
     if any(report.violations.values()):
-        (directory / "history.pickle").write_bytes(pickle.dumps(streams))
+        (directory / "history.pickle").write_bytes(pickle.dumps((streams, feed)))
         raise SystemExit(f"FAIL: the history and the logs are in {directory}")
     shutil.rmtree(directory)
     print("PASS")
