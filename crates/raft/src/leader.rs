@@ -76,6 +76,29 @@ impl Leader {
     pub(crate) fn get_follower(&self, node: NodeId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.node == node)
     }
+
+    pub(crate) fn assert_invariants(&self, expected_followers: &[NodeId], last_index: LogIndex) {
+        assert!(
+            self.saved_index.max(self.offered_index) <= last_index,
+            "saved_index {} or offered_index {} exceeds last_index {last_index}",
+            self.saved_index,
+            self.offered_index
+        );
+        assert!(
+            self.followers.len() == expected_followers.len()
+                && expected_followers.iter().all(|&node| self.get_follower(node).is_some()),
+            "the followers {:?} differ from the other members {expected_followers:?}",
+            self.followers
+        );
+        for follower in &self.followers {
+            assert!(
+                follower.match_index.max(follower.verified_index) <= last_index
+                    && (LogIndex(1)..=last_index + 1).contains(&follower.next_index),
+                "{follower:?} is outside the log through {last_index}"
+            );
+            assert!(follower.verified_round <= self.round, "{follower:?} is ahead of round {}", self.round);
+        }
+    }
 }
 
 impl Replica {
@@ -300,6 +323,11 @@ impl Replica {
         });
         let previous_commit_index = self.commit_index;
         if quorum_index >= leader.first_index {
+            debug_assert!(
+                quorum_index <= self.commit_index || self.log.get_term(quorum_index) == Some(self.get_term()),
+                "quorum_index {quorum_index} is no entry of term {}",
+                self.get_term()
+            );
             self.commit_index = self.commit_index.max(quorum_index);
         }
         let match_indexes = leader.followers.iter().map(|follower| follower.match_index);

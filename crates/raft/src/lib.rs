@@ -33,6 +33,7 @@ mod election;
 mod follower;
 mod forced;
 mod generation;
+mod invariants;
 mod kept_entries;
 mod leader;
 mod log;

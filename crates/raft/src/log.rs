@@ -163,4 +163,22 @@ impl Log {
             self.entries.shrink_to(self.entries.len() * 2);
         }
     }
+
+    pub(crate) fn assert_invariants(&self) {
+        let (base, last) = (self.base, self.last);
+        let term = self.entries.back().map_or(base.term, |entry| entry.term);
+        let expected_last = LogPosition { term, index: base.index + self.entries.len() as u64 };
+        assert_eq!(last, expected_last, "last differs from the position of the last entry after {base:?}");
+        assert!(
+            std::iter::once(base.term).chain(self.entries.iter().map(|entry| entry.term)).is_sorted(),
+            "a term decreases between {base:?} and {last:?}"
+        );
+        assert_eq!(
+            self.byte_count,
+            self.entries.iter().map(get_entry_bytes).sum::<usize>(),
+            "byte_count differs from the size of the entries"
+        );
+        self.memberships.assert_invariants(base.index, last.index);
+        self.generations.assert_invariants(base.index, last.index);
+    }
 }

@@ -12,6 +12,8 @@ use crate::{HardState, Log, SavedReplica};
 /// The default of [`Environment::get_max_append_bytes`].
 pub const DEFAULT_MAX_APPEND_BYTES: usize = 256 << 10;
 
+const _: () = assert!(DEFAULT_MAX_APPEND_BYTES <= tailwater_types::limits::MAX_MESSAGE_BYTES);
+
 /// What a replica needs from its owner during a call.
 pub trait Environment {
     /// Queues a message. See [`requires_saved_state`].
@@ -260,7 +262,13 @@ impl Replica {
     }
 
     pub(crate) fn update_hard_state(&mut self, update: impl FnOnce(&mut HardState)) {
+        let previous = self.hard_state;
         update(&mut self.hard_state);
+        assert!(
+            (self.hard_state.term, self.hard_state.has_voted) >= (previous.term, previous.has_voted),
+            "the change from {previous:?} to {:?} lowers the term or revokes its vote",
+            self.hard_state
+        );
         self.is_hard_state_unsaved = true;
     }
 

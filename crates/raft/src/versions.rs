@@ -41,4 +41,15 @@ impl<T> Versions<T> {
         let first_needed_index = self.get_at(index).0;
         self.earlier.retain(|(version_index, _)| *version_index >= first_needed_index);
     }
+
+    /// Only the first version may be at or before `base_index`, and it must be.
+    pub(crate) fn assert_invariants(&self, base_index: LogIndex, last_index: LogIndex) {
+        let indexes: Vec<_> = self.earlier.iter().chain([&self.latest]).map(|(index, _)| *index).collect();
+        assert!(
+            indexes.is_sorted_by(|earlier, later| earlier < later)
+                && indexes.partition_point(|&index| index <= base_index) == 1
+                && self.latest.0 <= last_index,
+            "versions at {indexes:?} do not fit the log from {base_index} through {last_index}"
+        );
+    }
 }

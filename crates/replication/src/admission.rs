@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::limits::{MAX_APPEND_BYTES, REQUEST_TIMEOUT};
 use tailwater_types::{GroupId, LeaderFeedback, StreamCommand};
 
 use crate::Shard;
@@ -29,11 +29,23 @@ const MAX_WAITING_BYTES: usize = 2 * MAX_APPEND_BYTES;
 /// The memory of a waiting write beside its payload.
 const WRITE_OVERHEAD_BYTES: usize = 512;
 
+const _: () = assert!(LOW_RATE_TARGET_QUEUE_DELAY.as_nanos() < TARGET_QUEUE_DELAY.as_nanos());
+const _: () = assert!(MAX_BUDGET_WAIT.as_millis() < REQUEST_TIMEOUT.as_millis());
+// The smallest step of the credit is a sixteenth, which must not round to zero.
+const _: () = assert!(LeaderFeedback::MIN_CREDIT >= 16);
+const _: () = assert!(LeaderFeedback::MAX_CREDIT.checked_add(LeaderFeedback::MAX_CREDIT / 8).is_some());
+
 struct WaitingWrite {
     group: GroupId,
     requester: Requester,
     command: StreamCommand,
     deadline: Duration,
+}
+
+impl WaitingWrite {
+    fn count_bytes(&self) -> usize {
+        WRITE_OVERHEAD_BYTES + self.command.operation.count_variable_bytes(&self.command.name)
+    }
 }
 
 /// What a shard has seen since the last tick.
@@ -112,6 +124,14 @@ impl Admission {
         };
         self.waiting_writes.front().is_some_and(is_due)
     }
+
+    pub(crate) fn assert_invariants(&self) {
+        assert_eq!(
+            self.waiting_bytes,
+            self.waiting_writes.iter().map(WaitingWrite::count_bytes).sum::<usize>(),
+            "waiting_bytes differs from the size of the waiting writes"
+        );
+    }
 }
 
 impl Shard {
@@ -127,10 +147,9 @@ impl Shard {
         if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
-        admission.waiting_bytes +=
-            WRITE_OVERHEAD_BYTES + command.operation.count_variable_bytes(&command.name);
-        let deadline = self.context.now + MAX_BUDGET_WAIT;
-        admission.waiting_writes.push_back(WaitingWrite { group, requester, command, deadline });
+        let write = WaitingWrite { group, requester, command, deadline: self.context.now + MAX_BUDGET_WAIT };
+        admission.waiting_bytes += write.count_bytes();
+        admission.waiting_writes.push_back(write);
     }
 
     /// Releases a bounded part, so that the budgets are checked again before the rest.
@@ -161,8 +180,7 @@ impl Shard {
     }
 
     fn release_write(&mut self, write: WaitingWrite) {
-        self.context.admission.waiting_bytes -=
-            WRITE_OVERHEAD_BYTES + write.command.operation.count_variable_bytes(&write.command.name);
+        self.context.admission.waiting_bytes -= write.count_bytes();
         self.execute_write(write.group, write.requester, write.command);
     }
 

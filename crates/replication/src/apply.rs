@@ -65,6 +65,10 @@ impl Group {
         self.apply.applied_index
     }
 
+    pub(crate) fn get_unapplied_bytes(&self) -> usize {
+        self.apply.unapplied_bytes
+    }
+
     /// Returns whether this follower lacks entries that its live leader has committed.
     pub(crate) fn is_lagging(&self, context: &Context) -> bool {
         let commit_index = self.replica.get_commit_index();
@@ -162,6 +166,13 @@ impl Group {
     fn note_applied_entries(&mut self, entry_count: u64, context: &mut Context) {
         if entry_count > 0 {
             self.apply.applied_index += entry_count;
+            assert!(
+                self.apply.applied_index <= self.replica.get_commit_index(),
+                "group {}: applied_index {} exceeds commit_index {}",
+                self.id,
+                self.apply.applied_index,
+                self.replica.get_commit_index()
+            );
             self.checkpoint.mark_changed();
             context.stats.applied_entry_count += entry_count;
         }

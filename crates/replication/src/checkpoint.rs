@@ -202,6 +202,9 @@ impl Shard {
                 self.groups.mark_ready(captured.group);
             }
         }
+        if cfg!(debug_assertions) {
+            self.context.machines.assert_invariants();
+        }
     }
 
     /// Completes a [`crate::Job::FetchSnapshot`] with the snapshot, or `None`

@@ -21,6 +21,11 @@ pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
 /// The default of [`ShardConfig::state_check_interval`].
 pub const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
+const _: () = assert!(TICK_INTERVAL.as_millis() < NODE_HEARTBEAT_INTERVAL.as_millis());
+const _: () = assert!(
+    TICK_INTERVAL.as_millis() * HEARTBEAT_PHASE_COUNT as u128 <= GROUP_HEARTBEAT_INTERVAL.as_millis()
+);
+const _: () = assert!(NODE_TIMEOUT.as_millis() < GROUP_TIMEOUT.as_millis());
 const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());
 const _: () = assert!(GROUP_HEARTBEAT_INTERVAL.as_millis() * 5 <= GROUP_TIMEOUT.as_millis());
 

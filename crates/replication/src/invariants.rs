@@ -5,6 +5,7 @@ use crate::group::Group;
 
 impl Group {
     fn assert_invariants(&self) {
+        self.replica.assert_invariants();
         let (id, log, applied_index) = (self.id, self.replica.get_log(), self.get_applied_index());
         let indexes =
             [log.get_base().index, applied_index, self.replica.get_commit_index(), log.get_last().index];
@@ -15,6 +16,12 @@ impl Group {
         assert!(
             self.is_frozen() || self.checkpoint.get_index() <= applied_index,
             "group {id}: the checkpoint at {} exceeds applied_index {applied_index}",
+            self.checkpoint.get_index()
+        );
+        assert!(
+            self.checkpoint.get_previous_index() <= self.checkpoint.get_index(),
+            "group {id}: the previous checkpoint at {} follows the last one at {}",
+            self.checkpoint.get_previous_index(),
             self.checkpoint.get_index()
         );
         let led_term = self.get_led_term();
@@ -35,12 +42,6 @@ impl Group {
                 "group {id}: proposal {index} is not an unapplied entry of term {led_term:?}"
             );
         }
-        for follower in self.replica.iter_followers() {
-            assert!(
-                follower.match_index <= log.get_last().index,
-                "group {id}: {follower:?} is ahead of the log"
-            );
-        }
     }
 }
 
@@ -50,6 +51,9 @@ impl Shard {
     pub fn assert_invariants(&self) {
         self.groups.assert_invariants();
         self.groups.iter().for_each(Group::assert_invariants);
+        self.context.admission.assert_invariants();
+        self.context.memory.assert_invariants(self.groups.iter().map(Group::get_unapplied_bytes).sum());
+        self.wal.assert_invariants();
         self.assert_log_bytes();
         self.assert_parked_bytes();
         self.assert_subscriber_counts();

@@ -49,6 +49,12 @@ const MAX_LISTING_LAG: Duration = Duration::from_millis(100);
 /// Without a TTL or a timeout, saving more often than this is not worth the writes.
 const SAVES_PER_RETENTION: u64 = 16;
 
+const _: () = assert!(DELAY_REPORT_PAUSE.as_millis() < POSTPONEMENT_MS as u128);
+const _: () = assert!(MIN_SAVE_INTERVAL.as_millis() <= MAX_SAVE_INTERVAL.as_millis());
+const _: () = assert!(crate::config::NODE_HEARTBEAT_INTERVAL.as_millis() < MAX_UNCONFIRMED_MS as u128);
+const _: () =
+    assert!(crate::config::NODE_HEARTBEAT_INTERVAL.as_millis() < DELAYING_SILENCE.start.as_millis());
+
 /// The state of a group at a check of its clock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum CheckResult {

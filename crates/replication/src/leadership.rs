@@ -27,6 +27,12 @@ const MAX_EXPIRED_TRANSFER_COUNT: u32 = 3;
 /// The backlog of a link postpones a follower's campaign until its leader has been silent in the group for this long.
 const MAX_BACKLOG_SILENCE: Duration = Duration::from_secs(10);
 
+const _: () = assert!(MIN_CAMPAIGN_BACKOFF.as_millis() <= MAX_CAMPAIGN_BACKOFF.as_millis());
+// A starting replica receives a heartbeat from each live node before it campaigns.
+const _: () = assert!(crate::config::NODE_HEARTBEAT_INTERVAL.as_millis() < STARTUP_DELAY.as_millis());
+const _: () = assert!(TRANSFER_TIMEOUT.as_millis() < GROUP_TIMEOUT.as_millis());
+const _: () = assert!(GROUP_TIMEOUT.as_millis() < MAX_BACKLOG_SILENCE.as_millis());
+
 /// A replica's deadlines.
 #[derive(Debug)]
 pub(crate) struct Timers {

@@ -65,6 +65,19 @@ impl MemoryPressure {
     pub(crate) fn replace_unapplied_bytes(&mut self, previous_bytes: usize, current_bytes: usize) {
         self.unapplied_bytes = self.unapplied_bytes - previous_bytes + current_bytes;
     }
+
+    pub(crate) fn assert_invariants(&self, expected_unapplied_bytes: usize) {
+        assert_eq!(
+            self.unapplied_bytes, expected_unapplied_bytes,
+            "unapplied_bytes differs from the replicas' sum"
+        );
+        assert!(
+            self.receipt_lookup_bytes <= self.stored_read_bytes,
+            "receipt_lookup_bytes {} exceeds stored_read_bytes {}",
+            self.receipt_lookup_bytes,
+            self.stored_read_bytes
+        );
+    }
 }
 
 impl Context {

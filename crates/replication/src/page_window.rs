@@ -5,6 +5,7 @@
 
 use rustc_hash::FxHashMap;
 use tailwater_types::NodeId;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 
 use crate::Shard;
 
@@ -13,6 +14,8 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// quarters of the read budget, which is at most the queue's limit.
 const MIN_RESERVED_BYTES: usize = 16 << 20;
 const MIN_PAGE_BYTES: usize = 8 << 10;
+
+const _: () = assert!(MAX_READ_PAGE_BYTES <= MAX_QUEUED_BYTES && MAX_QUEUED_BYTES <= MIN_RESERVED_BYTES);
 
 #[derive(Debug, Default, PartialEq)]
 struct PageWindow {

@@ -36,6 +36,9 @@ const SHARD_BUDGET_DIVISOR: usize = 6;
 const MAX_GAP_BURST_BYTES: usize = 1 << 20;
 const GAP_BYTES_PER_TICK: usize = 8 << 10;
 
+const _: () = assert!(PARK_TIMEOUT.as_millis() <= BUSY_PARK_TIMEOUT.as_millis());
+const _: () = assert!(MAX_APPEND_BYTES + OVERHEAD_BYTES <= MAX_PARKED_BYTES);
+
 /// What the parked appends of all groups of a shard use.
 #[derive(Debug, Default)]
 pub(crate) struct ParkingBudget {

@@ -116,7 +116,11 @@ impl ProposalQueue {
             self.iter().is_sorted_by(|earlier, later| earlier.index < later.index),
             "the indexes of proposals do not ascend"
         );
-        assert_eq!(self.byte_count, self.iter().map(|proposal| proposal.byte_count).sum::<usize>());
+        assert_eq!(
+            self.byte_count,
+            self.iter().map(|proposal| proposal.byte_count).sum::<usize>(),
+            "byte_count differs from the size of the proposals"
+        );
     }
 }
 

@@ -28,6 +28,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// The least interval between the snapshots by which a full follower skips ahead.
 const SKIP_INTERVAL: Duration = Duration::from_secs(5);
 
+const _: () = assert!(REPAIR_INTERVAL.as_millis() < OWN_CORRUPTION_TIMEOUT.as_millis());
+const _: () = assert!(OWN_CORRUPTION_TIMEOUT.as_millis() < CONFIRMATION_DELAY.as_millis());
 const _: () = assert!(MAX_ATTEMPT_INTERVAL.as_millis() < PEER_CORRUPTION_TIMEOUT.as_millis());
 
 /// Allocated when a group first has a corrupt or full replica.

@@ -151,6 +151,10 @@ impl WalWriter {
 
     /// Queues `action` until everything recorded so far is durable. Something must be undurable.
     pub(crate) fn defer_action(&mut self, action: AfterSync) {
+        debug_assert!(
+            !self.buffer.is_empty() || !self.unsynced_batches.is_empty(),
+            "{action:?} waits for a sync, but every batch is durable"
+        );
         if self.actions.len() >= MAX_DEFERRED_ACTION_COUNT && matches!(action, AfterSync::Send { .. }) {
             return;
         }
@@ -192,5 +196,26 @@ impl WalWriter {
 
     pub(crate) fn get_oldest_submit_time(&self) -> Option<Duration> {
         self.unsynced_batches.front().map(|batch| batch.submitted_at)
+    }
+
+    pub(crate) fn assert_invariants(&self) {
+        let batches = &self.unsynced_batches;
+        assert!(
+            batches.iter().is_sorted_by(|earlier, later| earlier.sequence < later.sequence)
+                && batches.back().is_none_or(|batch| batch.sequence == self.last_sequence),
+            "the unsynced batches {batches:?} do not ascend to last_sequence {}",
+            self.last_sequence
+        );
+        assert_eq!(
+            self.unsynced_bytes,
+            batches.iter().map(|batch| batch.byte_count).sum::<usize>(),
+            "unsynced_bytes differs from the size of the unsynced batches"
+        );
+        let unsynced_action_count: usize = batches.iter().map(|batch| batch.action_count).sum();
+        assert_eq!(
+            self.actions.len(),
+            self.ready_action_count + unsynced_action_count + self.open_action_count,
+            "the number of actions differs from the sum of the ready, unsynced and open ones"
+        );
     }
 }

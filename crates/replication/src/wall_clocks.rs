@@ -18,6 +18,9 @@ const REPORT_REFRESH_AGE: Duration = Duration::from_secs(10);
 /// The shortest round trip is used for this long, so that a queue on a link does not delay timers.
 const ROUND_TRIP_RETENTION: Duration = Duration::from_secs(10);
 
+// A delayed heartbeat alone does not make a clock suspect.
+const _: () = assert!(MAX_HEARTBEAT_DELAY_MS + CLOCK_SLACK_MS < tailwater_streams::MAX_CLOCK_SPREAD_MS);
+
 #[derive(Debug, Clone, Copy)]
 struct DelayBound {
     /// When the report arrived, its sender's clock was at most this far past it.

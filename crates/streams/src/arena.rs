@@ -20,6 +20,8 @@ const MAX_LINKED_RUN_BYTES: usize = 32 << 10;
 /// The chunks that a [`PieceId`] can address.
 const MAX_CHUNK_COUNT: usize = PieceId::MAX as usize / MAX_CHUNK_BYTES;
 
+const _: () = assert!(MIN_CHUNK_BYTES <= MAX_CHUNK_BYTES);
+const _: () = assert!(MAX_PIECE_BYTES <= u16::MAX as usize);
 const _: () = assert!(PIECE_HEADER_BYTES + MAX_PIECE_BYTES <= MAX_CHUNK_BYTES);
 const _: () = assert!(MAX_LINKED_RUN_BYTES <= u16::MAX as usize);
 

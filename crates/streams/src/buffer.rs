@@ -239,13 +239,21 @@ impl GroupBuffers {
     pub fn read_suffix(&self, last_id: BufferId, range: Range<StreamOffset>) -> Bytes {
         let find_run =
             |id| self.iter_batches().find_map(|batch| Some((&batch.arena, batch.runs.find_buffer(id)?)));
-        let mut runs = Vec::new();
+        let (mut runs, mut suffix_start) = (Vec::new(), range.end);
         for (arena, run) in iter::successors(find_run(last_id), |(_, run)| find_run(run.previous)) {
             let convert_offset = |offset: StreamOffset| {
                 offset.saturating_distance_from(run.start_offset).min(run.data.get_length() as u64) as usize
             };
             let run_range = convert_offset(range.start)..convert_offset(range.end);
             if !run_range.is_empty() {
+                // Both offsets are set by this replica's own appends, and a gap would misplace bytes in a page.
+                let run_end = run.start_offset + run_range.end as u64;
+                assert!(
+                    run_end == suffix_start,
+                    "stream {}: a run of {range:?} ends at {run_end}, but the next starts at {suffix_start}",
+                    run.stream_id
+                );
+                suffix_start = run.start_offset + run_range.start as u64;
                 runs.push((arena.read_run(&run.data), run_range));
             }
             if run.start_offset <= range.start {

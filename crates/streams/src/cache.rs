@@ -398,6 +398,15 @@ impl RowCache {
         }
     }
 
+    /// The rows of a closed group stay dirty without a pin.
+    pub fn assert_dirty_row(&self, owner: Owner, slot: Slot) {
+        let Entry { generation, pin_count, is_dirty, .. } = self.entries[slot as usize];
+        assert!(
+            generation == owner.generation && pin_count > 0 && is_dirty,
+            "dirty slot {slot} of {owner:?} has generation {generation}, pin_count {pin_count} and is_dirty {is_dirty}"
+        );
+    }
+
     /// Marks a row dirty. If it was clean, pins it and returns true.
     #[inline]
     pub fn mark_dirty(&mut self, slot: Slot) -> bool {
@@ -522,5 +531,29 @@ impl RowCache {
         let byte_count = ENTRY_BYTES + entry.key.get_heap_bytes() + entry.row.get_heap_bytes();
         self.byte_count = self.byte_count - entry.byte_count as usize + byte_count;
         entry.byte_count = u32::try_from(byte_count).expect("row sizes are bounded");
+    }
+
+    pub fn assert_invariants(&self) {
+        for (&(_, load_ticket), pins) in &self.pending_loads {
+            assert!(
+                matches!(self.get_row(pins[0]), Row::Loading { ticket } if *ticket == load_ticket)
+                    && pins.iter().all(|&slot| self.entries[slot as usize].pin_count > 0),
+                "load {load_ticket} has lost its entry or a pin in the slots {pins:?}"
+            );
+        }
+        let (mut entry_count, mut byte_count) = (0, 0);
+        for (slot, entry) in
+            self.entries.iter().enumerate().filter(|(_, entry)| !matches!(entry.row, Row::Free))
+        {
+            assert!(entry.pin_count > 0 || entry.is_queued, "slot {slot} is neither pinned nor evictable");
+            (entry_count, byte_count) = (entry_count + 1, byte_count + entry.byte_count as usize);
+        }
+        assert_eq!(self.byte_count, byte_count, "byte_count differs from the size of the entries");
+        assert_eq!(self.table.len(), entry_count, "the table's length differs from the number of entries");
+        assert_eq!(
+            self.free_slots.len(),
+            self.entries.len() - entry_count,
+            "free_slots differs from the free entries"
+        );
     }
 }

@@ -13,6 +13,9 @@ use crate::transition::Transition;
 /// The last epoch whose stream IDs fit in an offset token.
 pub const MAX_EPOCH: u32 = (MAX_TOKEN_NUMBER / STREAM_IDS_PER_EPOCH) as u32;
 
+// The last epoch has all of its IDs.
+const _: () = assert!((MAX_EPOCH as u64 + 1) * STREAM_IDS_PER_EPOCH - 1 <= MAX_TOKEN_NUMBER);
+
 /// Returns a stream ID in the first half of `epoch`, which counts the epochs of a restored cluster's source.
 ///
 /// A bucket that is restored from a backup hands out an epoch again. Streams that start after a random ID then

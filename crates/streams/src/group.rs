@@ -22,6 +22,7 @@ use crate::changes::{CapturedChanges, RowWrites};
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::feeds::is_client_write;
 use crate::header::GroupHeader;
+use crate::invariants::StreamProgress;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
 use crate::rows::{Producer, StreamRow};
@@ -123,6 +124,16 @@ impl Group {
             + self.dirty_slots.len() * ENTRY_BYTES
             + self.dirty_key_bytes * KEY_COPY_COUNT
             + self.capture.as_ref().map_or(0, |capture| capture.byte_count)
+    }
+
+    pub fn assert_invariants(&self, cache: &RowCache) {
+        let group = self.owner.group;
+        self.dirty_slots.iter().for_each(|&slot| cache.assert_dirty_row(self.owner, slot));
+        assert_eq!(
+            self.dirty_key_bytes,
+            self.dirty_slots.iter().map(|&slot| cache.get_key(slot).len()).sum::<usize>(),
+            "group {group}: dirty_key_bytes differs from the length of the dirty keys"
+        );
     }
 
     pub fn prefetch_rows(&self, cache: &mut RowCache, command: &Command) {
@@ -615,9 +626,14 @@ impl Group {
             row.as_ref().filter(|stream| stream.check_visibility().is_ok()).map(|stream| stream.stream_id)
         };
         let previous_visible_id = find_visible_id(row);
+        let previous_progress = row.as_ref().filter(|_| cfg!(debug_assertions)).map(StreamProgress::new);
         transition.close_if_regressed(row);
         let result = change(&mut transition, row, producer);
         let Transition { event, is_row_changed, .. } = transition;
+        if let Some(stream) = row.as_ref().filter(|_| cfg!(debug_assertions)) {
+            stream.assert_invariants(&self.header);
+            previous_progress.inspect(|progress| progress.assert_successor(stream, &self.header));
+        }
         if let Some(stream_id) =
             previous_id.filter(|&id| row.as_ref().is_none_or(|stream| stream.stream_id != id))
             && let Some(history) = &mut self.header.removals

@@ -28,6 +28,7 @@ mod fork;
 mod garbage;
 mod group;
 mod header;
+mod invariants;
 mod keys;
 mod listing;
 mod lookup;

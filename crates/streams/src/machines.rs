@@ -14,6 +14,7 @@ use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::expiry::TtlHold;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
+use crate::invariants::HeaderProgress;
 use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
 use crate::query::QueryPlan;
 use crate::read::ReadPlan;
@@ -206,7 +207,9 @@ impl StateMachines {
         let state = get_group(&mut self.groups, group);
         prefetch_value(state);
         let previous_bytes = state.get_unsaved_bytes();
+        let previous_progress = cfg!(debug_assertions).then(|| HeaderProgress::new(&state.header));
         let result = change(state, &mut self.cache);
+        previous_progress.inspect(|progress| progress.assert_successor(&state.header));
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;
         result
     }
@@ -351,5 +354,17 @@ impl StateMachines {
     /// Returns the memory of all cached rows, saved or not.
     pub fn get_cache_bytes(&self) -> usize {
         self.cache.get_byte_count()
+    }
+
+    /// Panics if the row cache or the accounted memory is inconsistent. It visits all cached rows.
+    pub fn assert_invariants(&self) {
+        self.cache.assert_invariants();
+        let open_groups = self.groups.iter().flatten();
+        open_groups.clone().for_each(|group| group.assert_invariants(&self.cache));
+        assert_eq!(
+            self.unsaved_bytes,
+            open_groups.map(|group| group.get_unsaved_bytes()).sum::<usize>(),
+            "unsaved_bytes differs from the groups' sum"
+        );
     }
 }

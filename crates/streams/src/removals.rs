@@ -19,6 +19,8 @@ const CLUSTER_REMOVAL_COUNT: usize = 32 * 3072;
 const MIN_REMOVAL_COUNT: usize = 32;
 const MAX_REMOVAL_COUNT: usize = 1024;
 
+const _: () = assert!(MIN_REMOVAL_COUNT <= MAX_REMOVAL_COUNT);
+
 /// The highest stream ID and log index of a set of removals.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct RemovalBound {

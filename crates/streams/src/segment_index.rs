@@ -60,4 +60,17 @@ impl SegmentIndex {
     pub(crate) fn get_heap_bytes(&self) -> usize {
         if self.0.spilled() { self.0.capacity() * size_of::<(u64, SegmentId)>() } else { 0 }
     }
+
+    /// `end` is that of the last entry.
+    pub(crate) fn assert_invariants(&self, end: u64, open_segment: SegmentId) {
+        assert!(
+            self.0.len() <= MAX_ENTRY_COUNT
+                && self.0.is_sorted_by(|earlier, later| earlier.0 <= later.0 && earlier.1 < later.1)
+                && self
+                    .0
+                    .last()
+                    .is_none_or(|&(start, segment_id)| start <= end && segment_id <= open_segment),
+            "{self:?} does not ascend to position {end} and open_segment {open_segment:?}"
+        );
+    }
 }

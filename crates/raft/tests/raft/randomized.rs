@@ -207,7 +207,13 @@ impl Simulation {
 
     /// Returns the number of entries committed during the faults, or a description of the failure.
     fn run(mut self) -> Result<LogIndex, String> {
-        (0..STEP_COUNT).for_each(|_| self.run_step());
+        for _ in 0..STEP_COUNT {
+            self.run_step();
+            // The invariants of a replica presume those of the group.
+            if self.cluster.history.get_violation().is_none() {
+                self.cluster.list_nodes().for_each(|id| self.cluster.get_replica(id).assert_invariants());
+            }
+        }
         let commit_index = self.cluster.history.get_commit_index();
         self.cluster.network.extend(self.delayed_messages);
         let is_recovered = self.cluster.run_recovery(&self.target);

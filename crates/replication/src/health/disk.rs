@@ -18,6 +18,8 @@ const DECAY_DIVISOR: u32 = 64;
 /// Halves the delay of hot reads in about four minutes, because a node may read only once in each flush interval.
 const HOT_READ_DECAY_DIVISOR: u32 = 16384;
 
+const _: () = assert!(STALL_TIMEOUT.as_millis() < HANG_TIMEOUT.as_millis());
+
 #[derive(Debug, Default)]
 pub(super) struct DiskSpeed {
     /// The age of the oldest unfinished WAL batch or row load.

@@ -33,6 +33,14 @@ const PEER_RETENTION: Duration = Duration::from_secs(60);
 /// A gap between ticks above this means that this node was paused, not that its peers were silent.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
+// An ordinary tick is no pause, and a pause that goes undetected cannot time a peer out.
+const _: () = assert!(crate::TICK_INTERVAL.as_millis() < LOCAL_PAUSE_THRESHOLD.as_millis());
+const _: () = assert!(
+    LOCAL_PAUSE_THRESHOLD.as_millis() + crate::config::NODE_HEARTBEAT_INTERVAL.as_millis()
+        < NODE_TIMEOUT.as_millis()
+);
+const _: () = assert!(NODE_TIMEOUT.as_millis() < PEER_RETENTION.as_millis());
+
 #[derive(Debug, Default)]
 struct Peer {
     last_contact_at: Duration,

@@ -158,6 +158,7 @@ impl Replica {
             Some((index, None)) => {
                 self.saved.applied_index = index;
                 self.machines.finish_checkpoint(GROUP);
+                self.machines.assert_invariants();
                 None
             }
         };
