@@ -7,6 +7,7 @@
 #
 #   BENCHMARK_PROGRAM    the tailwater executable of the servers, instead of a release build
 #   BENCHMARK_GENERATOR  the tailwater executable of the load generator (default: the same)
+#   BENCHMARK_SECONDS    the measured time of the scenarios with a steady load (default 10)
 #   BENCHMARK_PORT       the first of ten free loopback ports (default 15437)
 #   BENCHMARK_FIRST_CPU, BENCHMARK_VIRAL_NODE_CPUS, BENCHMARK_STORE_CPUS, BENCHMARK_GENERATOR_CPUS
 #                        another division of the CPUs (default 0, 4, 12-15 and 16-23)
@@ -25,18 +26,18 @@ readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
   read-cost-hot-8000 read-cost-cold-2500
-  spread-20000 rebuild-27000 no-feed-20000 feed-20000
+  spread-20000 rebuild-27000 no-feed-20000 feed-20000 pause-30000 idle-tails-300000 routed-appends-300000
 )
 readonly overload_scenarios=(
   outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
   overload-hot-stream-300000 overload-large-300
 )
 readonly port=${BENCHMARK_PORT:-15437}
-readonly endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
+endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
 # The nodes are pinned to CPUs 0-5, or to 0-11 in the viral scenarios.
 readonly first_cpu=${BENCHMARK_FIRST_CPU:-0} viral_node_cpu_count=${BENCHMARK_VIRAL_NODE_CPUS:-4}
 readonly object_store_cpus=${BENCHMARK_STORE_CPUS:-12-15} generator_cpus=${BENCHMARK_GENERATOR_CPUS:-16-23}
-readonly warmup_seconds=6 idle_seconds=4
+readonly warmup_seconds=6 idle_seconds=4 load_seconds=${BENCHMARK_SECONDS:-10}
 
 # shellcheck disable=SC2016 # The variables are jq's.
 readonly jq_functions='
@@ -48,7 +49,7 @@ readonly jq_functions='
     [.timeline[$first_second:$end_second][].delivery.buckets[]] | sort | (map(.[1]) | add * 0.99) as $rank
     | first(foreach .[] as $bucket (0; . + $bucket[1]; select(. >= $rank) | $bucket[0] / 1000)) | format_ms;
   def get_verdict:
-    if .violation_count > 0 then "VIOLATIONS \(.violation_count)"
+    if .violation_count > 0 then "VIOLATIONS \(.violation_counts | tojson), UNACKNOWLEDGED \(.failed_write_count)"
     elif .failed_write_count > 0 then "UNACKNOWLEDGED \(.failed_write_count)"
     else "verified" end;
   def format_outcome: "\([.errors[]] | add // 0) retries, \(get_verdict)";
@@ -121,21 +122,50 @@ get_cpu_ticks() {
   for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
 }
 
+# list_memory_mebibytes STATUS_FIELD
+# Prints that field of /proc/PID/status for each node.
+list_memory_mebibytes() {
+  local pid
+  for pid in "${node_pids[@]}"; do awk -v field="$1:" '$1 == field { print int($2 / 1024) }' "/proc/$pid/status"; done
+}
+
+get_peak_resident_mebibytes() {
+  list_memory_mebibytes VmHWM | sort --numeric-sort | tail -n 1
+}
+
 measure_idle() {
-  local start_ticks pid
+  local start_ticks
   sleep "$warmup_seconds"
   start_ticks=$(get_cpu_ticks)
   sleep "$idle_seconds"
   awk -v ticks=$(($(get_cpu_ticks) - start_ticks)) -v core_ticks=$(($(getconf CLK_TCK) * idle_seconds)) \
-    'BEGIN { printf "%.3f cores per node, RSS in MiB:", ticks / core_ticks / 3 }'
-  for pid in "${node_pids[@]}"; do awk '/^VmRSS/ { printf " %d", $2 / 1024 }' "/proc/$pid/status"; done
-  echo
+    'BEGIN { printf "%.3f cores per node, RSS in MiB: ", ticks / core_ticks / 3 }'
+  list_memory_mebibytes VmRSS | paste --serial --delimiters ' '
+}
+
+# measure_idle_tails TAIL_COUNT
+# Each tail has a new stream, so the growth includes that stream's three replicas.
+measure_idle_tails() {
+  local start_mebibytes
+  sleep "$warmup_seconds"
+  start_mebibytes=$(list_memory_mebibytes VmRSS | jq --slurp add)
+  warmup=0 generate_load main 2s --rate 0 --idle-tails "$1" || exit_code=1
+  print_report main "\"\(($(list_memory_mebibytes VmHWM | jq --slurp add) - $start_mebibytes) * 1048576 / $1 | round) B\"
+    + \" per stream with a tail, summed over nodes, \(format_outcome)\""
 }
 
 # measure_load RATE [OPTION...]
 measure_load() {
-  generate_load main 10s --rate "$@" || exit_code=1
-  print_report main format_main
+  local start_ticks cpu_seconds
+  generate_load main "${load_seconds}s" --rate "$@" &
+  local generator_pid=$!
+  sleep "$warmup_seconds"
+  start_ticks=$(get_cpu_ticks)
+  sleep "$load_seconds"
+  cpu_seconds="$(($(get_cpu_ticks) - start_ticks)) / $(getconf CLK_TCK)"
+  wait "$generator_pid" || exit_code=1
+  print_report main "format_main + \"; \($cpu_seconds * 1e7 / .duration_seconds / get_rate | round / 10) µs of CPU per append\"
+    + \", peak RSS $(get_peak_resident_mebibytes) MiB\""
 }
 
 # measure_resume RATE
@@ -146,20 +176,20 @@ measure_resume() {
 
 # measure_viral CHAT_RATE [VIRAL_OPTION...]
 measure_viral() {
-  generate_load viral 10s --rate 0 --viral-readers 50000 --viral-blocked-ratio 0.01 --viral-late-ratio 0.1 "${@:2}" &
+  generate_load viral "${load_seconds}s" --rate 0 --viral-readers 50000 --viral-blocked-ratio 0.01 --viral-late-ratio 0.1 "${@:2}" &
   local generator_pid=$!
   measure_load "$1"
   wait "$generator_pid" || exit_code=1
   print_report viral '"  viral stream: \(.viral.delivery | format_latency), \(format_outcome)"'
 }
 
-# measure_kill RATE
-measure_kill() {
-  generate_load main 7s --rate "$1" &
+# measure_failover SIGNAL RATE
+# Sends SIGNAL to the third node.
+measure_failover() {
+  generate_load main 7s --rate "$2" &
   local generator_pid=$!
   sleep "$((warmup_seconds + 2)).3"
-  kill -9 "${node_pids[2]}"
-  unset 'node_pids[2]'
+  kill -s "$1" "${node_pids[2]}"
   wait "$generator_pid" || exit_code=1
   print_report main 'format_main, "  longest write pause \(.main.longest_write_pause_ms | round) ms;"
     + " p99 by second: \([.timeline[:.warmup_seconds + .duration_seconds][].delivery.p99_ms | format_ms] | join(" "))"'
@@ -181,8 +211,10 @@ run_scenario() {
   printf '%s: ' "$1"
   case $kind in
     idle) measure_idle ;;
+    idle-tails) measure_idle_tails "$number" ;;
     chat) measure_load "$number" ;;
     routed) measure_load "$number" --routing leader ;;
+    routed-appends) measure_load "$number" --routing leader --readers none ;;
     routed-batches) measure_load "$number" --routing leader --readers none --batch-interval 2ms ;;
     http1) measure_load "$number" --http 1.1 ;;
     appends) measure_load "$number" --readers none ;;
@@ -192,7 +224,9 @@ run_scenario() {
     viral-one-node) measure_viral "$number" --viral-endpoint 0 ;;
     viral-long-poll) measure_viral "$number" --readers long-poll ;;
     viral-long-poll-one-node) measure_viral "$number" --readers long-poll --viral-endpoint 0 ;;
-    kill) measure_kill "$number" ;;
+    kill) measure_failover KILL "$number" ;;
+    # Requests to the paused node would measure the generator's timeout.
+    pause) endpoints=${endpoints%,*} measure_failover STOP "$number" ;;
     long-poll) measure_load "$number" --readers long-poll ;;
     json) measure_load "$number" --content-type application/json ;;
     tls) scheme=https measure_load "$number" ;;

@@ -5,12 +5,6 @@ readonly stall_rate=60000 pre_stall_seconds=15
 # The seals of ten seconds. Without a stall, this many segments can wait for their checkpoint.
 readonly drained_segment_count=512
 
-get_peak_resident_mebibytes() {
-  local pid
-  for pid in "${node_pids[@]}"; do cat "/proc/$pid/status"; done |
-    awk '/^VmHWM/ && $2 > peak { peak = $2 } END { printf "%d", peak / 1024 }'
-}
-
 # measure_stall SECONDS
 # Both rates are in segments: every group seals one in each flush interval, so they hold equal shares of the load.
 measure_stall() {
