@@ -18,6 +18,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Membership runs](membership-runs.md) | Growth, shrinking and repair under load, and clusters of up to 984 machines |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
+| [Row salvage](row-salvage.md) | Keeping the intact groups of a corrupt row store, and when a quarantine is deleted |
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
 | [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
 | [Replica copies](replica-copies.md) | Snapshots as sorted tables, their pacing, and the estimates in the status |

@@ -136,6 +136,11 @@ impl Node {
         running.forced_recovery.force_recovery(plan_id, has_outdated_directory).await
     }
 
+    /// Returns whether the bucket records a recovery that `tiering.accepted_epoch` does not cover.
+    pub async fn has_unaccepted_recovery(&self) -> Result<bool, RecoveryError> {
+        self.require_phase(self.get_running())?.forced_recovery.has_unaccepted_recovery().await
+    }
+
     /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
     pub async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
         self.require_phase(self.get_joined())?.recovery_records.list_unconfirmed_objects().await

@@ -98,6 +98,8 @@ pub struct Environment {
     pub run_id: RunId,
     /// Returns a random number from outside the process, which so differs in a snapshot of its memory.
     pub generate_nonce: Arc<dyn Fn() -> u64 + Send + Sync>,
+    /// Saves the files of a WAL that has lost frames, before the frames after them are overwritten. Blocks on disk.
+    pub quarantine_wal: Arc<dyn Fn() -> std::io::Result<()> + Send + Sync>,
     /// The source of all other randomness. Different for each node and run.
     pub seed: u64,
 }

@@ -21,6 +21,7 @@ use crate::fingerprint::{FileCheck, FingerprintRecord, check_files};
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
+use crate::salvage::DiscardedReplicas;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
@@ -103,8 +104,10 @@ impl JoinedNode {
             checkpoint.minimum_next_sequence = FIRST_CHECKPOINT_SEQUENCE;
         }
         let is_session_file_absent = self.ownership.load_local_sessions();
+        let discarded_replicas = DiscardedReplicas::find_in_checkpoint(&checkpoint);
         let ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history, evidence } =
             self.replay_wal(identity, checkpoint, claim)?;
+        discarded_replicas.save_wal_end(&store, queue.get_next_sequence() - 1, self.node.get_wall_time())?;
         self.ownership.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
         if identity.needs_bootstrap {
             set_flag_file(&*self.node.environment.disk, crate::founder::PATH, false);
@@ -193,6 +196,10 @@ impl JoinedNode {
         if recovery.has_checkpoint_mismatch() {
             let cause = CorruptionError::build_io_error("`rows/` lacks the checkpoint that `wal/` continues");
             return Err(NodeError::Corrupt { operation: "replay the WAL", cause });
+        }
+        if outcome.has_unreplayed_frames {
+            (self.node.environment.quarantine_wal)()
+                .map_err(NodeError::wrap_io_error("copy the damaged WAL into quarantine"))?;
         }
         let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
             .map_err(NodeError::wrap_io_error("update the file `runs`"))?;

@@ -151,12 +151,16 @@ pub(crate) struct GroupRecord {
 }
 
 impl GroupRecord {
-    pub(crate) fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode_row(&self, raft_state: &Bytes) -> Bytes {
         let mut encoded = codec::encode(self);
         if let Some(machine) = self.machine.as_ref().filter(|machine| !machine.retained_segments.is_empty()) {
             encoded.extend(codec::encode(&machine.retained_segments));
         }
-        encoded
+        let mut row = codec::encode(raft_state);
+        // Growing by default would double the buffer of a large Raft state.
+        row.reserve_exact(encoded.len());
+        row.extend(encoded);
+        row.into()
     }
 
     pub(crate) fn decode_from_row(mut row: &[u8]) -> Result<Self, StoreError> {

@@ -27,6 +27,7 @@ mod missing_objects;
 mod non_blocking;
 mod pending_reads;
 mod recovery;
+mod salvage;
 mod snapshot;
 mod staged_rows;
 mod staging;
@@ -39,6 +40,7 @@ pub use checkpoint::{Checkpoint, GroupAction, GroupCheckpoint, Recovered, SavedG
 pub use config::StoreConfig;
 pub use corruption::ScrubCursor;
 pub use error::StoreError;
+pub use salvage::salvage_rows;
 pub use snapshot::{
     FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotRates, SnapshotServer,
     SnapshotService, SnapshotStats,

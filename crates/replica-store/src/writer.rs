@@ -287,12 +287,7 @@ impl Writer {
     }
 
     pub(crate) fn put_group(&mut self, group: GroupId, raft_state: &Bytes, record: GroupRecord) {
-        let mut row = codec::encode(raft_state);
-        // Growing by default would double the buffer of a large Raft state.
-        let encoded_record = record.encode();
-        row.reserve_exact(encoded_record.len());
-        row.extend(encoded_record);
-        self.transaction.put_encoded(build_group_key(group), row.into());
+        self.transaction.put_encoded(build_group_key(group), record.encode_row(raft_state));
         self.groups.insert(group, Arc::new(record));
     }
 

@@ -71,7 +71,8 @@ pub use proposals::CommitTotals;
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_checkpoint_batch,
-    encode_distrust_batch, encode_empty_batch, encode_initial_voter_state, remove_log_entries,
+    encode_discarded_state, encode_distrust_batch, encode_empty_batch, encode_initial_voter_state,
+    remove_log_entries,
 };
 pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;

@@ -65,6 +65,11 @@ pub fn encode_initial_voter_state(voters: &[NodeId]) -> Bytes {
     RaftState::new(0, SavedReplica::create_initial_voter(voters)).encode()
 }
 
+/// Returns the Raft state of a group without a replica, whose WAL records through `wal_sequence` are ignored.
+pub fn encode_discarded_state(wal_sequence: u64) -> Bytes {
+    RaftState::new(wal_sequence, SavedReplica::create_empty()).encode()
+}
+
 /// Returns the last entry that a checkpoint with `raft_state` has applied.
 pub fn decode_applied_position(raft_state: &[u8]) -> Result<LogPosition, FormatError> {
     Ok(RaftState::decode(raft_state)?.replica.applied)
@@ -209,7 +214,8 @@ impl Recovery {
 
     /// Returns the replicas, each for the shard of worker `group.get_worker(worker_count)`.
     pub fn finish(self) -> impl Iterator<Item = RecoveredGroup> {
-        self.groups.into_values()
+        let empty_replica = SavedReplica::create_empty();
+        self.groups.into_values().filter(move |recovered| recovered.state.replica != empty_replica)
     }
 }
 
@@ -236,6 +242,18 @@ mod tests {
             .trace_type::<WalRecord>("WAL record")
             .trace_type::<RaftState>("Raft state")
             .assert_golden_file();
+    }
+
+    #[test]
+    fn replay_only_later_records_of_discarded_replica() {
+        let hard_state = SavedReplica::create_initial_voter(&[NodeId(1)]).hard_state;
+        let record = WalRecord::<Entry>::HardState { group: GroupId(0), hard_state };
+        for (sequence, expected_count) in [(7, 0), (8, 1)] {
+            let mut recovery = Recovery::default();
+            recovery.add_group(GroupId(0), &encode_discarded_state(7), None).unwrap();
+            recovery.replay_batch(sequence, &codec::encode(&(FORMAT_VERSION, &record))).unwrap();
+            assert_eq!(recovery.finish().count(), expected_count);
+        }
     }
 
     #[test]

@@ -56,7 +56,7 @@ pub(crate) fn open_node(
             ..Tuning::default()
         },
     };
-    let root = disk.get_root();
+    let (root, wal_disk) = (disk.get_root(), disk.clone());
     let row_config =
         LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64, ..LsmConfig::default() };
     let environment = Environment {
@@ -72,6 +72,7 @@ pub(crate) fn open_node(
         run_id: RunId(rand::random()),
         // The kernel reseeds its generator when a hypervisor reports a new generation of the machine.
         generate_nonce: Arc::new(|| OsRng.try_next_u64().unwrap_or_else(|_| rand::random())),
+        quarantine_wal: Arc::new(move || crate::quarantine::quarantine_wal(&wal_disk)),
         seed: rand::random(),
         disk,
     };
@@ -150,7 +151,7 @@ fn has_shared_space(left: &Path, right: &Path) -> rustix::io::Result<bool> {
     Ok(rustix::fs::stat(left)?.st_dev == rustix::fs::stat(right)?.st_dev)
 }
 
-fn read_wall_clock() -> UnixMillis {
+pub(crate) fn read_wall_clock() -> UnixMillis {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(UnixMillis::ZERO, UnixMillis::from_duration)
 }
 

@@ -294,6 +294,7 @@ impl Host {
                 UnixMillis(get_true_time().0.saturating_add_signed(clock_offset_ms.load(Ordering::Relaxed)))
             }),
             run_id: process.run_id,
+            quarantine_wal: Arc::new(|| Ok(())),
             generate_nonce: Arc::new(|| get_true_time().0),
             seed: draw_seed(),
         }

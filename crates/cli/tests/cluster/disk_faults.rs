@@ -11,22 +11,26 @@ use crate::support::{
 };
 
 /// Returns a cluster in which node 0 has checkpointed streams that are in no object.
-fn start_cluster_with_fragments(node_count: u16) -> (TestCluster, Vec<RecordedStream>) {
+pub fn start_cluster_with_fragments(node_count: u16) -> (TestCluster, Vec<RecordedStream>) {
     let options = NO_UPLOAD_SETTINGS
         .into_iter()
         .fold(ClusterOptions::default(), |options, (key, value)| options.with_setting(key, value));
     let cluster = start_cluster(ClusterOptions { node_count, group_count: 6, ..options });
     let mut streams = create_stream_per_group(&cluster);
     append_to_streams(&mut streams, 0, 3_000);
-    let byte_count = (3_000 * streams.len()) as f64;
-    wait_until("the appends are checkpointed", || {
-        cluster.get_metric(0, "tailwater_untiered_bytes") >= byte_count
-    });
+    wait_until_checkpointed(&cluster, &streams);
     (cluster, streams)
 }
 
+pub fn wait_until_checkpointed(cluster: &TestCluster, streams: &[RecordedStream]) {
+    let byte_count: usize = streams.iter().map(|stream| stream.get_content().len()).sum();
+    wait_until("the appends are checkpointed", || {
+        cluster.get_metric(0, "tailwater_untiered_bytes") >= byte_count as f64
+    });
+}
+
 /// Returns the files that are not empty, at or below `path`.
-fn list_files(path: &Path) -> Vec<PathBuf> {
+pub fn list_files(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| list_files(&entry.unwrap().path())).collect(),
         Err(_) => Vec::from_iter((fs::metadata(path).unwrap().len() > 0).then(|| path.to_owned())),

@@ -12,14 +12,19 @@ use crate::support::{
     create_stream_per_group, run_tailwater, send_once, start_cluster, wait_until_tiered,
 };
 
-/// Recovers through node 0, once more than `group_count` groups have lost their quorum.
-fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
+/// Returns the ID of node 0's plan, once more than `group_count` groups have lost their quorum.
+pub fn wait_for_plan_id(cluster: &TestCluster, group_count: usize) -> String {
     let url = format!("{}/v1/cluster/recover", cluster.get_node_url(0));
     let get_plan = || serde_json::from_slice::<Value>(&send_once("GET", &url, &[], &[]).body).unwrap();
     wait_until("no group has a quorum", || {
         get_plan()["groups"].as_array().is_some_and(|groups| groups.len() > group_count)
     });
-    let plan_id = get_plan()["plan_id"].as_str().unwrap().to_owned();
+    get_plan()["plan_id"].as_str().unwrap().to_owned()
+}
+
+/// Recovers through node 0, once more than `group_count` groups have lost their quorum.
+pub fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
+    let plan_id = wait_for_plan_id(cluster, group_count);
     let arguments = ["cluster", "recover", "--endpoint", cluster.get_node_url(0)];
     let run_confirmed =
         |plan_id: &str| run_tailwater(&[&arguments[..], &["--confirm", plan_id]].concat(), &[]);
@@ -31,7 +36,7 @@ fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
     assert!(output.contains("nothing to recover"), "{output}");
 }
 
-fn assert_streams_closed(streams: &mut [RecordedStream], node_index: usize) {
+pub fn assert_streams_closed(streams: &mut [RecordedStream], node_index: usize) {
     for stream in streams {
         stream.assert_reads_back(node_index);
         let response =

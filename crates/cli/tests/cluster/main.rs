@@ -28,6 +28,7 @@ mod metadata;
 mod monitoring;
 mod operator_tools;
 mod partition_keys;
+mod quarantine;
 mod recovery;
 mod released_data;
 mod routes;

@@ -139,6 +139,13 @@ impl ForcedRecovery {
         self.ownership.fences.epochs.lock().accepted = self.tiering.get_accepted_epoch();
     }
 
+    /// See [`crate::Node::has_unaccepted_recovery`].
+    pub(crate) async fn has_unaccepted_recovery(&self) -> Result<bool, RecoveryError> {
+        self.apply_recovery_record().await?;
+        let epochs = self.ownership.fences.epochs.lock();
+        Ok(epochs.recorded > epochs.accepted)
+    }
+
     async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
         let fences = &self.ownership.fences;
         let last_epoch = fences.epochs.lock().last;

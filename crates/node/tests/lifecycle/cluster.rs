@@ -269,6 +269,7 @@ impl Launcher {
             control_transport: Arc::new(self.network.clone()),
             wall_clock: Arc::new(move || START_TIME + start_time.elapsed().as_millis() as u64),
             run_id: RunId(self.run_count),
+            quarantine_wal: Arc::new(|| Ok(())),
             generate_nonce: Arc::new(move || start_time.elapsed().as_millis() as u64),
             seed: self.run_count,
         };

@@ -6,4 +6,5 @@ mod harness;
 mod maintenance;
 mod model;
 mod recovery;
+mod salvage;
 mod snapshots;

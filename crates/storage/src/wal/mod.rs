@@ -56,6 +56,8 @@ pub struct WalRecovery {
     pub trust: Trust,
     /// Why `trust` is `Lost`, for the operator's log.
     pub loss_reason: Option<&'static str>,
+    /// Whether the log is lost, and its files may hold later batches than the replayed ones. The next commits remove them.
+    pub has_unreplayed_frames: bool,
     /// The marker's position, if the log has continued past it on another machine. `trust` is then that of a
     /// log without a marker.
     pub earlier_marker: Option<WalPosition>,
@@ -90,6 +92,7 @@ impl Wal {
         let recovery = WalRecovery {
             trust: log.trust,
             loss_reason: log.loss_reason,
+            has_unreplayed_frames: log.has_unreplayed_frames,
             earlier_marker: log.earlier_marker,
             is_displaced: log.is_displaced,
             tip: log.tip,

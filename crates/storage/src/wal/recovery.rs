@@ -21,6 +21,7 @@ pub struct RecoveredLog {
     pub next_sequence: u64,
     pub trust: Trust,
     pub loss_reason: Option<&'static str>,
+    pub has_unreplayed_frames: bool,
     pub earlier_marker: Option<WalPosition>,
     pub is_displaced: bool,
     pub files: FileSets,
@@ -52,8 +53,12 @@ impl RecoveredLog {
         let used_sequences = scan.frames.iter().map(|frame| frame.header.last_sequence);
         let last_used_sequence = used_sequences.chain(marker.map(|position| position.sequence)).max();
         let minimum_next_sequence = options.minimum_next_sequence.max(replay_from_sequence);
+        let tip: WalPosition = chain.last().map(|frame| frame.header.get_end()).unwrap_or_default();
+        let has_later_frame = scan.frames.iter().any(|frame| frame.header.last_sequence > tip.sequence);
         Ok(Self {
-            tip: chain.last().map(|frame| frame.header.get_end()).unwrap_or_default(),
+            tip,
+            has_unreplayed_frames: trust == Trust::Lost
+                && (has_later_frame || !scan.corrupt_files.is_empty()),
             next_sequence: minimum_next_sequence.max(last_used_sequence.unwrap_or(0) + 1),
             trust,
             loss_reason,

@@ -130,8 +130,8 @@ fn format_plan(plan: &RecoveryPlan) -> String {
     if plan.groups.iter().any(|group| group.last_entry.index == LogIndex::ZERO) {
         lines.push(
             "\nA group without a surviving replica starts EMPTY. To keep its uploaded bytes, do not recover: stop all\n\
-             nodes and run `tailwater cluster restore` on empty ones. If a node has moved corrupt files to\n\
-             quarantine/ in its data directory, copy them first, because it deletes them after the recovery."
+             nodes and run `tailwater cluster restore` on empty ones. A node keeps the corrupt files in\n\
+             quarantine/ of its data directory until you set tiering.accepted_epoch."
                 .into(),
         );
     }
@@ -171,7 +171,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn advise_restore_and_quarantine_copy_for_groups_without_survivor() {
+    fn name_restore_and_quarantine_for_groups_without_survivor() {
         let format_with_index = |last_index: u64| {
             let group = json!({
                 "group": 0,
