@@ -670,7 +670,7 @@ impl Group {
     }
 
     #[inline]
-    fn find_stream_slot(&self, cache: &mut RowCache, name: &StreamName) -> Slot {
+    pub fn find_stream_slot(&self, cache: &mut RowCache, name: &StreamName) -> Slot {
         cache.find_or_load(self.owner, keys::STREAM_TAG, name.as_str().as_bytes())
     }
 

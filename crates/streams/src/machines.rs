@@ -160,13 +160,15 @@ impl StateMachines {
         self.change_group(group, |state, cache| state.apply_write(cache, position, time, command, lookup))
     }
 
-    /// Returns whether the cached rows show that `command` would get [`WriteResult::NeedsArchive`] now.
+    /// Returns whether `command` would get [`WriteResult::NeedsArchive`] now. It loads the name's row if that does not
+    /// block, and otherwise returns false. Such a command is then committed twice: before and after its lookup.
     #[inline]
-    pub fn needs_lookup(&self, group: GroupId, command: &StreamCommand) -> bool {
-        self.find_open_group(group).filter(|state| state.header.archive.is_some()).is_some_and(|state| {
-            let row = self.cache.peek_stream_row(state.owner, &command.name);
-            row.is_some_and(|row| state.needs_lookup(row, &command.operation))
-        })
+    pub fn needs_lookup(&mut self, group: GroupId, command: &StreamCommand) -> bool {
+        let state = get_group(&mut self.groups, group);
+        state.header.archive.is_some() && {
+            let slot = state.find_stream_slot(&mut self.cache, &command.name);
+            state.needs_lookup(self.cache.get_row(slot), &command.operation)
+        }
     }
 
     /// Returns whether `name` may be an archived stream whose TTL ends before the service time `time`.

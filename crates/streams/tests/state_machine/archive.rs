@@ -3,6 +3,7 @@
 //! The archiver and the lookups read outdated checkpoints, and their entries apply late, repeatedly or never.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -752,4 +753,19 @@ fn revive_no_stream_after_its_loss() {
     ));
     let lookup = ArchiveLookup { version: header.get_archive_version(), ..lookups[1].clone() };
     assert!(execute_archive_command(&mut replica, ArchiveCommand::Revive(parse_name("b"), lookup)));
+}
+
+#[test]
+fn request_lookup_before_proposal_for_name_that_is_not_cached() {
+    let mut replica = Replica::new(0).with_immediate_loads();
+    let lookup = restore_and_archive_streams(&mut replica).remove(1);
+    assert!(execute_archive_command(&mut replica, ArchiveCommand::Revive(parse_name("b"), lookup)));
+    replica.write_checkpoint();
+    for (name, is_lookup_expected) in [("new", true), ("a", true), ("b", false)] {
+        let Command::Stream(command) = build_create(name, Expiry::Retention) else { unreachable!() };
+        replica.reopen_group();
+        // The reader answers the two attempts after every third one.
+        replica.immediate_reader.as_ref().unwrap().attempt_count.store(1, Ordering::Relaxed);
+        assert_eq!(replica.machines.needs_lookup(GROUP, &command), is_lookup_expected, "{name}");
+    }
 }
