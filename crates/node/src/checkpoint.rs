@@ -4,27 +4,23 @@
 //! WAL batch is either covered by the capture of its groups or replayed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
 use tailwater_replication::{CheckpointAction, GroupCapture, encode_checkpoint_batch, encode_empty_batch};
 use tailwater_types::{ClusterVersion, Priority};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::NodeError;
 use crate::local_node::LocalNode;
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after each checkpoint. It lets requests, as for many snapshots, share one checkpoint.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
-/// The mean time between the checkpoints that moves request. Each one saves all changed groups, and
-/// eight a second tripled the p99 of live traffic (journal/placement.md).
-const MOVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Uploads wait for a checkpoint for at most `flush_interval` divided by this. Sealing never stops
 /// on a busy node, and each checkpoint rewrites the rows of all active streams.
 const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
@@ -36,47 +32,6 @@ const IDLE_BACKLOG_PAUSE_FACTOR: u32 = 3;
 const GROUPS_PER_CAPTURE: usize = 64;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-#[derive(Default)]
-pub(crate) struct CheckpointState {
-    requested: Notify,
-    requested_for_move: Notify,
-    is_upload_waiting: AtomicBool,
-    is_forced: AtomicBool,
-    /// Notified after each checkpoint.
-    pub committed: Notify,
-    pub committed_count: AtomicU64,
-}
-
-impl CheckpointState {
-    pub fn request_now(&self) {
-        self.requested.notify_one();
-    }
-
-    /// Requests a checkpoint that is written even if nothing has changed.
-    pub fn force_checkpoint(&self) {
-        self.is_forced.store(true, Ordering::Release);
-        self.request_now();
-    }
-
-    pub fn request_for_move(&self) {
-        self.requested_for_move.notify_one();
-    }
-
-    /// Turns the requests of moves into about one checkpoint in each [`MOVE_INTERVAL`]. The jitter keeps
-    /// a group's replicas from checkpointing together.
-    async fn pace_move_requests(&self, node: &LocalNode) -> Result<(), NodeError> {
-        loop {
-            self.requested_for_move.notified().await;
-            self.request_now();
-            sleep(MOVE_INTERVAL.mul_f64(0.75 + 0.5 * node.generate_random_fraction())).await;
-        }
-    }
-
-    pub fn request_for_upload(&self) {
-        self.is_upload_waiting.store(true, Ordering::Relaxed);
-    }
-}
-
 /// A group's capture, with the snapshot if its action is to install one.
 pub(crate) type Capture = (GroupCapture, Option<StagedSnapshot>);
 
@@ -86,7 +41,6 @@ pub(crate) async fn run_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> R
 }
 
 async fn write_due_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result<(), NodeError> {
-    let state = &shared.checkpoints;
     let get_interval = || MAX_INTERVAL.min(node.get_flush_interval());
     // Replicas that checkpoint at different moments do not slow a quorum down together.
     let mut deadline = Instant::now() + get_interval().mul_f64(node.generate_random_fraction());
@@ -95,10 +49,8 @@ async fn write_due_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result
         let upload_interval = interval.min(node.get_flush_interval() / CHECKPOINTS_PER_FLUSH_INTERVAL);
         deadline = deadline.min(Instant::now() + interval);
         let remaining_time = deadline.saturating_duration_since(Instant::now());
-        let is_requested =
-            timeout(upload_interval.min(remaining_time), state.requested.notified()).await.is_ok();
-        let is_upload_waiting = state.is_upload_waiting.swap(false, Ordering::Relaxed);
-        if is_requested || is_upload_waiting || Instant::now() >= deadline {
+        let is_requested = shared.checkpoints.wait_for_request(upload_interval.min(remaining_time)).await;
+        if is_requested || Instant::now() >= deadline {
             let start_time = Instant::now();
             deadline = start_time + interval;
             let group_count = write_checkpoint(node, shared).await?;
@@ -117,7 +69,7 @@ async fn write_due_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result
 /// Returns the number of saved groups.
 async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usize, NodeError> {
     let start_time = Instant::now();
-    let is_forced = shared.checkpoints.is_forced.swap(false, Ordering::Acquire);
+    let is_forced = shared.checkpoints.take_forced_request();
     let wal_replay_from = shared.wal.queue.get_next_sequence();
     node.workers.call_all(WorkerRequest::BeginCheckpoint).await;
     let captures = capture_groups(node).await;

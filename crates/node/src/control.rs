@@ -169,7 +169,7 @@ pub(crate) enum ControlRequest {
     /// Answered in the same way, for an object.
     FindObject { cluster_id: ClusterId, group: GroupId, object: ObjectDescriptor },
     /// Answered with an `Option<ActiveRun>`.
-    GetActiveRun { cluster_id: ClusterId, node: NodeId, state: crate::duplicates::RunState },
+    GetActiveRun { cluster_id: ClusterId, node: NodeId, state: crate::active_runs::RunState },
     /// Answered with an `Option<WalPosition>`: the last one that `node` has sent to the receiver since that admission.
     GetObservedPosition { cluster_id: ClusterId, node: NodeId, admission_version: MapVersion },
     /// Answered with a `Vec<(GroupId, MemberGeneration)>`.

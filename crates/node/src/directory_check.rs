@@ -17,7 +17,6 @@ use tailwater_trust::{
 use tailwater_types::{GroupId, Trust, WalPosition};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
 use crate::control::ControlRequest;
 use crate::fingerprint::Fingerprints;
@@ -68,18 +67,23 @@ pub(crate) struct DirectoryCheck {
 }
 
 impl DirectoryCheck {
+    #[expect(clippy::too_many_arguments, reason = "each is a dependency of the service")]
     pub(crate) fn new(
-        joined: &JoinedNode,
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        ownership: &Arc<BucketOwnership>,
+        position_records: &Arc<PositionRecords>,
+        fingerprints: &Arc<Fingerprints>,
         tiering: &Arc<TieringContext>,
         run_history: &Arc<RunHistory>,
         evidence: Evidence,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
-            position_records: joined.position_records.clone(),
-            fingerprints: joined.fingerprints.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
+            ownership: ownership.clone(),
+            position_records: position_records.clone(),
+            fingerprints: fingerprints.clone(),
             tiering: tiering.clone(),
             run_history: run_history.clone(),
             successor_at_start: Mutex::new(

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::NodeError;
 use crate::local_node::LocalNode;
-use crate::service::Shared;
+use crate::shared::Shared;
 
 /// Bytes survive at most two runs: a copy can be made between the steps of one.
 const RUNS_PER_DEADLINE: u32 = 4;

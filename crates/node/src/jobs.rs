@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tailwater_replica_store::{GroupView, ReplicaStore, StagedSnapshot};
+use tailwater_replica_store::{ReplicaStore, StagedSnapshot};
 use tailwater_replication::{
     FetchedSnapshot, Job, LookupTicket, QueryTicket, ReadTicket, ReceiptTicket, StoredReadFailure,
 };
+use tailwater_streams::RowLoad;
 use tailwater_streams::archive::ArchiveLookup;
-use tailwater_streams::{ReceiptQuery, RowLoad, StoredQuery, StoredRead};
 use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader};
 use tailwater_types::{Answer, Bytes, GroupId, LogIndex, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -17,32 +17,12 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::NodeError;
 use crate::local_node::LocalNode;
 use crate::repair::DiskMonitor;
-use crate::service::Shared;
+use crate::shared::{MaintenanceJob, ReadJob, Shared};
 use crate::worker::ShardContext;
 use crate::worker_request::Workers;
 
 /// Row loads are split into tasks of this size, so that several threads share a burst of cache misses.
 const ROW_LOADS_PER_TASK: usize = 64;
-
-/// A job that may need the object store.
-pub(crate) enum ReadJob {
-    Read(GroupId, StoredRead, ReadTicket),
-    FindReceipt(GroupId, ReceiptQuery, ReceiptTicket),
-    LookUpArchive(LookupTicket),
-    QueryArchive(GroupId, GroupView, Box<StoredQuery>, QueryTicket),
-}
-
-pub(crate) enum MaintenanceJob {
-    FetchSnapshot {
-        group: GroupId,
-        source: NodeId,
-        accepts_delta: bool,
-        may_use_reserve: bool,
-        divergence_index: Option<LogIndex>,
-    },
-    /// Stops the node.
-    Fail(NodeError),
-}
 
 /// The result of a [`Job`].
 pub enum JobResult {

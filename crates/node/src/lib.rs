@@ -10,6 +10,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod active_runs;
 mod bootstrap;
 mod checkpoint;
 mod clean_stop;
@@ -50,6 +51,7 @@ mod run_history;
 mod running;
 mod salvage;
 mod service;
+mod shared;
 mod status;
 mod store_access;
 mod store_binding;

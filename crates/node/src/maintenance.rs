@@ -11,9 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::checkpoint::run_checkpoints;
 use crate::disk_space::DiskSpace;
-use crate::jobs::{MaintenanceJob, run_jobs};
+use crate::jobs::run_jobs;
 use crate::local_node::LocalNode;
-use crate::service::Shared;
+use crate::shared::{MaintenanceJob, Shared};
 use crate::{JoinedNode, NodeError, RunningNode};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);

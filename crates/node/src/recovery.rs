@@ -22,7 +22,7 @@ use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
 use crate::salvage::DiscardedReplicas;
-use crate::service::{Service, Shared};
+use crate::service::{Service, create_shared_state};
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
 
@@ -120,7 +120,7 @@ impl JoinedNode {
             shared: wal.clone(),
             mailboxes: self.node.workers.mailboxes.clone(),
         };
-        let (shared, tasks) = Shared::create_with_tasks(&self.node, &identity.descriptor, store, wal);
+        let (shared, tasks) = create_shared_state(&self.node, &identity.descriptor, store, wal);
         let node = RunningNode::new(self, shared, rejoin_progress, run_history, evidence);
         let services = tasks.into_iter().map(|task| Service::new(self, &node, task)).collect();
         let mut workers: Vec<_> =

@@ -1,23 +1,21 @@
 //! Watches the disk: scrubs fragments, drives the repair of corrupt replicas, and notices a stalled checkpoint.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_replica_store::ScrubCursor;
+use tailwater_replica_store::{ReplicaStore, ScrubCursor};
 use tailwater_replication::{REPAIR_INTERVAL, StoredReadFailure};
 use tailwater_tiering::StoredReadError;
 use tailwater_types::{Bytes, GroupId, Priority};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use crate::NodeError;
 use crate::cluster::ClusterView;
 use crate::local_node::LocalNode;
-use crate::quarantine::Quarantine;
-use crate::service::Shared;
+use crate::shared::DiskHealth;
 use crate::worker_request::WorkerRequest;
-use crate::{JoinedNode, NodeError};
 
 /// With [`SCRUB_STEP_INTERVAL`], a scrub reads at most 10 MiB/s.
 const SCRUB_STEP_BYTES: usize = 1 << 20;
@@ -28,16 +26,6 @@ const RECOVERY_SCRUB_STEP_BYTES: usize = 4 << 20;
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// A node hands over its leaderships while one checkpoint has been writing for this long.
 const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What the node knows about the condition of its disk.
-#[derive(Default)]
-pub(crate) struct DiskHealth {
-    /// Present while a checkpoint writes.
-    pub checkpoint_start_time: Mutex<Option<Instant>>,
-    pub is_checkpoint_stalled: AtomicBool,
-    pub corrupt_replica_count: AtomicUsize,
-    pub quarantine: Quarantine,
-}
 
 /// What a node verifies next before a recovery.
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,12 +40,18 @@ pub(crate) enum RecoveryScrub {
 pub(crate) struct DiskMonitor {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
-    shared: Arc<Shared>,
+    store: Arc<ReplicaStore>,
+    health: Arc<DiskHealth>,
 }
 
 impl DiskMonitor {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
-        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), shared: shared.clone() }
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        store: &Arc<ReplicaStore>,
+        health: &Arc<DiskHealth>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), store: store.clone(), health: health.clone() }
     }
 
     /// Fails if a read has found corrupt rows and peers can restore them. The only replica instead
@@ -77,7 +71,7 @@ impl DiskMonitor {
         group: GroupId,
         error: StoredReadError,
     ) -> Result<StoredReadFailure, NodeError> {
-        let is_corrupt = self.shared.store.list_corrupt_groups().contains(&group);
+        let is_corrupt = self.store.list_corrupt_groups().contains(&group);
         let failure = match error {
             StoredReadError::Replan => return Ok(StoredReadFailure::Replan),
             // A later checkpoint has an object for the fragment, or has replaced it.
@@ -95,7 +89,7 @@ impl DiskMonitor {
     }
 
     fn request_repair(&self, group: GroupId) {
-        let request = if self.shared.store.has_proven_corruption(group) {
+        let request = if self.store.has_proven_corruption(group) {
             WorkerRequest::RepairReplica(group)
         } else {
             WorkerRequest::RepairUnreadableReplica(group)
@@ -104,15 +98,15 @@ impl DiskMonitor {
     }
 
     pub(crate) async fn watch_disk(&self) -> Result<(), NodeError> {
-        let watch_quarantine = self.shared.disk_health.quarantine.watch_files(&self.node);
+        let watch_quarantine = self.health.quarantine.watch_files(&self.node);
         futures::try_join!(self.report_corruption(), self.scrub_fragments(), watch_quarantine).map(drop)
     }
 
     async fn report_corruption(&self) -> Result<(), NodeError> {
-        let health = &self.shared.disk_health;
+        let health = &self.health;
         loop {
             self.check_rows()?;
-            let corrupt_groups = self.shared.store.list_corrupt_groups();
+            let corrupt_groups = self.store.list_corrupt_groups();
             let corrupt_count = corrupt_groups.len();
             if health.corrupt_replica_count.swap(corrupt_count, Ordering::Relaxed) < corrupt_count {
                 tracing::warn!(
@@ -134,7 +128,7 @@ impl DiskMonitor {
 
     /// Returns the next cursor, or `None` at the end of a pass.
     async fn scrub_step(&self, cursor: ScrubCursor, byte_count: usize) -> Option<ScrubCursor> {
-        let store = self.shared.store.clone();
+        let store = self.store.clone();
         let scrub = move || store.scrub_fragments(&cursor, byte_count);
         // The scrub reports only errors of the row store, which `check_rows` acts on.
         self.node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(|error| {
@@ -149,15 +143,11 @@ impl DiskMonitor {
         match progress {
             RecoveryScrub::Fragments(cursor) => {
                 let next_cursor = self.scrub_step(cursor, RECOVERY_SCRUB_STEP_BYTES).await;
-                self.shared
-                    .store
-                    .list_corrupt_groups()
-                    .into_iter()
-                    .for_each(|group| self.request_repair(group));
+                self.store.list_corrupt_groups().into_iter().for_each(|group| self.request_repair(group));
                 Some(next_cursor.map_or(RecoveryScrub::Rows(Bytes::new()), RecoveryScrub::Fragments))
             }
             RecoveryScrub::Rows(start_key) if self.cluster.has_other_replicas() => {
-                let store = self.shared.store.clone();
+                let store = self.store.clone();
                 let scrub = move || store.scrub_rows(start_key, RECOVERY_SCRUB_STEP_BYTES);
                 let result = self.node.environment.executor.run(Priority::Background, scrub).await;
                 let next_key =

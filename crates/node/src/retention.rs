@@ -15,7 +15,6 @@ use tailwater_storage::FileFormat;
 use tailwater_types::{NodeId, Priority};
 use tokio::time::sleep;
 
-use crate::JoinedNode;
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
@@ -44,10 +43,10 @@ pub(crate) struct RetentionAgreement {
 }
 
 impl RetentionAgreement {
-    pub(crate) fn new(joined: &JoinedNode) -> Self {
+    pub(crate) fn new(node: &Arc<LocalNode>, cluster: &Arc<ClusterView>) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
             effective_ms: Mutex::default(),
             is_confirmed: AtomicBool::new(false),
         }

@@ -21,12 +21,11 @@ use tailwater_trust::{ReplicaGenerations, Successor};
 use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::JoinedNode;
 use crate::clean_stop::is_stop_record;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
 use crate::local_node::LocalNode;
-use crate::service::Shared;
 use crate::store_binding::StoreBinding;
+use crate::wal::SharedWal;
 use crate::worker_request::WorkerRequest;
 
 const PATH: &str = "runs";
@@ -426,19 +425,25 @@ pub(crate) struct PositionPublisher {
     node: Arc<LocalNode>,
     ownership: Arc<BucketOwnership>,
     position_records: Arc<PositionRecords>,
-    shared: Arc<Shared>,
+    wal: Arc<SharedWal>,
     run_history: Arc<RunHistory>,
     /// Whether this run has tried to publish a position.
     has_voted: AtomicBool,
 }
 
 impl PositionPublisher {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: &Arc<RunHistory>) -> Self {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        ownership: &Arc<BucketOwnership>,
+        position_records: &Arc<PositionRecords>,
+        wal: &Arc<SharedWal>,
+        run_history: &Arc<RunHistory>,
+    ) -> Self {
         Self {
-            node: joined.node.clone(),
-            ownership: joined.ownership.clone(),
-            position_records: joined.position_records.clone(),
-            shared: shared.clone(),
+            node: node.clone(),
+            ownership: ownership.clone(),
+            position_records: position_records.clone(),
+            wal: wal.clone(),
             run_history: run_history.clone(),
             has_voted: AtomicBool::new(false),
         }
@@ -446,10 +451,10 @@ impl PositionPublisher {
 
     /// An old directory looks verified until a leader refuses it, so the node must be voting in two polls.
     pub(crate) async fn publish_wal_positions(&self) {
-        let (mut published, mut was_voting) = ((self.shared.wal.recovered_sequence, Instant::now()), false);
+        let (mut published, mut was_voting) = ((self.wal.recovered_sequence, Instant::now()), false);
         loop {
             sleep(POLL_INTERVAL).await;
-            let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
+            let position = self.wal.get_synced_position(self.node.environment.run_id);
             let is_requested = &self.position_records.is_publication_requested;
             let is_idle =
                 published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL || is_requested.load(Ordering::Relaxed);
@@ -503,7 +508,7 @@ impl PositionPublisher {
         if self.has_voted.load(Ordering::Relaxed)
             && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
         {
-            let position = self.shared.wal.get_synced_position(self.node.environment.run_id);
+            let position = self.wal.get_synced_position(self.node.environment.run_id);
             let branch_id = self.ownership.get_branch_id().unwrap_or_default();
             let attempts = (0..LAST_PUBLICATION_CONCURRENCY).map(|index| {
                 Box::pin(async move {

@@ -15,7 +15,7 @@ use crate::local_node::LocalNode;
 use crate::repair::DiskMonitor;
 use crate::retention::RetentionAgreement;
 use crate::run_history::{PositionPublisher, RunHistory};
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::store_access::StoreMonitor;
 use crate::trust_disk::DiskTrust;
 
@@ -31,7 +31,7 @@ pub struct RunningNode {
     pub(crate) agent: ClusterAgent,
     pub(crate) forced_recovery: ForcedRecovery,
     pub(crate) store_monitor: StoreMonitor,
-    pub(crate) disk_monitor: DiskMonitor,
+    pub(crate) disk_monitor: Arc<DiskMonitor>,
     pub(crate) disk_trust: DiskTrust,
     pub(crate) directory_check: Arc<DirectoryCheck>,
     pub(crate) position_publisher: PositionPublisher,
@@ -46,29 +46,67 @@ impl RunningNode {
         run_history: RunHistory,
         evidence: Evidence,
     ) -> Arc<Self> {
-        let routes = Arc::new(RoutePublisher::new(joined));
-        let health = Arc::new(HealthMonitor::new(joined, &shared, &routes));
+        let JoinedNode {
+            node,
+            cluster,
+            binding,
+            ownership,
+            position_records,
+            fingerprints,
+            recovery_records,
+            ..
+        } = joined;
+        let Shared { store, wal, tiering, disk_health, active_runs, is_cut_off_from_store, .. } = &*shared;
+        let disk_monitor = Arc::new(DiskMonitor::new(node, cluster, store, disk_health));
+        let routes = Arc::new(RoutePublisher::new(node, cluster));
+        let health = Arc::new(HealthMonitor::new(node, cluster, ownership, &shared, &routes));
         let run_history = Arc::new(run_history);
-        let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history, evidence));
-        let retention = Arc::new(RetentionAgreement::new(joined));
-        let reporter =
-            Arc::new(Reporter::new(joined, &shared, &health, &directory_check, &retention, rejoin_progress));
-        let ownership_service = Arc::new(OwnershipService::new(joined, &health, &directory_check, &shared));
+        let directory_check = Arc::new(DirectoryCheck::new(
+            node,
+            cluster,
+            ownership,
+            position_records,
+            fingerprints,
+            tiering,
+            &run_history,
+            evidence,
+        ));
+        let retention = Arc::new(RetentionAgreement::new(node, cluster));
+        let reporter = Arc::new(Reporter::new(
+            node,
+            cluster,
+            ownership,
+            &shared,
+            &health,
+            &directory_check,
+            &retention,
+            rejoin_progress,
+        ));
+        let ownership_service =
+            Arc::new(OwnershipService::new(ownership, &health, &directory_check, tiering, active_runs));
         Arc::new(Self {
-            coordinator: CoordinatorService::new(joined, &routes),
-            agent: ClusterAgent::new(joined, &routes, &health, &reporter, &ownership_service),
-            forced_recovery: ForcedRecovery::new(joined, &shared, &directory_check),
-            store_monitor: StoreMonitor::new(joined, &shared),
-            disk_monitor: DiskMonitor::new(joined, &shared),
-            disk_trust: DiskTrust::new(joined, &directory_check, &run_history),
-            position_publisher: PositionPublisher::new(joined, &shared, &run_history),
+            coordinator: CoordinatorService::new(node, cluster, &routes),
+            agent: ClusterAgent::new(node, cluster, &routes, &health, &reporter, &ownership_service),
+            forced_recovery: ForcedRecovery::new(
+                node,
+                cluster,
+                ownership,
+                recovery_records,
+                tiering,
+                &disk_monitor,
+                &directory_check,
+            ),
+            store_monitor: StoreMonitor::new(node, cluster, binding, tiering, is_cut_off_from_store),
+            disk_monitor,
+            disk_trust: DiskTrust::new(node, &directory_check, &run_history),
+            position_publisher: PositionPublisher::new(node, ownership, position_records, wal, &run_history),
             retention,
             directory_check,
             health,
             reporter,
             ownership_service,
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
             shared,
         })
     }

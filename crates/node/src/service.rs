@@ -1,41 +1,22 @@
-//! The node-wide tasks, and the state that they share with the workers.
+//! The node-wide tasks.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use tailwater_placement::ClusterDescriptor;
 use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService, StoreError};
 use tailwater_replication::remove_log_entries;
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
 use tailwater_types::{Bytes, NodeId};
-use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, channel, unbounded_channel};
 
-use crate::checkpoint::CheckpointState;
 use crate::cluster::{INBOX_LENGTH, run_cluster_service};
-use crate::jobs::{MaintenanceJob, ReadJob, run_jobs};
+use crate::jobs::run_jobs;
 use crate::local_node::LocalNode;
 use crate::maintenance::run_maintenance;
+use crate::shared::{CheckpointState, MaintenanceJob, ReadJob, Shared};
 use crate::tiering_host::WorkerTieringHost;
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode};
-
-/// The storage of a running node, and the queues and flags between its workers and services.
-pub(crate) struct Shared {
-    pub store: Arc<ReplicaStore>,
-    pub wal: Arc<SharedWal>,
-    pub snapshots: SnapshotService,
-    pub tiering: Arc<TieringContext>,
-    pub checkpoints: CheckpointState,
-    /// Bounded by the shards' read budgets and the routers' request budgets.
-    pub read_jobs: UnboundedSender<ReadJob>,
-    /// Bounded by one snapshot fetch for each group.
-    pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
-    pub cluster_messages: Sender<(NodeId, Bytes)>,
-    pub active_runs: crate::duplicates::ActiveRuns,
-    pub disk_space: parking_lot::Mutex<crate::disk_space::DiskSpace>,
-    pub disk_health: crate::repair::DiskHealth,
-    pub is_cut_off_from_store: AtomicBool,
-}
 
 pub(crate) enum Task {
     Maintenance(UnboundedReceiver<MaintenanceJob>, Box<SnapshotServer>),
@@ -51,50 +32,49 @@ pub struct Service {
     task: Task,
 }
 
-impl Shared {
-    pub fn create_with_tasks(
-        node: &LocalNode,
-        descriptor: &ClusterDescriptor,
-        store: Arc<ReplicaStore>,
-        wal: Arc<SharedWal>,
-    ) -> (Arc<Self>, Vec<Task>) {
-        let (environment, workers) = (&node.environment, node.workers.clone());
-        let (snapshots, snapshot_server) = SnapshotService::new(
-            store.clone(),
-            environment.executor.clone(),
-            SnapshotConfig {
-                delta_budget_bytes: node.config.get_budgets().delta_bytes,
-                ..node.config.tuning.snapshots.clone()
-            },
-            environment.run_id,
-            Arc::new(move |destination, message| workers.send_message(destination, message)),
-            |state| remove_log_entries(state).map_err(|error| StoreError::Corrupt(error.to_string())),
-        );
-        let (read_jobs, read_receiver) = unbounded_channel();
-        let (maintenance_jobs, maintenance_receiver) = unbounded_channel();
-        let (cluster_messages, cluster_inbox) = channel(INBOX_LENGTH);
-        let shared = Arc::new(Self {
-            tiering: create_tiering_context(node, descriptor, store.clone()),
-            checkpoints: CheckpointState::default(),
-            disk_space: Default::default(),
-            active_runs: Default::default(),
-            disk_health: Default::default(),
-            is_cut_off_from_store: AtomicBool::new(false),
-            cluster_messages,
-            store,
-            wal,
-            snapshots,
-            read_jobs,
-            maintenance_jobs,
-        });
-        let tasks = [
-            Task::Maintenance(maintenance_receiver, Box::new(snapshot_server)),
-            Task::StoredReads(read_receiver),
-            Task::Tiering,
-            Task::Cluster(cluster_inbox),
-        ];
-        (shared, tasks.into())
-    }
+/// Also returns the tasks that consume its queues.
+pub(crate) fn create_shared_state(
+    node: &LocalNode,
+    descriptor: &ClusterDescriptor,
+    store: Arc<ReplicaStore>,
+    wal: Arc<SharedWal>,
+) -> (Arc<Shared>, Vec<Task>) {
+    let (environment, workers) = (&node.environment, node.workers.clone());
+    let (snapshots, snapshot_server) = SnapshotService::new(
+        store.clone(),
+        environment.executor.clone(),
+        SnapshotConfig {
+            delta_budget_bytes: node.config.get_budgets().delta_bytes,
+            ..node.config.tuning.snapshots.clone()
+        },
+        environment.run_id,
+        Arc::new(move |destination, message| workers.send_message(destination, message)),
+        |state| remove_log_entries(state).map_err(|error| StoreError::Corrupt(error.to_string())),
+    );
+    let (read_jobs, read_receiver) = unbounded_channel();
+    let (maintenance_jobs, maintenance_receiver) = unbounded_channel();
+    let (cluster_messages, cluster_inbox) = channel(INBOX_LENGTH);
+    let shared = Arc::new(Shared {
+        tiering: create_tiering_context(node, descriptor, store.clone()),
+        checkpoints: CheckpointState::default(),
+        disk_space: Default::default(),
+        active_runs: Default::default(),
+        disk_health: Default::default(),
+        is_cut_off_from_store: Arc::default(),
+        cluster_messages,
+        store,
+        wal,
+        snapshots,
+        read_jobs,
+        maintenance_jobs,
+    });
+    let tasks = [
+        Task::Maintenance(maintenance_receiver, Box::new(snapshot_server)),
+        Task::StoredReads(read_receiver),
+        Task::Tiering,
+        Task::Cluster(cluster_inbox),
+    ];
+    (shared, tasks.into())
 }
 
 fn create_tiering_context(

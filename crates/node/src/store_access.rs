@@ -3,20 +3,18 @@
 //! During an outage of the store itself no peer can reach it either, and leaders stay where they are.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{ObjectRange, get_transfer_timeout};
+use tailwater_tiering::{ObjectRange, TieringContext, get_transfer_timeout};
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{sleep, timeout};
 
-use crate::JoinedNode;
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,35 +48,42 @@ pub(crate) struct StoreMonitor {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
-    shared: Arc<Shared>,
+    tiering: Arc<TieringContext>,
+    is_cut_off: Arc<AtomicBool>,
 }
 
 impl StoreMonitor {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        binding: &Arc<StoreBinding>,
+        tiering: &Arc<TieringContext>,
+        is_cut_off: &Arc<AtomicBool>,
+    ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            binding: joined.binding.clone(),
-            shared: shared.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
+            binding: binding.clone(),
+            tiering: tiering.clone(),
+            is_cut_off: is_cut_off.clone(),
         }
     }
 
     /// Reads the catalog at the start and after every failed request, and repeats failed PUTs with a probe.
     pub(crate) async fn watch_store_access(&self) {
-        let shared = &self.shared;
         let (mut checked_failure_count, mut failed_probe_count) = (0, 0);
         let mut healthy_peer_index = None;
         for check_index in 0u64.. {
-            let metrics = shared.tiering.get_metrics();
+            let metrics = self.tiering.get_metrics();
             let counters = [&metrics.upload_failures, &metrics.get_failures, &metrics.missing_objects];
             let failure_count = counters.iter().map(|counter| counter.get_value()).sum::<u64>()
-                + shared.tiering.get_confirmation_miss_count();
+                + self.tiering.get_confirmation_miss_count();
             let has_failed = failure_count != checked_failure_count
-                || shared.tiering.get_failed_put_bytes() > 0
-                || shared.tiering.has_failed_get();
+                || self.tiering.get_failed_put_bytes() > 0
+                || self.tiering.has_failed_get();
             let needs_probe = !self.binding.is_catalog_verified() || has_failed;
             let can_transfer = !needs_probe || self.probe_store().await;
-            if !needs_probe || (can_transfer && shared.tiering.probe_head(OWN_PROBE_TIMEOUT).await) {
+            if !needs_probe || (can_transfer && self.tiering.probe_head(OWN_PROBE_TIMEOUT).await) {
                 (checked_failure_count, failed_probe_count) = (failure_count, 0);
             } else {
                 // Other peers could share this node's failure of HEAD, which would end its cut-off.
@@ -97,8 +102,8 @@ impl StoreMonitor {
                 };
             }
             let is_cut_off = failed_probe_count == MIN_FAILED_PROBE_COUNT;
-            if shared.is_cut_off_from_store.swap(is_cut_off, Ordering::Relaxed) != is_cut_off {
-                let failed_put_bytes = shared.tiering.get_failed_put_bytes();
+            if self.is_cut_off.swap(is_cut_off, Ordering::Relaxed) != is_cut_off {
+                let failed_put_bytes = self.tiering.get_failed_put_bytes();
                 tracing::warn!(
                     is_cut_off,
                     failed_put_bytes,
@@ -117,26 +122,25 @@ impl StoreMonitor {
 
     /// The GET and the PUT are as large as the largest failed ones, because a proxy or a wrong MTU can pass only small requests.
     async fn probe_store(&self) -> bool {
-        let shared = &self.shared;
         // A store that is slow for every node must not keep them from their first upload.
         let catalog_timeout =
             if self.binding.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
         if self.binding.read_catalog(catalog_timeout).await != Some(true)
-            || !shared.tiering.probe_download(OWN_PROBE_TIMEOUT).await
+            || !self.tiering.probe_download(OWN_PROBE_TIMEOUT).await
         {
             return false;
         }
-        let byte_count = shared.tiering.get_failed_put_bytes();
-        let timeout = match shared.is_cut_off_from_store.load(Ordering::Relaxed) {
+        let byte_count = self.tiering.get_failed_put_bytes();
+        let timeout = match self.is_cut_off.load(Ordering::Relaxed) {
             true => get_transfer_timeout(byte_count),
             false => OWN_PROBE_TIMEOUT + Duration::from_secs(byte_count / MIN_PROBE_BYTES_PER_SECOND),
         };
-        byte_count == 0 || shared.tiering.probe_upload(byte_count, timeout).await
+        byte_count == 0 || self.tiering.probe_upload(byte_count, timeout).await
     }
 
     /// Answers [`ControlRequest::ProbeStore`]. A node whose own requests fail does not invite more of them.
     pub(crate) async fn probe_store_for_peer(&self, failed_range: Option<ObjectRange>) -> ProbeResult {
-        let tiering = &self.shared.tiering;
+        let tiering = &self.tiering;
         if tiering.get_failed_put_bytes() > 0 {
             return ProbeResult::Failed;
         }
@@ -169,10 +173,9 @@ impl StoreMonitor {
         group: GroupId,
         object: ObjectDescriptor,
     ) -> Option<bool> {
-        let result =
-            timeout(PEER_PROBE_TIMEOUT, self.shared.tiering.find_object(group, object)).await.ok()?;
+        let result = timeout(PEER_PROBE_TIMEOUT, self.tiering.find_object(group, object)).await.ok()?;
         if result == Some(false) {
-            self.shared.tiering.report_missing_object(group, object);
+            self.tiering.report_missing_object(group, object);
         }
         result.filter(|_| self.binding.is_catalog_verified())
     }
@@ -225,7 +228,7 @@ impl StoreMonitor {
         let first_index = peer_index % addresses.len().max(1);
         addresses.rotate_left(first_index);
         addresses.truncate(PROBED_PEER_COUNT);
-        let failed_range = self.shared.tiering.get_failed_range();
+        let failed_range = self.tiering.get_failed_range();
         let results =
             self.node.call_nodes(&addresses, &ControlRequest::ProbeStore(failed_range.clone())).await;
         let results: Vec<ProbeResult> = results.into_iter().flatten().collect();
@@ -235,7 +238,7 @@ impl StoreMonitor {
             }
         }
         if let Some(range) = failed_range.filter(|_| results.contains(&ProbeResult::RangeUnreadable)) {
-            self.shared.tiering.clear_failed_range(&range);
+            self.tiering.clear_failed_range(&range);
         }
         ProbeResult::Failed
     }

@@ -17,7 +17,7 @@ use crate::cluster::{BucketOwnership, OwnershipService};
 use crate::forced_recovery::find_group_epochs;
 use crate::local_node::LocalNode;
 use crate::retention::RetentionAgreement;
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::store_access::StoreMonitor;
 use crate::store_binding::StoreBinding;
 use crate::worker::ShardContext;

@@ -12,13 +12,13 @@ use tailwater_storage::WalPosition;
 use tailwater_trust::DirectoryOrigin;
 use tailwater_types::{GroupId, MemberGeneration, NodeId, NodeList};
 
+use crate::NodeStatus;
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
-use crate::{JoinedNode, NodeStatus};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -110,12 +110,12 @@ pub(crate) struct DiskTrust {
 
 impl DiskTrust {
     pub(crate) fn new(
-        joined: &JoinedNode,
+        node: &Arc<LocalNode>,
         directory_check: &Arc<DirectoryCheck>,
         run_history: &Arc<RunHistory>,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
+            node: node.clone(),
             directory_check: directory_check.clone(),
             run_history: run_history.clone(),
         }

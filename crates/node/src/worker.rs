@@ -31,7 +31,7 @@ use crate::health::HealthMonitor;
 use crate::jobs::start_jobs;
 use crate::local_node::LocalNode;
 use crate::relay::RelayingSender;
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::tiering_host::Proposals;
 use crate::wal::{WalProgress, WorkerWal};
 use crate::{Event, JoinedNode, MessageDispatcher, RunningNode};

@@ -12,9 +12,8 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
 
 use super::{CachedMap, ClusterMessage, ClusterView, MapUpdate, OwnershipService, Reporter, RoutePublisher};
-use crate::JoinedNode;
+use crate::active_runs::ActiveRuns;
 use crate::control::ControlRequest;
-use crate::duplicates::ActiveRuns;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 
@@ -45,15 +44,16 @@ pub(crate) struct ClusterAgent {
 
 impl ClusterAgent {
     pub(crate) fn new(
-        joined: &JoinedNode,
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
         routes: &Arc<RoutePublisher>,
         health: &Arc<HealthMonitor>,
         reporter: &Arc<Reporter>,
         ownership_service: &Arc<OwnershipService>,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
             routes: routes.clone(),
             health: health.clone(),
             reporter: reporter.clone(),

@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep};
 
 use super::agent::get_interval;
 use super::{CachedMap, ClusterView, RoutePublisher};
-use crate::JoinedNode;
 use crate::local_node::LocalNode;
 
 const PLANS_PER_REPORT_INTERVAL: u32 = 5;
@@ -74,8 +73,12 @@ pub(crate) struct CoordinatorService {
 }
 
 impl CoordinatorService {
-    pub(crate) fn new(joined: &JoinedNode, routes: &Arc<RoutePublisher>) -> Self {
-        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), routes: routes.clone() }
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        routes: &Arc<RoutePublisher>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), routes: routes.clone() }
     }
 
     pub(super) async fn run_coordinator(&self) {

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{ClusterMessage, ClusterView};
 use crate::RunningNode;
+use crate::active_runs::ActiveRuns;
 use crate::control::ControlRequest;
-use crate::duplicates::ActiveRuns;
 use crate::run_history::RunHistory;
 
 const SEND_INTERVAL: Duration = Duration::from_millis(100);

@@ -13,13 +13,12 @@ use tailwater_types::{GroupId, Membership, NodeId, Priority, SegmentId, Trust};
 use tokio::time::Instant;
 
 use super::{BucketOwnership, ClusterView, ServingPermit};
-use crate::JoinedNode;
 use crate::directory_check::DirectoryCheck;
 use crate::health::{HealthMonitor, Impairment};
 use crate::local_node::LocalNode;
 use crate::retention::RetentionAgreement;
 use crate::run_history::set_flag_file;
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 
@@ -164,8 +163,11 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
+    #[expect(clippy::too_many_arguments, reason = "each is a dependency of the service")]
     pub(crate) fn new(
-        joined: &JoinedNode,
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        ownership: &Arc<BucketOwnership>,
         shared: &Arc<Shared>,
         health: &Arc<HealthMonitor>,
         directory_check: &Arc<DirectoryCheck>,
@@ -173,9 +175,9 @@ impl Reporter {
         rejoin_progress: RejoinProgress,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
+            ownership: ownership.clone(),
             shared: shared.clone(),
             health: health.clone(),
             directory_check: directory_check.clone(),

@@ -12,9 +12,9 @@ use super::agent::get_silence_timeout;
 use super::peer_lists::PeerLists;
 use super::route_table::{Endpoint, Readiness, RouteTable, RouteVersion};
 use super::{ClusterMessage, ClusterView};
+use crate::Impairment;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
-use crate::{Impairment, JoinedNode};
 
 /// What the coordinator knows about one node's copy.
 struct Subscriber {
@@ -42,8 +42,8 @@ pub(crate) struct RoutePublisher {
 }
 
 impl RoutePublisher {
-    pub(crate) fn new(joined: &JoinedNode) -> Self {
-        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), state: Mutex::default() }
+    pub(crate) fn new(node: &Arc<LocalNode>, cluster: &Arc<ClusterView>) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), state: Mutex::default() }
     }
 
     pub(crate) fn may_eject_itself(&self, slowness: Slowness, is_ejected: bool) -> bool {

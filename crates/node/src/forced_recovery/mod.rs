@@ -32,14 +32,12 @@ pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_takeover_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
-use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
 use crate::control::ControlRequest;
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
 use crate::repair::DiskMonitor;
-use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
 
@@ -162,23 +160,27 @@ pub(crate) struct ForcedRecovery {
     ownership: Arc<BucketOwnership>,
     recovery_records: Arc<RecoveryRecords>,
     tiering: Arc<TieringContext>,
-    disk_monitor: DiskMonitor,
+    disk_monitor: Arc<DiskMonitor>,
     directory_check: Arc<DirectoryCheck>,
 }
 
 impl ForcedRecovery {
     pub(crate) fn new(
-        joined: &JoinedNode,
-        shared: &Arc<Shared>,
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        ownership: &Arc<BucketOwnership>,
+        recovery_records: &Arc<RecoveryRecords>,
+        tiering: &Arc<TieringContext>,
+        disk_monitor: &Arc<DiskMonitor>,
         directory_check: &Arc<DirectoryCheck>,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
-            recovery_records: joined.recovery_records.clone(),
-            tiering: shared.tiering.clone(),
-            disk_monitor: DiskMonitor::new(joined, shared),
+            node: node.clone(),
+            cluster: cluster.clone(),
+            ownership: ownership.clone(),
+            recovery_records: recovery_records.clone(),
+            tiering: tiering.clone(),
+            disk_monitor: disk_monitor.clone(),
             directory_check: directory_check.clone(),
         }
     }

@@ -22,10 +22,9 @@ use self::assessment::Assessor;
 pub use self::assessment::Impairment;
 use self::limits::LoadController;
 use self::pacer::{BackgroundLoad, TrafficClasses};
-use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
 use crate::local_node::LocalNode;
-use crate::service::Shared;
+use crate::shared::Shared;
 use crate::worker_request::WorkerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,11 +63,17 @@ pub(crate) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, routes: &Arc<RoutePublisher>) -> Self {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        ownership: &Arc<BucketOwnership>,
+        shared: &Arc<Shared>,
+        routes: &Arc<RoutePublisher>,
+    ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
+            node: node.clone(),
+            cluster: cluster.clone(),
+            ownership: ownership.clone(),
             routes: routes.clone(),
             shared: shared.clone(),
             state: Mutex::default(),

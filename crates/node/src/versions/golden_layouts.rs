@@ -8,15 +8,15 @@ use tailwater_tiering::{HeartbeatChain, ManifestPage, OwnerHeartbeat};
 use tailwater_trust::ReplicaGenerations;
 use tailwater_types::{GroupId, Heartbeat, LoadSample, MemberGeneration, Message, VersionRange};
 
+use super::VersionReport;
+use crate::active_runs::ActiveRun;
 use crate::cluster::{DirectoryReport, StatusReport};
 use crate::control::ControlRequest;
-use crate::duplicates::ActiveRun;
 use crate::fingerprint::FingerprintRecord;
 use crate::forced_recovery::RecoveryResponse;
 use crate::identity::Identity;
 use crate::retention::RetentionReport;
 use crate::store_access::ProbeResult;
-use crate::versions::VersionReport;
 
 #[test]
 fn match_golden_layouts() {

@@ -26,14 +26,12 @@ pub(crate) use self::outdated_copy::DirectoryReport;
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};
 use self::session_file::LocalSessions;
-use super::ClusterMessage;
-use crate::JoinedNode;
-use crate::cluster::ClusterView;
+use super::{ClusterMessage, ClusterView};
+use crate::active_runs::ActiveRuns;
 use crate::directory_check::DirectoryCheck;
 use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
-use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 
 /// A node deletes nothing once the last announcement is this old.
@@ -293,25 +291,26 @@ pub(crate) struct OwnershipService {
     health: Arc<HealthMonitor>,
     directory_check: Arc<DirectoryCheck>,
     tiering: Arc<TieringContext>,
-    shared: Arc<Shared>,
+    active_runs: Arc<ActiveRuns>,
 }
 
 impl OwnershipService {
     pub(crate) fn new(
-        joined: &JoinedNode,
+        ownership: &Arc<BucketOwnership>,
         health: &Arc<HealthMonitor>,
         directory_check: &Arc<DirectoryCheck>,
-        shared: &Arc<Shared>,
+        tiering: &Arc<TieringContext>,
+        active_runs: &Arc<ActiveRuns>,
     ) -> Self {
         Self {
-            node: joined.node.clone(),
-            cluster: joined.cluster.clone(),
-            binding: joined.binding.clone(),
-            ownership: joined.ownership.clone(),
+            node: ownership.node.clone(),
+            cluster: ownership.cluster.clone(),
+            binding: ownership.binding.clone(),
+            ownership: ownership.clone(),
             health: health.clone(),
             directory_check: directory_check.clone(),
-            tiering: shared.tiering.clone(),
-            shared: shared.clone(),
+            tiering: tiering.clone(),
+            active_runs: active_runs.clone(),
         }
     }
 

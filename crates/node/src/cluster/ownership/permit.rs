@@ -103,7 +103,7 @@ impl OwnershipService {
     /// A second process of `destination` would pass the permit to the other copies of the cluster's nodes.
     pub(super) fn share_permit(&self, destination: NodeId, run_id: RunId) {
         if self.ownership.get_serving_permit() == ServingPermit::Granted
-            && !self.shared.active_runs.has_other_active_run(destination, run_id)
+            && !self.active_runs.has_other_active_run(destination, run_id)
         {
             self.ownership
                 .send_ownership_message(destination, self.ownership.build_permit_message(Some(run_id)));

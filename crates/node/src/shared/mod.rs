@@ -1,0 +1,49 @@
+//! The state that a running node's workers and services share.
+
+mod checkpoint_requests;
+mod job_queues;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use parking_lot::Mutex;
+use tailwater_replica_store::{ReplicaStore, SnapshotService};
+use tailwater_tiering::TieringContext;
+use tailwater_types::{Bytes, NodeId};
+use tokio::sync::mpsc::{Sender, UnboundedSender};
+use tokio::time::Instant;
+
+pub(crate) use self::checkpoint_requests::CheckpointState;
+pub(crate) use self::job_queues::{MaintenanceJob, ReadJob};
+use crate::active_runs::ActiveRuns;
+use crate::disk_space::DiskSpace;
+use crate::quarantine::Quarantine;
+use crate::wal::SharedWal;
+
+/// The storage of a running node, and the queues and flags between its workers and services.
+pub(crate) struct Shared {
+    pub store: Arc<ReplicaStore>,
+    pub wal: Arc<SharedWal>,
+    pub snapshots: SnapshotService,
+    pub tiering: Arc<TieringContext>,
+    pub checkpoints: CheckpointState,
+    /// Bounded by the shards' read budgets and the routers' request budgets.
+    pub read_jobs: UnboundedSender<ReadJob>,
+    /// Bounded by one snapshot fetch for each group.
+    pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
+    pub cluster_messages: Sender<(NodeId, Bytes)>,
+    pub active_runs: Arc<ActiveRuns>,
+    pub disk_space: Mutex<DiskSpace>,
+    pub disk_health: Arc<DiskHealth>,
+    pub is_cut_off_from_store: Arc<AtomicBool>,
+}
+
+/// What the node knows about the condition of its disk.
+#[derive(Default)]
+pub(crate) struct DiskHealth {
+    /// Present while a checkpoint writes.
+    pub checkpoint_start_time: Mutex<Option<Instant>>,
+    pub is_checkpoint_stalled: AtomicBool,
+    pub corrupt_replica_count: AtomicUsize,
+    pub quarantine: Quarantine,
+}
