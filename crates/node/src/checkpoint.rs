@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
-use tailwater_replication::{CheckpointAction, GroupCapture, encode_checkpoint_batch, encode_empty_batch};
+use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint};
+use tailwater_replication::{CheckpointAction, encode_checkpoint_batch, encode_empty_batch};
 use tailwater_types::{ClusterVersion, Priority};
 use tokio::time::{Instant, sleep};
 
 use crate::NodeError;
 use crate::local_node::LocalNode;
 use crate::shared::Shared;
-use crate::worker::ShardContext;
-use crate::worker_request::WorkerRequest;
+use crate::worker_request::{Capture, WorkerRequest};
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after each checkpoint. It lets requests, as for many snapshots, share one checkpoint.
@@ -28,12 +27,7 @@ const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
 const BACKLOG_CHECKPOINTS_PER_INTERVAL: u32 = 5;
 /// While no group changes, the pause between such checkpoints is at most this multiple of their duration.
 const IDLE_BACKLOG_PAUSE_FACTOR: u32 = 3;
-/// Groups captured in one turn of a worker, which bounds the delay to its requests.
-const GROUPS_PER_CAPTURE: usize = 64;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// A group's capture, with the snapshot if its action is to install one.
-pub(crate) type Capture = (GroupCapture, Option<StagedSnapshot>);
 
 pub(crate) async fn run_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result<(), NodeError> {
     futures::try_join!(shared.checkpoints.pace_move_requests(node), write_due_checkpoints(node, shared))
@@ -130,16 +124,6 @@ async fn capture_groups(node: &LocalNode) -> Vec<Capture> {
             return captures;
         }
     }
-}
-
-pub(crate) fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
-    let captures = context.shard.capture_checkpoint(GROUPS_PER_CAPTURE).into_iter();
-    captures
-        .map(|capture| {
-            let snapshot = context.staged_snapshots.remove(&capture.group);
-            (capture, snapshot)
-        })
-        .collect()
 }
 
 fn find_cluster_version((capture, snapshot): &Capture) -> Option<ClusterVersion> {

@@ -12,7 +12,10 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, MemberState, NodeDescriptor};
+use tailwater_placement::{
+    ClusterDescriptor, ClusterMap, MapVersion, MemberChange, MemberState, NodeDescriptor,
+};
+use tailwater_replication::ZoneMap;
 use tailwater_types::{
     Bytes, ClusterId, ClusterVersion, GroupId, NodeId, ObjectDescriptor, VersionRange, codec, extensible,
 };
@@ -271,4 +274,8 @@ impl LocalNode {
         let results: BTreeMap<_, _> = calls.buffer_unordered(MAX_CONCURRENT_CALLS).collect().await;
         results.into_values().collect()
     }
+}
+
+pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
+    Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tailwater_types::{LatencyHistogram, NodeId};
 
 use crate::RunningNode;
-use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 
 /// All fields are empty before recovery.
@@ -22,34 +21,6 @@ pub struct LatencyStats {
     pub peer_delays: BTreeMap<NodeId, Duration>,
     /// Led groups with a voter that is down, unverified or catching up.
     pub under_replicated_group_count: usize,
-}
-
-/// One worker's share of the [`LatencyStats`].
-pub struct ShardLatency {
-    commit_durations: LatencyHistogram,
-    queue_delays: LatencyHistogram,
-    peer_delays: Vec<(NodeId, Duration)>,
-    under_replicated_group_count: usize,
-}
-
-pub(crate) fn measure_shard_latency(context: &mut ShardContext) -> ShardLatency {
-    ShardLatency {
-        commit_durations: context.shard.get_commit_durations(),
-        queue_delays: context.queue_delays.clone(),
-        peer_delays: context.shard.list_peer_delays(),
-        under_replicated_group_count: count_under_replicated_groups(context),
-    }
-}
-
-fn count_under_replicated_groups(context: &mut ShardContext) -> usize {
-    let led_groups = context.shard.iter_group_statuses().filter(|status| status.is_available);
-    led_groups
-        .filter(|status| {
-            let is_healthy =
-                |node: &NodeId| status.leader == Some(*node) || status.healthy_followers.contains(node);
-            !status.membership.voters.iter().all(is_healthy)
-        })
-        .count()
 }
 
 impl RunningNode {

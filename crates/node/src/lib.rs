@@ -42,6 +42,7 @@ mod mailbox;
 mod maintenance;
 mod manifest_check;
 mod node;
+mod peer_sender;
 mod quarantine;
 mod recovery;
 mod relay;
@@ -60,6 +61,7 @@ mod trust_disk;
 mod versions;
 mod wal;
 mod worker;
+mod worker_client;
 mod worker_request;
 
 pub use bootstrap::InitError;
@@ -77,6 +79,7 @@ pub use joined::JoinedNode;
 pub use latency_stats::LatencyStats;
 pub use mailbox::{Event, Mailboxes};
 pub use node::Node;
+pub use peer_sender::{PeerSender, RelayedOrder};
 pub use recovery::NodeParts;
 pub use relay::decode_relayed_message;
 pub use running::RunningNode;
@@ -93,4 +96,4 @@ pub use versions::{
     Finalization, RELEASE, UngatedPeerError, UpgradeError, VersionError, VersionGate, VersionProbe,
 };
 pub use wal::{WalCommitter, WalProgress};
-pub use worker::{PeerSender, RelayedOrder, Worker, WorkerParts};
+pub use worker::{Worker, WorkerParts};

@@ -13,7 +13,7 @@ use tailwater_types::{ClusterId, ClusterSetting, SettingOverrides, SettingValues
 use tokio::time::Instant;
 
 use crate::control::Introduction;
-use crate::worker_request::Workers;
+use crate::worker_client::Workers;
 use crate::{AddressBook, Environment, Mailboxes, NodeConfig, VersionGate};
 
 /// The settings of this process, and its access to the disk, the bucket, its workers and other nodes.

@@ -8,8 +8,7 @@ use parking_lot::Mutex;
 use tailwater_types::{Message, NodeId, WorkerIndex};
 use tokio::time::Instant;
 
-use crate::jobs::JobResult;
-use crate::worker_request::WorkerRequest;
+use crate::worker_request::{JobResult, WorkerRequest};
 
 /// The vectors that senders, queues and workers swap keep memory for this many events after a burst.
 const RETAINED_EVENT_COUNT: usize = 8192;

@@ -123,8 +123,18 @@ impl JoinedNode {
         let (shared, tasks) = create_shared_state(&self.node, &identity.descriptor, store, wal);
         let node = RunningNode::new(self, shared, rejoin_progress, run_history, evidence);
         let services = tasks.into_iter().map(|task| Service::new(self, &node, task)).collect();
-        let mut workers: Vec<_> =
-            (0..self.node.config.worker_count).map(|index| WorkerParts::new(self, &node, index)).collect();
+        let mut workers: Vec<_> = (0..self.node.config.worker_count)
+            .map(|index| {
+                WorkerParts::new(
+                    &self.node,
+                    &node.shared,
+                    node.health.clone(),
+                    &self.cluster.descriptor,
+                    self.cluster.get_map(),
+                    index,
+                )
+            })
+            .collect();
         for group in groups {
             workers[usize::from(group.group.get_worker(self.node.config.worker_count))].groups.push(group);
         }

@@ -8,7 +8,6 @@ use tailwater_router::RouterStats;
 use tailwater_types::Priority;
 
 use crate::RunningNode;
-use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 
 /// A node's counters and sizes. All are empty before recovery.
@@ -97,9 +96,4 @@ impl RunningNode {
             checkpoint_count: shared.checkpoints.committed_count.load(Ordering::Relaxed),
         }
     }
-}
-
-pub(crate) fn count_backlog_segments(context: &mut ShardContext) -> u64 {
-    let statuses = context.shard.iter_led_groups().map(|led| led.status);
-    statuses.map(|status| status.open_segment.0 - status.first_uncommitted_segment.0).sum()
 }

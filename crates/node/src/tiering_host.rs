@@ -1,11 +1,10 @@
 //! Gives the tiering service access to the shards.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{
     BranchId, GroupEpochs, LedGroup, Ownership, ProposalResult, RequestError, TieringHost, WriteAccess,
@@ -20,47 +19,11 @@ use crate::retention::RetentionAgreement;
 use crate::shared::Shared;
 use crate::store_access::StoreMonitor;
 use crate::store_binding::StoreBinding;
-use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 use crate::{JoinedNode, RunningNode};
 
 /// A run drops no uploaded segment until its first announcement, or for this long.
 const FIRST_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// One shard's maintenance proposals that have no result yet.
-#[derive(Default)]
-pub(crate) struct Proposals {
-    next_id: u64,
-    senders: BTreeMap<u64, oneshot::Sender<ProposalResult>>,
-}
-
-impl Proposals {
-    pub fn register_sender(&mut self, sender: oneshot::Sender<ProposalResult>) -> u64 {
-        self.next_id += 1;
-        self.senders.insert(self.next_id, sender);
-        self.next_id
-    }
-
-    pub fn report_result(&mut self, proposal_id: u64, result: replication::ProposalResult) {
-        let result = match result {
-            replication::ProposalResult::Accepted => ProposalResult::Accepted,
-            replication::ProposalResult::Rejected => ProposalResult::Rejected,
-            replication::ProposalResult::Unknown => ProposalResult::Unknown,
-        };
-        if let Some(sender) = self.senders.remove(&proposal_id) {
-            sender.send(result).ok();
-        }
-    }
-}
-
-/// A shard's time, its peers' greatest retention in milliseconds, and the groups that it leads.
-pub(crate) type LedGroupReport = (QuorumTime, u64, Vec<LedGroup>);
-
-pub(crate) fn report_led_groups(context: &mut ShardContext) -> LedGroupReport {
-    let groups = context.shard.iter_led_groups();
-    let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
-    (context.shard.get_time(), context.shard.get_peer_retention_ms(), groups.collect::<Vec<_>>())
-}
 
 pub(crate) struct WorkerTieringHost<'a> {
     node: &'a LocalNode,

@@ -3,7 +3,10 @@
 //! A turn takes all input that is ready and then flushes once, which gives one WAL batch and one
 //! write for each peer. Batches therefore grow with load, and nothing waits on an idle node.
 
-use std::collections::BTreeMap;
+mod context;
+mod jobs;
+mod requests;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,94 +14,46 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::poll_fn;
-use tailwater_placement::GroupPlacement;
-use tailwater_replica_store::StagedSnapshot;
+use tailwater_placement::{ClusterDescriptor, ClusterMap};
 use tailwater_replication::{
     NodeCondition, RecoveredGroup, STATE_CHECK_INTERVAL, Shard, ShardConfig, TICK_INTERVAL,
 };
-use tailwater_router::{FeedLimits, FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle};
+use tailwater_router::{
+    FeedLimits, FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle, TailPolicy,
+};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{
-    BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox, RaftBody, RaftMessage, WorkerIndex,
-};
+use tailwater_types::{BorrowedAppend, GroupId, Message, NodeId, Outbox, RaftBody, RaftMessage, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
-use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
+use self::context::ShardContext;
+use self::jobs::start_jobs;
+use crate::control::collect_zones;
 use crate::dispatch::SERVICE_WORKER;
 use crate::forwarding::Forwarding;
-use crate::health::HealthMonitor;
-use crate::jobs::start_jobs;
 use crate::local_node::LocalNode;
+use crate::peer_sender::PeerSender;
 use crate::relay::RelayingSender;
 use crate::shared::Shared;
-use crate::tiering_host::Proposals;
 use crate::wal::{WalProgress, WorkerWal};
-use crate::{Event, JoinedNode, MessageDispatcher, RunningNode};
+use crate::{Event, MessageDispatcher};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
 
-/// How a transport may reorder a [`Message::Relay`], whose content it does not know.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RelayedOrder {
-    /// It keeps its order among its worker's other such messages. If it is large, all others may overtake it.
-    Numbered,
-    /// It should overtake all others.
-    Urgent,
-}
+/// Tells a worker the state of the node around it.
+pub(crate) trait ConditionSource: Send + Sync {
+    fn get_node_condition(&self) -> NodeCondition;
 
-/// One worker's transport to other nodes.
-pub trait PeerSender: Outbox {
-    /// Starts sending the queued messages, without blocking.
-    fn flush(&mut self);
-
-    /// Like [`Outbox::send`], for a message on its way through a relay.
-    fn send_relayed(&mut self, destination: NodeId, message: Message, _order: RelayedOrder) {
-        self.send(destination, message);
-    }
-
-    /// Returns the recent packet loss on the way to `node`, if the transport can tell.
-    fn get_loss_rate(&self, _node: NodeId) -> LossRate {
-        LossRate::default()
-    }
-
-    /// Returns the size of the flushed messages to `node` that still wait in this process.
-    fn get_queued_bytes(&self, _node: NodeId) -> usize {
-        0
-    }
-}
-
-/// The state that requests and job results act on.
-pub(crate) struct ShardContext {
-    worker: WorkerIndex,
-    worker_count: usize,
-    pub(crate) shard: Shard,
-    pub(crate) router: RouterHandle,
-    /// Accepted snapshots that wait for the next checkpoint.
-    pub(crate) staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
-    pub(crate) proposals: Proposals,
-    /// From the arrival of each turn's oldest input to the end of the turn.
-    pub(crate) queue_delays: tailwater_types::LatencyHistogram,
-}
-
-impl ShardContext {
-    /// Gives the router, and the shard if it owns `group`, the group's placement.
-    pub(crate) fn set_placement(&mut self, group: GroupId, placement: &GroupPlacement) {
-        self.router.set_replicas(group, &placement.list_nodes());
-        match (group.get_worker(self.worker_count) == self.worker, placement.is_moving()) {
-            (true, true) => self.shard.set_target(group, &placement.voters),
-            (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
-            (false, _) => {}
-        }
-    }
+    fn get_tail_policy(&self) -> TailPolicy;
 }
 
 /// The recovered state of a worker, which can move to the worker's thread.
 pub struct WorkerParts {
     node: Arc<LocalNode>,
-    ownership: Arc<BucketOwnership>,
-    health: Arc<HealthMonitor>,
-    cluster: Arc<ClusterView>,
+    condition_source: Arc<dyn ConditionSource>,
+    descriptor: Arc<ClusterDescriptor>,
+    /// Later maps arrive in the mailbox.
+    map: Arc<ClusterMap>,
     shared: Arc<Shared>,
     index: WorkerIndex,
     shard_seed: u64,
@@ -107,15 +62,21 @@ pub struct WorkerParts {
 }
 
 impl WorkerParts {
-    pub(crate) fn new(joined: &JoinedNode, running: &RunningNode, index: usize) -> Self {
-        let node = joined.node.clone();
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        shared: &Arc<Shared>,
+        condition_source: Arc<dyn ConditionSource>,
+        descriptor: &Arc<ClusterDescriptor>,
+        map: Arc<ClusterMap>,
+        index: usize,
+    ) -> Self {
         let (shard_seed, router_seed) = (node.generate_random_number(), node.generate_random_number());
         Self {
-            node,
-            cluster: joined.cluster.clone(),
-            ownership: joined.ownership.clone(),
-            health: running.health.clone(),
-            shared: running.shared.clone(),
+            node: node.clone(),
+            condition_source,
+            descriptor: descriptor.clone(),
+            map,
+            shared: shared.clone(),
             index: index as WorkerIndex,
             shard_seed,
             router_seed,
@@ -165,8 +126,7 @@ fn count_entries(event: &Event) -> u64 {
 /// One shard and one router, bound to the thread that created them.
 pub struct Worker {
     node: Arc<LocalNode>,
-    ownership: Arc<BucketOwnership>,
-    health: Arc<HealthMonitor>,
+    condition_source: Arc<dyn ConditionSource>,
     shared: Arc<Shared>,
     index: WorkerIndex,
     context: ShardContext,
@@ -181,11 +141,20 @@ pub struct Worker {
 impl Worker {
     /// Opens the worker's replicas.
     pub fn new(parts: WorkerParts) -> Self {
-        let WorkerParts { node, cluster, ownership, health, shared, index, shard_seed, router_seed, groups } =
-            parts;
+        let WorkerParts {
+            node,
+            condition_source,
+            descriptor,
+            map,
+            shared,
+            index,
+            shard_seed,
+            router_seed,
+            groups,
+        } = parts;
         let (node_id, worker_count, budgets) =
             (node.config.node_id, node.config.worker_count, node.config.get_budgets());
-        let group_count = cluster.descriptor.group_count;
+        let group_count = descriptor.group_count;
         let start_time = Instant::now();
         let shard_config = ShardConfig {
             node_id,
@@ -194,7 +163,7 @@ impl Worker {
             worker: index,
             worker_count,
             group_count,
-            is_restored_cluster: cluster.descriptor.restore_source.is_some(),
+            is_restored_cluster: descriptor.restore_source.is_some(),
             seed: shard_seed,
             row_cache_bytes: budgets.row_cache_bytes,
             log_cache_bytes: budgets.log_bytes,
@@ -209,33 +178,24 @@ impl Worker {
         shard.set_immediate_reader(shared.store.clone());
         shard.set_accepted_versions(node.versions.get_accepted_range());
         // With one replica, the check needs a coordinator to tell a discarded copy from a later directory.
-        let metadata_group = cluster.get_map().get_metadata_group();
-        shard.require_directory_check((!cluster.has_other_replicas()).then_some(metadata_group));
+        let metadata_group = map.get_metadata_group();
+        shard.require_directory_check((descriptor.replica_count == 1).then_some(metadata_group));
         let router = RouterHandle::new(RouterConfig {
             node_id,
             worker: index,
-            partitioning: cluster.descriptor.get_partitioning(),
+            partitioning: descriptor.get_partitioning(),
             seed: router_seed,
             memory_budget_bytes: budgets.router_bytes,
         });
-        let mut context = ShardContext {
-            worker: index,
-            worker_count,
-            shard,
-            router,
-            staged_snapshots: BTreeMap::new(),
-            proposals: Proposals::default(),
-            queue_delays: Default::default(),
-        };
-        for (group, placement) in cluster.get_map().iter_groups() {
+        let mut context = ShardContext::new(index, worker_count, shard, router);
+        for (group, placement) in map.iter_groups() {
             context.set_placement(group, placement);
         }
-        context.shard.set_zones(crate::cluster::collect_zones(&cluster.get_map()));
+        context.shard.set_zones(collect_zones(&map));
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
         let mut worker = Self {
             node,
-            ownership,
-            health,
+            condition_source,
             shared,
             index,
             context,
@@ -313,33 +273,19 @@ impl Worker {
     }
 
     fn update_condition(&mut self) {
-        let is_over_budget = self.shared.store.get_stats().untiered_bytes >= self.node.get_hot_budget_bytes();
-        let disk_space = *self.shared.disk_space.lock();
-        let permit = self.ownership.get_serving_permit();
-        self.is_superseded = permit == ServingPermit::Denied;
+        let condition = self.condition_source.get_node_condition();
+        self.is_superseded = condition.is_cluster_superseded;
         self.context.router.set_feed_limits(FeedLimits {
             is_version_current: self.node.versions.is_version_current(),
             cluster_version: self.node.versions.get_cluster_version(),
             max_retention_seconds: self.node.config.lifecycle.get_max_feed_retention_seconds(),
         });
-        self.context.shard.set_condition(NodeCondition {
-            is_full: is_over_budget || disk_space.is_full(),
-            is_disk_full: disk_space.is_full(),
-            is_disk_exhausted: disk_space.is_exhausted(),
-            is_cluster_superseded: self.is_superseded,
-            awaits_permit: permit == ServingPermit::Pending,
-            retention_ms: self.node.config.lifecycle.get_retention_ms(),
-            next_hot_read_id: self.shared.store.get_next_hot_read_id(),
-            oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
-            is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
-            fitness: self.health.get_fitness(),
-            limits: self.health.get_limits(),
-        });
+        self.context.shard.set_condition(condition);
     }
 
     fn handle_tick(&mut self, now: Duration) {
         self.update_condition();
-        self.context.router.set_tail_policy(self.health.get_tail_policy());
+        self.context.router.set_tail_policy(self.condition_source.get_tail_policy());
         // The router measures silence only from its own first request, which may come long after the failure.
         for node in self.context.shard.handle_tick(now, self.node.get_wall_time()) {
             self.context.router.handle_link_reset(node, now);

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterDescriptor, ClusterMap, MapVersion, Member};
-use tailwater_replication::ZoneMap;
 use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, GroupId, NodeId, Priority};
@@ -15,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::ClusterView;
+use crate::control::collect_zones;
 use crate::forwarding::Grid;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
@@ -69,10 +69,6 @@ impl CachedMap {
             ..ClusterMap::default()
         }))
     }
-}
-
-pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
-    Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
 }
 
 fn install_grid(node: &LocalNode, map: &ClusterMap) {

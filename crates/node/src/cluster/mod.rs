@@ -34,12 +34,12 @@ pub(crate) use self::agent::ClusterAgent;
 use self::agent::get_silence_timeout;
 pub(crate) use self::coordinator::CoordinatorService;
 use self::hint::{Coordinator, CoordinatorHint};
-pub(crate) use self::map_cache::{CachedMap, collect_zones, load_saved_map};
+pub(crate) use self::map_cache::{CachedMap, load_saved_map};
 pub use self::ownership::BucketClaimError;
 pub(crate) use self::ownership::{
     BucketOwnership, ClaimRequest, DirectoryReport, OwnershipService, ServingPermit, retry_request,
 };
-pub(crate) use self::report::{RejoinProgress, Reporter, ShardSummary, summarize_shard};
+pub(crate) use self::report::{RejoinProgress, Reporter};
 use self::route_table::{Endpoint, RouteTable, RouteVersion};
 pub(crate) use self::routes::RoutePublisher;
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};

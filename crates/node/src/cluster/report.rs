@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_raft::has_quorum;
 use tailwater_replication::GroupStatus;
-use tailwater_types::{GroupId, Membership, NodeId, Priority, SegmentId, Trust};
+use tailwater_types::{GroupId, NodeId, Priority, SegmentId};
 use tokio::time::Instant;
 
 use super::{BucketOwnership, ClusterView, ServingPermit};
@@ -19,8 +19,7 @@ use crate::local_node::LocalNode;
 use crate::retention::RetentionAgreement;
 use crate::run_history::set_flag_file;
 use crate::shared::Shared;
-use crate::worker::ShardContext;
-use crate::worker_request::WorkerRequest;
+use crate::worker_request::{ShardSummary, WorkerRequest};
 
 const MIN_LOAD_WINDOW: Duration = Duration::from_millis(500);
 
@@ -66,55 +65,6 @@ pub(crate) enum RejoinProgress {
 impl RejoinProgress {
     /// Exists until the rejoin has finished. The replicas cannot show that, because some may be missing.
     pub(crate) const PATH: &str = "rejoining";
-}
-
-/// One shard's share of a report.
-#[derive(Default)]
-pub struct ShardSummary {
-    led_groups: Vec<GroupStatus>,
-    /// The groups that the shard leads, or in which it follows a live leader.
-    groups_with_leader: Vec<GroupId>,
-    verified_groups: Vec<GroupId>,
-    /// The groups whose replica is neither lost nor superseded.
-    intact_groups: Vec<GroupId>,
-    /// Those of them without a live leader.
-    leaderless_memberships: Vec<(GroupId, Membership)>,
-    diverged_groups: Vec<GroupId>,
-    replica_count: usize,
-    unverified_replica_count: usize,
-    lost_replica_count: usize,
-    initially_lagging_count: usize,
-    upload_backlog_segments: u64,
-    first_uncommitted_segments: Vec<(GroupId, SegmentId)>,
-}
-
-pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
-    let mut summary =
-        ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
-    let is_disk_trusted = context.shard.is_disk_trusted();
-    for status in context.shard.iter_group_statuses() {
-        summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
-        summary.unverified_replica_count +=
-            usize::from(status.trust == Trust::Unverified && !status.is_superseded && !is_disk_trusted);
-        let is_lost = status.trust == Trust::Lost || status.is_superseded;
-        summary.lost_replica_count += usize::from(is_lost);
-        summary.intact_groups.extend((!is_lost).then_some(status.group));
-        summary.diverged_groups.extend(status.is_diverged.then_some(status.group));
-        if status.is_available || status.has_live_leader {
-            summary.groups_with_leader.push(status.group);
-        } else if !is_lost {
-            summary.leaderless_memberships.push((status.group, status.membership.clone()));
-        }
-        summary.led_groups.extend(status.is_available.then_some(status));
-    }
-    summary.initially_lagging_count = context.shard.count_initially_lagging_voters();
-    summary.upload_backlog_segments = crate::status::count_backlog_segments(context);
-    summary.first_uncommitted_segments = context
-        .shard
-        .iter_led_groups()
-        .map(|led| (led.group, led.status.first_uncommitted_segment))
-        .collect();
-    summary
 }
 
 fn list_leaderless_groups(node: NodeId, map: &ClusterMap, summaries: &[ShardSummary]) -> Vec<GroupId> {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_replication::{LoadLimits, ShardHealth};
+use tailwater_replication::{LoadLimits, NodeCondition, ShardHealth};
 use tailwater_router::TailPolicy;
 use tailwater_types::{Fitness, Slowness};
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,7 @@ use self::pacer::{BackgroundLoad, TrafficClasses};
 use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
 use crate::local_node::LocalNode;
 use crate::shared::Shared;
+use crate::worker::ConditionSource;
 use crate::worker_request::WorkerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -118,15 +119,6 @@ impl HealthMonitor {
         self.is_stopping.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn get_tail_policy(&self) -> TailPolicy {
-        match self.get_impairment() {
-            Some(Impairment::CutOff | Impairment::Superseded) => TailPolicy::EndNow,
-            Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
-            _ if self.is_stopping() => TailPolicy::EndGradually,
-            Some(Impairment::CatchingUp | Impairment::AwaitingPermit) | None => TailPolicy::Keep,
-        }
-    }
-
     /// Also tells the coordinator at once of what changes the route map.
     pub(crate) async fn assess_health(&self) {
         let shards = self.node.workers.call_all(WorkerRequest::GetHealth).await;
@@ -206,6 +198,36 @@ impl HealthMonitor {
         loop {
             self.assess_health().await;
             sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+impl ConditionSource for HealthMonitor {
+    fn get_node_condition(&self) -> NodeCondition {
+        let is_over_budget = self.shared.store.get_stats().untiered_bytes >= self.node.get_hot_budget_bytes();
+        let disk_space = *self.shared.disk_space.lock();
+        let permit = self.ownership.get_serving_permit();
+        NodeCondition {
+            is_full: is_over_budget || disk_space.is_full(),
+            is_disk_full: disk_space.is_full(),
+            is_disk_exhausted: disk_space.is_exhausted(),
+            is_cluster_superseded: permit == ServingPermit::Denied,
+            awaits_permit: permit == ServingPermit::Pending,
+            retention_ms: self.node.config.lifecycle.get_retention_ms(),
+            next_hot_read_id: self.shared.store.get_next_hot_read_id(),
+            oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
+            is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
+            fitness: self.get_fitness(),
+            limits: self.get_limits(),
+        }
+    }
+
+    fn get_tail_policy(&self) -> TailPolicy {
+        match self.get_impairment() {
+            Some(Impairment::CutOff | Impairment::Superseded) => TailPolicy::EndNow,
+            Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
+            _ if self.is_stopping() => TailPolicy::EndGradually,
+            Some(Impairment::CatchingUp | Impairment::AwaitingPermit) | None => TailPolicy::Keep,
         }
     }
 }

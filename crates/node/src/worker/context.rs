@@ -1,0 +1,68 @@
+//! The state of a worker that requests and job results act on.
+
+use std::collections::BTreeMap;
+
+use futures::channel::oneshot;
+use tailwater_placement::GroupPlacement;
+use tailwater_replica_store::StagedSnapshot;
+use tailwater_replication as replication;
+use tailwater_replication::Shard;
+use tailwater_router::RouterHandle;
+use tailwater_tiering::ProposalResult;
+use tailwater_types::{GroupId, WorkerIndex};
+
+/// The state that requests and job results act on.
+pub(super) struct ShardContext {
+    worker: WorkerIndex,
+    worker_count: usize,
+    pub shard: Shard,
+    pub router: RouterHandle,
+    /// Accepted snapshots that wait for the next checkpoint.
+    pub staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    pub proposals: Proposals,
+    /// From the arrival of each turn's oldest input to the end of the turn.
+    pub queue_delays: tailwater_types::LatencyHistogram,
+}
+
+impl ShardContext {
+    pub fn new(worker: WorkerIndex, worker_count: usize, shard: Shard, router: RouterHandle) -> Self {
+        let (staged_snapshots, proposals, queue_delays) = Default::default();
+        Self { worker, worker_count, shard, router, staged_snapshots, proposals, queue_delays }
+    }
+
+    /// Gives the router, and the shard if it owns `group`, the group's placement.
+    pub fn set_placement(&mut self, group: GroupId, placement: &GroupPlacement) {
+        self.router.set_replicas(group, &placement.list_nodes());
+        match (group.get_worker(self.worker_count) == self.worker, placement.is_moving()) {
+            (true, true) => self.shard.set_target(group, &placement.voters),
+            (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
+            (false, _) => {}
+        }
+    }
+}
+
+/// One shard's maintenance proposals that have no result yet.
+#[derive(Default)]
+pub(super) struct Proposals {
+    next_id: u64,
+    senders: BTreeMap<u64, oneshot::Sender<ProposalResult>>,
+}
+
+impl Proposals {
+    pub fn register_sender(&mut self, sender: oneshot::Sender<ProposalResult>) -> u64 {
+        self.next_id += 1;
+        self.senders.insert(self.next_id, sender);
+        self.next_id
+    }
+
+    pub fn report_result(&mut self, proposal_id: u64, result: replication::ProposalResult) {
+        let result = match result {
+            replication::ProposalResult::Accepted => ProposalResult::Accepted,
+            replication::ProposalResult::Rejected => ProposalResult::Rejected,
+            replication::ProposalResult::Unknown => ProposalResult::Unknown,
+        };
+        if let Some(sender) = self.senders.remove(&proposal_id) {
+            sender.send(result).ok();
+        }
+    }
+}
