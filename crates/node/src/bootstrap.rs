@@ -29,16 +29,12 @@ use tailwater_types::{ClusterId, ClusterVersion, NodeId, Partitioning, RestoreSo
 use tokio::time::sleep;
 
 use crate::NodeError;
-use crate::cluster::{MapUpdate, StatusReport};
+use crate::cluster::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, MapUpdate, POLLED_SEED_COUNT, StatusReport};
 use crate::control::{ControlRequest, Introduction};
 use crate::forced_recovery::find_last_epoch;
 use crate::local_node::LocalNode;
 use crate::versions::VersionReport;
 
-pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-pub(crate) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// An empty node asks this many seeds at a time, so that polling is not all-to-all.
-pub(crate) const POLLED_SEED_COUNT: usize = 3;
 /// How long a node that is about to join waits for the catalog.
 const ADMISSION_CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
 /// Where [`tailwater_storage::Wal::open`] keeps its files.
@@ -245,7 +241,7 @@ impl EmptyNode {
         if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
             return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
         }
-        let cluster_version = self.node.select_initial_version(&descriptor).await?;
+        let cluster_version = select_initial_version(&self.node, &descriptor).await?;
         self.attempted_cluster_ids.lock().insert(cluster_id);
         self.create_shared_catalog(&descriptor, selection).await?;
         self.node.publish_version(cluster_id, cluster_version).await?;
@@ -450,5 +446,31 @@ impl EmptyNode {
             }
         }
         Ok(None)
+    }
+}
+
+/// Returns the newest version that all founders of `descriptor` support.
+async fn select_initial_version(
+    node: &LocalNode,
+    descriptor: &ClusterDescriptor,
+) -> Result<ClusterVersion, InitError> {
+    let addresses: Vec<_> = descriptor.nodes.iter().map(|founder| founder.address.clone()).collect();
+    let results = node.call_nodes::<VersionReport>(&addresses, &ControlRequest::GetVersions).await;
+    let mut reports = Vec::new();
+    for (address, result) in addresses.into_iter().zip(results) {
+        reports.push(result.map_err(|cause| InitError::SeedUnavailable { address, cause })?);
+    }
+    let source_version = match descriptor.restore_source {
+        Some(source) => node.find_published_version(source.cluster_id).await?,
+        None => None,
+    };
+    let oldest_versions =
+        reports.iter().map(|report| report.cluster_version.unwrap_or(report.supported.oldest));
+    let required_version = oldest_versions.chain(source_version).max().unwrap_or_default();
+    let VersionReport { node_id, supported, .. } =
+        *reports.iter().min_by_key(|report| report.supported.newest).expect("a valid descriptor has nodes");
+    match supported.newest >= required_version {
+        true => Ok(supported.newest),
+        false => Err(InitError::OutdatedNode { node_id, supported, required_version }),
     }
 }

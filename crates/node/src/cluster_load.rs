@@ -1,13 +1,10 @@
 //! Collects a sample of the clients' traffic from every member, for `cluster top`.
 
-use futures::future::BoxFuture;
 use tailwater_types::{LoadSample, NodeId};
 
 use crate::Node;
 use crate::control::ControlRequest;
-
-/// Samples the traffic of the host's gateways.
-pub type SampleLoad = Box<dyn Fn() -> BoxFuture<'static, LoadSample> + Send + Sync>;
+use crate::local_node::SampleLoad;
 
 impl Node {
     /// Makes the node answer other members with the results of `sample_load`. Only the first call has an effect.

@@ -2,29 +2,24 @@
 //!
 //! They work before a node belongs to a cluster, so they do not pass through the workers.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
-use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{
-    ClusterDescriptor, ClusterMap, MapVersion, MemberChange, MemberState, NodeDescriptor,
-};
-use tailwater_replication::ZoneMap;
+use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, NodeDescriptor};
+use tailwater_replica_store::ScrubCursor;
+use tailwater_storage::WalPosition;
+use tailwater_tiering::OwnerHeartbeat;
 use tailwater_types::{
-    Bytes, ClusterId, ClusterVersion, GroupId, NodeId, ObjectDescriptor, VersionRange, codec, extensible,
+    Bytes, ClusterId, ClusterVersion, GroupId, MemberGeneration, NodeId, ObjectDescriptor, SegmentId,
+    VersionRange, codec, extensible,
 };
 
-use crate::forwarding::Topology;
-use crate::local_node::LocalNode;
+use crate::active_runs::RunState;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_CALLS: usize = 128;
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Delivers a request to [`crate::Node::handle_control_request`] of the node at an address.
 pub trait ControlTransport: Send + Sync {
@@ -36,94 +31,6 @@ pub trait ControlTransport: Send + Sync {
     /// the name cannot be resolved. The caller applies a timeout.
     fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         Box::pin(async move { Ok(vec![address.to_owned()]) })
-    }
-}
-
-/// The current peer address of each node: from the cluster map, or as the node has announced it.
-#[derive(Debug, Clone, Default)]
-pub struct AddressBook(Arc<RwLock<Addresses>>);
-
-#[derive(Debug, Default)]
-struct Addresses {
-    by_node: BTreeMap<NodeId, String>,
-    /// The members of the map that are not active. A removed node keeps its address, so that it gets replies.
-    inactive_states: BTreeMap<NodeId, MemberState>,
-    admission_versions: BTreeMap<NodeId, MapVersion>,
-    zones: tailwater_replication::ZoneMap,
-    topology: Topology,
-}
-
-impl Addresses {
-    fn iter_members(&self) -> impl Iterator<Item = (&NodeId, &String)> {
-        self.by_node.iter().filter(|(node, _)| self.inactive_states.get(node) != Some(&MemberState::Removed))
-    }
-}
-
-impl AddressBook {
-    /// Returns the `host:port` of `node_id`.
-    pub fn find_address(&self, node_id: NodeId) -> Option<String> {
-        self.0.read().by_node.get(&node_id).cloned()
-    }
-
-    /// Returns the addresses of all members but `own_id`.
-    pub(crate) fn list_peer_addresses(&self, own_id: NodeId) -> Vec<String> {
-        self.0
-            .read()
-            .iter_members()
-            .filter(|(id, _)| **id != own_id)
-            .map(|(_, address)| address.clone())
-            .collect()
-    }
-
-    /// Returns the number of members that have an address, including this one.
-    pub fn count_nodes(&self) -> usize {
-        self.0.read().iter_members().count()
-    }
-
-    pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
-        self.0.read().iter_members().map(|(node, _)| *node).collect()
-    }
-
-    /// Returns false for a node that is dead, drained or leaving, and so may be stopped for good.
-    pub(crate) fn is_active(&self, node_id: NodeId) -> bool {
-        !self.0.read().inactive_states.contains_key(&node_id)
-    }
-
-    pub(crate) fn set_member_states(&self, states: impl Iterator<Item = (NodeId, MemberState)>) {
-        self.0.write().inactive_states = states.filter(|(_, state)| *state != MemberState::Active).collect();
-    }
-
-    /// Returns the map version in which `node_id` joined. A connection from before a change leads to a removed node.
-    pub fn get_admission_version(&self, node_id: NodeId) -> MapVersion {
-        self.0.read().admission_versions.get(&node_id).copied().unwrap_or_default()
-    }
-
-    /// Replaces the results of [`Self::get_admission_version`]. Set the new addresses first.
-    pub fn set_admission_versions(&self, versions: impl Iterator<Item = (NodeId, MapVersion)>) {
-        self.0.write().admission_versions = versions.collect();
-    }
-
-    /// Returns false unless the zones of both `nodes` are known.
-    pub fn are_in_different_zones(&self, nodes: [NodeId; 2]) -> bool {
-        let zones = &self.0.read().zones;
-        matches!(nodes.map(|node| zones.get(&node)), [Some(first), Some(second)] if first != second)
-    }
-
-    pub(crate) fn get_topology(&self) -> Topology {
-        self.0.read().topology.clone()
-    }
-
-    pub(crate) fn update_topology(&self, update: impl FnOnce(&mut Topology)) {
-        update(&mut self.0.write().topology);
-    }
-
-    pub(crate) fn set_zones(&self, zones: tailwater_replication::ZoneMap) {
-        self.0.write().zones = zones;
-    }
-
-    /// Sets the address of `node_id`.
-    pub fn set_address(&self, node_id: NodeId, address: &str) {
-        self.0.write().by_node.insert(node_id, address.to_owned());
     }
 }
 
@@ -143,7 +50,7 @@ pub(crate) enum ControlRequest {
     /// Answered with a `VersionReport`, whatever the sender's range.
     GetVersions,
     /// Answered with a `bool`: whether the receiver is the coordinator, and has committed the version.
-    CommitVersion(crate::versions::VersionCommit),
+    CommitVersion(VersionCommit),
     /// Answered with the receiver's [`Introduction`].
     Introduce(Introduction),
     /// Answered with an `Option<ClusterDescriptor>`.
@@ -164,7 +71,7 @@ pub(crate) enum ControlRequest {
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
     /// Answered with an `Option<ClaimState>`.
-    ClaimBucket { cluster_id: ClusterId, node: NodeId, request: crate::cluster::ClaimRequest },
+    ClaimBucket { cluster_id: ClusterId, node: NodeId, request: ClaimRequest },
     /// Answered with a `ProbeResult`. It has the target of the sender's failed GET, if any.
     ProbeStore(Option<tailwater_tiering::ObjectRange>),
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
@@ -172,13 +79,13 @@ pub(crate) enum ControlRequest {
     /// Answered in the same way, for an object.
     FindObject { cluster_id: ClusterId, group: GroupId, object: ObjectDescriptor },
     /// Answered with an `Option<ActiveRun>`.
-    GetActiveRun { cluster_id: ClusterId, node: NodeId, state: crate::active_runs::RunState },
+    GetActiveRun { cluster_id: ClusterId, node: NodeId, state: RunState },
     /// Answered with an `Option<WalPosition>`: the last one that `node` has sent to the receiver since that admission.
     GetObservedPosition { cluster_id: ClusterId, node: NodeId, admission_version: MapVersion },
     /// Answered with a `Vec<(GroupId, MemberGeneration)>`.
     ListGenerations { cluster_id: ClusterId, node: NodeId },
     /// Answered with the number of trusted replicas or a refusal, if the receiver is serving as that node.
-    TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: crate::trust_disk::DiskEvidence },
+    TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: DiskEvidence },
     /// Lets the receiver's replicas vote although the bucket does not answer. Answered with `()`.
     WaiveDirectoryCheck(ClusterId),
     /// Lets the receiver start although the bucket does not answer. Answered with whether it is still starting.
@@ -188,7 +95,7 @@ pub(crate) enum ControlRequest {
     /// Answered with an `Option<UncommittedPage>`.
     ReadUncommitted(crate::forced_recovery::UncommittedRequest),
     /// Answered with an `Option<ManifestPage>`.
-    ReadManifest(crate::manifest_check::ManifestRequest),
+    ReadManifest(ManifestRequest),
     /// Answered with an `Option<DirectoryReport>`, which only a running node of that cluster fills.
     CheckOutdated(ClusterId),
     /// Answered with an `Option<RetentionReport>`, which only a running node of that cluster fills.
@@ -198,7 +105,7 @@ pub(crate) enum ControlRequest {
     /// Asks the receiver to upload these missing objects from its segments. Answered with `()`.
     RepairObjects { cluster_id: ClusterId, group: GroupId, objects: Vec<ObjectDescriptor> },
     /// Answered with an `Option<RecoveryScrub>`, which only that running node fills, with its next step.
-    ScrubReplicas { cluster_id: ClusterId, node: NodeId, progress: crate::repair::RecoveryScrub },
+    ScrubReplicas { cluster_id: ClusterId, node: NodeId, progress: RecoveryScrub },
     /// Answered after a second with an `Option<LoadSample>`, which only a node of that cluster fills.
     SampleLoad(ClusterId),
     /// Answered with an `Option<bool>`, which only a running node of that cluster fills: whether it caches that table.
@@ -231,51 +138,46 @@ pub(crate) async fn send_request<T: DeserializeOwned>(
     extensible::decode(&response).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-impl LocalNode {
-    pub(crate) async fn call_node<T: DeserializeOwned>(
-        &self,
-        address: &str,
-        request: &ControlRequest,
-    ) -> io::Result<T> {
-        send_request(
-            &*self.environment.control_transport,
-            self.versions.get_accepted_range(),
-            address,
-            request,
-        )
-        .await
-    }
-
-    /// See [`ControlTransport::resolve_address`].
-    pub(crate) async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
-        tokio::time::timeout(CALL_TIMEOUT, self.environment.control_transport.resolve_address(address))
-            .await?
-    }
-
-    /// Like [`Self::call_nodes`], at the current addresses of `nodes`.
-    pub(crate) async fn call_members<T: DeserializeOwned>(
-        &self,
-        nodes: &[NodeId],
-        request: &ControlRequest,
-    ) -> Vec<io::Result<T>> {
-        let addresses: Vec<_> =
-            nodes.iter().map(|&node| self.addresses.find_address(node).unwrap_or_default()).collect();
-        self.call_nodes(&addresses, request).await
-    }
-
-    /// Calls several nodes concurrently, and returns the results in the order of `addresses`.
-    pub(crate) async fn call_nodes<T: DeserializeOwned>(
-        &self,
-        addresses: &[String],
-        request: &ControlRequest,
-    ) -> Vec<io::Result<T>> {
-        let calls = stream::iter(0..addresses.len())
-            .map(|index| async move { (index, self.call_node(&addresses[index], request).await) });
-        let results: BTreeMap<_, _> = calls.buffer_unordered(MAX_CONCURRENT_CALLS).collect().await;
-        results.into_values().collect()
-    }
+/// Asks the coordinator to commit `version`, which all of `checked_nodes` support.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct VersionCommit {
+    pub cluster_id: ClusterId,
+    pub version: ClusterVersion,
+    pub checked_nodes: Vec<NodeId>,
 }
 
-pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
-    Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
+/// Answered with an `Option<ClaimState>`, which is absent if the receiver has not taken the claim.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ClaimRequest {
+    pub claim_id: u64,
+    pub remaining_time: Duration,
+    /// Whether release 0.1 may have uploaded recently.
+    pub may_have_legacy_writer: bool,
+    /// Listed before the checks. Any other heartbeat of another copy fails the claim.
+    pub earlier_heartbeats: Vec<OwnerHeartbeat>,
+}
+
+/// What the bucket and the other nodes know about the node whose disk is to be trusted.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DiskEvidence {
+    pub published_positions: Vec<WalPosition>,
+    pub generations: Vec<(GroupId, MemberGeneration)>,
+}
+
+/// Answered with an `Option<ManifestPage>`, which only that node of that cluster fills.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ManifestRequest {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub group: GroupId,
+    pub first_segment: SegmentId,
+}
+
+/// What a node verifies next before a recovery.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RecoveryScrub {
+    Fragments(ScrubCursor),
+    /// With the first key that is not verified.
+    Rows(Bytes),
+    Finished,
 }

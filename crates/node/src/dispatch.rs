@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailwater_types::{ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
 
 use crate::mailbox::{Event, Mailboxes};
-use crate::relay::build_backlog_notice;
+use crate::relay_payload::build_backlog_notice;
 
 /// A reader of a connection pauses while a worker that it feeds has more queued bytes than this.
 const MAX_MAILBOX_BYTES: usize = 4 << 20;

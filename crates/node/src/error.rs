@@ -4,7 +4,7 @@ use std::io;
 
 use tailwater_placement::{DescriptorError, MemberChangeError};
 use tailwater_replication::FormatError;
-use tailwater_types::{ClusterId, NodeId};
+use tailwater_types::{ClusterId, ClusterVersion, NodeId, VersionRange};
 
 /// Why a node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +46,7 @@ pub enum NodeError {
     Identity(String),
     /// This binary cannot run at the cluster's version.
     #[error(transparent)]
-    Version(#[from] crate::VersionError),
+    Version(#[from] VersionError),
     /// A received descriptor is invalid.
     #[error("invalid cluster descriptor: {0}")]
     Descriptor(#[from] DescriptorError),
@@ -78,5 +78,33 @@ impl NodeError {
             cause if cause.kind() == io::ErrorKind::InvalidData => Self::Corrupt { operation, cause },
             cause => Self::Disk { operation, cause },
         }
+    }
+}
+
+/// Why a binary cannot run as a node of its cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum VersionError {
+    /// The cluster's version is outside the binary's range.
+    #[error("{holder} has cluster version {version}, but this binary runs only at {supported}; {}", describe_remedy(*.version, *.supported))]
+    Unsupported {
+        /// What shows the version.
+        holder: String,
+        /// The cluster's version.
+        version: ClusterVersion,
+        /// The binary's range.
+        supported: VersionRange,
+    },
+    /// A release without the version gate runs at this address.
+    #[error(
+        "the node at {0} runs release 0.2 or earlier, which cannot serve beside this one; stop all nodes before \
+         you start this binary. The data directory is unchanged, so the previous binary can still use it"
+    )]
+    UngatedPeer(String),
+}
+
+fn describe_remedy(version: ClusterVersion, supported: VersionRange) -> &'static str {
+    match version > supported.newest {
+        true => "a finalized upgrade cannot be rolled back, so start the newer release",
+        false => "upgrade one release at a time, and run `tailwater cluster finalize-upgrade` after each",
     }
 }

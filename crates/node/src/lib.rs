@@ -11,6 +11,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod active_runs;
+mod address_book;
 mod bootstrap;
 mod checkpoint;
 mod clean_stop;
@@ -29,7 +30,10 @@ mod error;
 mod fingerprint;
 mod forced_recovery;
 mod forwarding;
+mod forwarding_grid;
 mod founder;
+#[cfg(test)]
+mod golden_layouts;
 mod handover;
 mod health;
 mod identity;
@@ -46,6 +50,7 @@ mod peer_sender;
 mod quarantine;
 mod recovery;
 mod relay;
+mod relay_payload;
 mod repair;
 mod retention;
 mod run_history;
@@ -58,30 +63,33 @@ mod store_access;
 mod store_binding;
 mod tiering_host;
 mod trust_disk;
+mod upgrade;
+mod version_gate;
 mod versions;
 mod wal;
 mod worker;
 mod worker_client;
 mod worker_request;
 
+pub use address_book::AddressBook;
 pub use bootstrap::InitError;
 pub use cluster::{BucketClaimError, ClusterStatus, NodeState, NodeStatus};
-pub use cluster_load::SampleLoad;
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
-pub use control::{AddressBook, ControlTransport};
+pub use control::ControlTransport;
 pub use dispatch::MessageDispatcher;
 pub use duplicates::DUPLICATE_PATH;
-pub use error::NodeError;
+pub use error::{NodeError, VersionError};
 pub use forced_recovery::{GroupRecovery, RECOVERY_OWNERSHIP_PROBE_DURATION, RecoveryError, RecoveryPlan};
 pub use health::Impairment;
 pub use identity::read_replica_count;
 pub use joined::JoinedNode;
 pub use latency_stats::LatencyStats;
+pub use local_node::SampleLoad;
 pub use mailbox::{Event, Mailboxes};
 pub use node::Node;
 pub use peer_sender::{PeerSender, RelayedOrder};
 pub use recovery::NodeParts;
-pub use relay::decode_relayed_message;
+pub use relay_payload::decode_relayed_message;
 pub use running::RunningNode;
 pub use salvage::salvage_replicas;
 pub use service::Service;
@@ -92,8 +100,8 @@ pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
 pub use tailwater_trust::StopClaim;
 pub use trust_disk::TrustDiskError;
-pub use versions::{
-    Finalization, RELEASE, UngatedPeerError, UpgradeError, VersionError, VersionGate, VersionProbe,
-};
+pub use upgrade::{Finalization, UpgradeError};
+pub use version_gate::VersionGate;
+pub use versions::{RELEASE, UngatedPeerError, VersionProbe};
 pub use wal::{WalCommitter, WalProgress};
 pub use worker::{Worker, WorkerParts};

@@ -1,20 +1,30 @@
 //! What every phase and service of a node builds on.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
+use serde::de::DeserializeOwned;
 use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
 use tailwater_tiering::MonitoredStore;
-use tailwater_types::{ClusterId, ClusterSetting, SettingOverrides, SettingValues, UnixMillis};
+use tailwater_types::{
+    ClusterId, ClusterSetting, ClusterVersion, LoadSample, NodeId, Priority, SettingOverrides, SettingValues,
+    UnixMillis,
+};
 use tokio::time::Instant;
 
-use crate::control::Introduction;
+use crate::control::{CALL_TIMEOUT, ControlRequest, Introduction, send_request};
 use crate::worker_client::Workers;
-use crate::{AddressBook, Environment, Mailboxes, NodeConfig, VersionGate};
+use crate::{AddressBook, Environment, Mailboxes, NodeConfig, NodeError, VersionGate};
+
+const MAX_CONCURRENT_CALLS: usize = 128;
 
 /// The settings of this process, and its access to the disk, the bucket, its workers and other nodes.
 pub(crate) struct LocalNode {
@@ -32,7 +42,7 @@ pub(crate) struct LocalNode {
     pub admission_version: OnceLock<MapVersion>,
     /// Those of the current cluster map. They take precedence over `config`.
     pub overrides: SettingOverrides,
-    pub sample_load: OnceLock<crate::SampleLoad>,
+    pub sample_load: OnceLock<SampleLoad>,
     random: Mutex<StdRng>,
 }
 
@@ -65,6 +75,15 @@ impl LocalNode {
             let is_retention = setting == ClusterSetting::HotRetention;
             self.overrides.set_value(setting, if is_retention { value.map(limit_wait) } else { value });
         }
+    }
+
+    /// Saves `version`, which the metadata group has committed, unless this node has a later one.
+    pub async fn raise_cluster_version(&self, version: ClusterVersion) -> Result<(), NodeError> {
+        if version <= self.versions.get_cluster_version() {
+            return Ok(());
+        }
+        let (gate, disk) = (self.versions.clone(), self.environment.disk.clone());
+        self.environment.executor.run(Priority::Checkpoint, move || gate.save_version(&*disk, version)).await
     }
 
     pub fn get_hot_budget_bytes(&self) -> u64 {
@@ -106,4 +125,50 @@ impl LocalNode {
         };
         Introduction { node, cluster_id, admission_version: self.get_admission_version() }
     }
+
+    pub async fn call_node<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &ControlRequest,
+    ) -> io::Result<T> {
+        send_request(
+            &*self.environment.control_transport,
+            self.versions.get_accepted_range(),
+            address,
+            request,
+        )
+        .await
+    }
+
+    /// See [`ControlTransport::resolve_address`].
+    pub async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        tokio::time::timeout(CALL_TIMEOUT, self.environment.control_transport.resolve_address(address))
+            .await?
+    }
+
+    /// Like [`Self::call_nodes`], at the current addresses of `nodes`.
+    pub async fn call_members<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        request: &ControlRequest,
+    ) -> Vec<io::Result<T>> {
+        let addresses: Vec<_> =
+            nodes.iter().map(|&node| self.addresses.find_address(node).unwrap_or_default()).collect();
+        self.call_nodes(&addresses, request).await
+    }
+
+    /// Calls several nodes concurrently, and returns the results in the order of `addresses`.
+    pub async fn call_nodes<T: DeserializeOwned>(
+        &self,
+        addresses: &[String],
+        request: &ControlRequest,
+    ) -> Vec<io::Result<T>> {
+        let calls = stream::iter(0..addresses.len())
+            .map(|index| async move { (index, self.call_node(&addresses[index], request).await) });
+        let results: BTreeMap<_, _> = calls.buffer_unordered(MAX_CONCURRENT_CALLS).collect().await;
+        results.into_values().collect()
+    }
 }
+
+/// Samples the traffic of the host's gateways.
+pub type SampleLoad = Box<dyn Fn() -> BoxFuture<'static, LoadSample> + Send + Sync>;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_replica_store::SnapshotServer;
-use tailwater_types::Priority;
+use tailwater_types::{GroupId, Priority, Trust};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +16,7 @@ use crate::local_node::LocalNode;
 use crate::shared::{MaintenanceJob, Shared};
 use crate::{JoinedNode, NodeError, RunningNode};
 
+const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A compaction step that lacks disk space is tried again after this long, even without a checkpoint.
 const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,8 +53,7 @@ pub(crate) async fn run_maintenance(
         running.directory_check.resolve_origin().map(Ok),
         joined.fingerprints.delete_stop_objects(&joined.binding).map(Ok),
         joined.fingerprints.rotate_periodically(&shared.wal).map(Ok),
-        crate::recovery::discard_displaced_position(node, running.cluster.get_map().get_metadata_group())
-            .map(Ok),
+        discard_displaced_position(node, running.cluster.get_map().get_metadata_group()).map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())
@@ -111,5 +111,19 @@ async fn compact_rows(node: &LocalNode, shared: &Shared) -> Result<(), NodeError
         if !result.map_err(NodeError::wrap_io_error("compact the row store"))? {
             timeout(COMPACTION_RETRY_INTERVAL, shared.checkpoints.committed.notified()).await.ok();
         }
+    }
+}
+
+/// Once a replica of this directory votes, the directory that it has displaced on this machine counts as rolled back.
+/// The metadata group elects a leader on any directory, so it counts only as the node's only group.
+async fn discard_displaced_position(node: &LocalNode, metadata_group: GroupId) {
+    let marker = &node.environment.marker;
+    while marker.load_displaced_position().is_some() {
+        let statuses = node.workers.list_group_statuses().await;
+        let mut verified = statuses.iter().filter(|status| status.trust == Trust::Verified);
+        if verified.any(|status| status.group != metadata_group || statuses.len() == 1) {
+            return marker.store_displaced_position(None);
+        }
+        sleep(REJOIN_POLL_INTERVAL).await;
     }
 }

@@ -7,24 +7,14 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tailwater_streams::archive::TableDescriptor;
 use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
 use tailwater_types::{ClusterId, GroupId, NodeId, ObjectDescriptor, ObjectKey, SegmentId};
 
-use crate::control::ControlRequest;
+use crate::control::{ControlRequest, ManifestRequest};
 use crate::local_node::LocalNode;
 
 const MAX_CONCURRENT_GROUPS: usize = 32;
-
-/// Answered with an `Option<ManifestPage>`, which only that node of that cluster fills.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct ManifestRequest {
-    pub cluster_id: ClusterId,
-    pub node_id: NodeId,
-    pub group: GroupId,
-    pub first_segment: SegmentId,
-}
 
 /// Reads manifests from any node, and lists this node's bucket.
 pub(crate) struct ManifestCheck<'a> {

@@ -1,7 +1,6 @@
 //! Startup: loads the last checkpoint, replays the WAL, and decides whether the disk is trusted.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tailwater_placement::ClusterMap;
 use tailwater_replica_store::{
@@ -13,13 +12,12 @@ use tailwater_replication::{
 };
 use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalWriter};
 use tailwater_trust::{Evidence, StartupEvidence, Successor, Verdict, decide_replica_trust};
-use tailwater_types::{GroupId, LogIndex, Trust};
+use tailwater_types::{LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::fingerprint::{FileCheck, FingerprintRecord, check_files};
 use crate::identity::Identity;
-use crate::local_node::LocalNode;
 use crate::run_history::{RunHistory, set_flag_file};
 use crate::salvage::DiscardedReplicas;
 use crate::service::{Service, create_shared_state};
@@ -28,7 +26,6 @@ use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerP
 
 /// The `minimum_next_sequence` of an initial voter's first checkpoint. That of an empty row store is zero.
 const FIRST_CHECKPOINT_SEQUENCE: u64 = 1;
-const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Everything that a host must run.
 pub struct NodeParts {
@@ -53,20 +50,6 @@ struct ReplayedWal {
     rejoin_progress: RejoinProgress,
     run_history: RunHistory,
     evidence: Evidence,
-}
-
-/// Once a replica of this directory votes, the directory that it has displaced on this machine counts as rolled back.
-/// The metadata group elects a leader on any directory, so it counts only as the node's only group.
-pub(crate) async fn discard_displaced_position(node: &LocalNode, metadata_group: GroupId) {
-    let marker = &node.environment.marker;
-    while marker.load_displaced_position().is_some() {
-        let statuses = node.workers.list_group_statuses().await;
-        let mut verified = statuses.iter().filter(|status| status.trust == Trust::Verified);
-        if verified.any(|status| status.group != metadata_group || statuses.len() == 1) {
-            return marker.store_displaced_position(None);
-        }
-        tokio::time::sleep(REJOIN_POLL_INTERVAL).await;
-    }
 }
 
 impl JoinedNode {

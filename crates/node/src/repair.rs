@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tailwater_replica_store::{ReplicaStore, ScrubCursor};
 use tailwater_replication::{REPAIR_INTERVAL, StoredReadFailure};
 use tailwater_tiering::StoredReadError;
@@ -13,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::NodeError;
 use crate::cluster::ClusterView;
+use crate::control::RecoveryScrub;
 use crate::local_node::LocalNode;
 use crate::shared::DiskHealth;
 use crate::worker_request::WorkerRequest;
@@ -26,15 +26,6 @@ const RECOVERY_SCRUB_STEP_BYTES: usize = 4 << 20;
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// A node hands over its leaderships while one checkpoint has been writing for this long.
 const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What a node verifies next before a recovery.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum RecoveryScrub {
-    Fragments(ScrubCursor),
-    /// With the first key that is not verified.
-    Rows(Bytes),
-    Finished,
-}
 
 /// Acts on the corruption that reads and scrubs find.
 pub(crate) struct DiskMonitor {

@@ -7,14 +7,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tailwater_storage::WalPosition;
 use tailwater_trust::DirectoryOrigin;
 use tailwater_types::{GroupId, MemberGeneration, NodeId, NodeList};
 
 use crate::NodeStatus;
 use crate::cluster::ClusterView;
-use crate::control::ControlRequest;
+use crate::control::{ControlRequest, DiskEvidence};
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecords, RunHistory};
@@ -42,13 +41,6 @@ pub enum TrustDiskError {
          start the unreachable nodes, or run `tailwater cluster recover`"
     )]
     Superseded(NodeId, String),
-}
-
-/// What the bucket and the other nodes know about the node whose disk is to be trusted.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct DiskEvidence {
-    published_positions: Vec<WalPosition>,
-    generations: Vec<(GroupId, MemberGeneration)>,
 }
 
 /// Collects the [`DiskEvidence`] about a node, and sends it there.

@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::context::ShardContext;
 use self::jobs::start_jobs;
-use crate::control::collect_zones;
+use crate::address_book::collect_zones;
 use crate::dispatch::SERVICE_WORKER;
 use crate::forwarding::Forwarding;
 use crate::local_node::LocalNode;

@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::ClusterView;
-use crate::control::collect_zones;
-use crate::forwarding::Grid;
+use crate::address_book::collect_zones;
+use crate::forwarding_grid::Grid;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
 

@@ -1,6 +1,7 @@
 //! Carries requests to change the node list to the coordinator, and exchanges addresses with the members.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tailwater_placement::{MapVersion, MemberChange, MemberChangeError, MemberState};
 use tailwater_types::{ClusterId, NodeId};
@@ -8,13 +9,17 @@ use tokio::time::sleep;
 
 use super::{ClusterView, MapUpdate};
 use crate::NodeError;
-use crate::bootstrap::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
 use crate::control::{ControlRequest, Introduction};
 
-type ChangeResult = Result<(), MemberChangeError>;
+pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A node asks this many seeds at a time, so that polling is not all-to-all.
+pub(crate) const POLLED_SEED_COUNT: usize = 3;
 
-const ADDRESS_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
-const READMISSION_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const READMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+type ChangeResult = Result<(), MemberChangeError>;
 
 impl ClusterView {
     /// Makes one attempt. A request is forwarded at most once.

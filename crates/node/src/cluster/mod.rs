@@ -35,9 +35,10 @@ use self::agent::get_silence_timeout;
 pub(crate) use self::coordinator::CoordinatorService;
 use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::{CachedMap, load_saved_map};
+pub(crate) use self::members::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
 pub use self::ownership::BucketClaimError;
 pub(crate) use self::ownership::{
-    BucketOwnership, ClaimRequest, DirectoryReport, OwnershipService, ServingPermit, retry_request,
+    BucketOwnership, DirectoryReport, OwnershipService, ServingPermit, retry_request,
 };
 pub(crate) use self::report::{RejoinProgress, Reporter};
 use self::route_table::{Endpoint, RouteTable, RouteVersion};

@@ -9,8 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::plan::Reports;
 use super::{ForcedRecovery, GroupRecovery, POLL_INTERVAL, RecoveryError, RecoveryPlan};
-use crate::control::ControlRequest;
-use crate::repair::RecoveryScrub;
+use crate::control::{ControlRequest, RecoveryScrub};
 
 /// A corrupt replica gets this long to fetch a snapshot from an intact one.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);

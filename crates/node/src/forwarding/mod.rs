@@ -1,16 +1,14 @@
-//! In a large cluster, sends the messages for most nodes through one *forwarder* of a [`Grid`].
+//! In a large cluster, sends the messages for most nodes through one *forwarder* of a [`crate::address_book::Grid`].
 //!
 //! Otherwise clients that ignore the route map would connect all pairs of nodes, and each request would be a packet. This
 //! layer deals only with forwarders that fail. Below it, [`crate::relay`] carries each hop around a cut path. The
 //! transport's contract holds end to end: messages are numbered, and a gap, a change of path or a failed hop is reported
 //! as a link reset. See `journal/forwarding-grid.md`.
 
-mod grid;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,7 +17,7 @@ use tailwater_types::{
     codec,
 };
 
-pub(crate) use self::grid::Grid;
+use crate::address_book::Topology;
 use crate::mailbox::Event;
 use crate::{Mailboxes, MessageDispatcher};
 
@@ -28,14 +26,6 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// A route that has become direct stays so for this long. In an overload, slow forwarders would otherwise cause link resets
 /// several times a second.
 const MIN_DIRECT_DURATION: Duration = Duration::from_secs(10);
-
-/// What a node knows about its possible forwarders.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Topology {
-    /// Absent in a small cluster.
-    pub grid: Option<Arc<Grid>>,
-    pub unready_nodes: Arc<BTreeSet<NodeId>>,
-}
 
 /// The links to the next hops.
 pub(crate) trait HopSender: Outbox {

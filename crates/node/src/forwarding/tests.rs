@@ -1,12 +1,14 @@
 //! Nine nodes in three rows. Nodes 1 and 5 share no row and no column.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Waker;
 
 use tailwater_types::GroupId;
 
-use super::grid::tests::build_map;
 use super::*;
+use crate::forwarding_grid::Grid;
+use crate::forwarding_grid::tests::build_map;
 
 const SOURCE: NodeId = NodeId(1);
 const DESTINATION: NodeId = NodeId(5);

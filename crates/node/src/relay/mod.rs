@@ -12,7 +12,6 @@ mod path;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tailwater_types::{
     BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, SequencePosition, WorkerIndex, codec,
     extensible,
@@ -21,6 +20,7 @@ use tailwater_types::{
 use self::path::{Path, PathAction};
 use crate::forwarding::HopSender;
 use crate::local_node::LocalNode;
+use crate::relay_payload::{Body, Envelope};
 use crate::{AddressBook, Event, Mailboxes, MessageDispatcher, PeerSender, RelayedOrder};
 
 /// A search for a relay begins with this many nodes, which follow this one in the order of IDs, active ones first. Otherwise
@@ -29,52 +29,6 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 /// In a larger cluster, the timers of all paths slow down in proportion. A node that stalls is probed
 /// by every other node at once, and those probes must not keep it overloaded. With a grid, only its neighbors probe it.
 const MAX_FULL_RATE_NODE_COUNT: usize = 100;
-
-/// The payload of a [`Message::Relay`].
-#[derive(Debug, Serialize, Deserialize)]
-enum Envelope {
-    Direct(Body),
-    /// Asks the receiver to send `body` on as [`Envelope::Forwarded`].
-    Forward {
-        destination: NodeId,
-        body: Body,
-    },
-    Forwarded {
-        source: NodeId,
-        body: Body,
-    },
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-enum Body {
-    Probe,
-    /// Names the relay through which the probe arrived, if any.
-    Answer(Option<NodeId>),
-    /// An encoded [`Message`]. If empty, it only reveals the loss of earlier ones, or a change of path.
-    Data {
-        position: SequencePosition,
-        message: Bytes,
-    },
-    /// The receiver's bytes are arriving at the sender, ahead of its probes.
-    Backlog,
-    /// An encoded [`Message::DelayedRequests`], ping or pong. Each is repeated, and must not wait behind large messages.
-    Report(Bytes),
-}
-
-/// Returns the final destination and the content of a message to a relay, for checks of invariants.
-pub fn decode_relayed_message(message: &Message) -> Option<(NodeId, Message)> {
-    let Message::Relay { payload, .. } = message else { return None };
-    let Ok(Envelope::Forward { destination, body: Body::Data { message, .. } }) = codec::decode(payload)
-    else {
-        return None;
-    };
-    Some((destination, codec::decode(&message).ok()?))
-}
-
-/// Returns the message that causes an [`Event::LinkBacklog`] at all workers of its receiver.
-pub(crate) fn build_backlog_notice(worker: WorkerIndex) -> Message {
-    Message::Relay { worker, payload: codec::encode(&Envelope::Direct(Body::Backlog)).into() }
-}
 
 /// A [`PeerSender`] that routes around cut paths.
 pub(crate) struct RelayingSender<S> {

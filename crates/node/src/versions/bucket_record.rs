@@ -1,4 +1,4 @@
-//! The empty objects `<cluster ID>/cluster-versions/<version>-<attempt>`, and the version of a new cluster.
+//! The empty objects `<cluster ID>/cluster-versions/<version>-<attempt>`.
 //!
 //! A restore copies objects without rewriting them, so the new cluster needs at least the version of its source.
 
@@ -7,14 +7,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use tailwater_placement::ClusterDescriptor;
 use tailwater_tiering::{CatalogError, find_catalog};
 use tailwater_types::{ClusterId, ClusterVersion};
 use tokio::time::timeout;
 
-use super::VersionReport;
-use crate::InitError;
-use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,7 +48,7 @@ impl LocalNode {
         }
     }
 
-    async fn find_published_version(
+    pub(crate) async fn find_published_version(
         &self,
         cluster_id: ClusterId,
     ) -> Result<Option<ClusterVersion>, CatalogError> {
@@ -63,33 +59,5 @@ impl LocalNode {
             .filter_map(|object| object.location.filename()?.split_once('-')?.0.parse().ok())
             .max()
             .map(ClusterVersion))
-    }
-
-    /// Returns the newest version that all founders of `descriptor` support.
-    pub(crate) async fn select_initial_version(
-        &self,
-        descriptor: &ClusterDescriptor,
-    ) -> Result<ClusterVersion, InitError> {
-        let addresses: Vec<_> = descriptor.nodes.iter().map(|node| node.address.clone()).collect();
-        let results = self.call_nodes::<VersionReport>(&addresses, &ControlRequest::GetVersions).await;
-        let mut reports = Vec::new();
-        for (address, result) in addresses.into_iter().zip(results) {
-            reports.push(result.map_err(|cause| InitError::SeedUnavailable { address, cause })?);
-        }
-        let source_version = match descriptor.restore_source {
-            Some(source) => self.find_published_version(source.cluster_id).await?,
-            None => None,
-        };
-        let oldest_versions =
-            reports.iter().map(|report| report.cluster_version.unwrap_or(report.supported.oldest));
-        let required_version = oldest_versions.chain(source_version).max().unwrap_or_default();
-        let VersionReport { node_id, supported, .. } = *reports
-            .iter()
-            .min_by_key(|report| report.supported.newest)
-            .expect("a valid descriptor has nodes");
-        match supported.newest >= required_version {
-            true => Ok(supported.newest),
-            false => Err(InitError::OutdatedNode { node_id, supported, required_version }),
-        }
     }
 }

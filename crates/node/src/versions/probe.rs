@@ -9,12 +9,12 @@ use tailwater_storage::Disk;
 use tailwater_types::{Bytes, ClusterId, ClusterVersion, NodeId, VersionRange, codec};
 use tokio::time::timeout;
 
-use super::gate::load_saved_version;
-use super::{VersionError, require_version};
 use crate::cluster::load_saved_map;
 use crate::control::{ControlRequest, send_request};
+use crate::error::VersionError;
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
+use crate::version_gate::{load_saved_version, require_version};
 use crate::{ControlTransport, NodeError};
 
 /// Silent nodes delay a start by at most this much.

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{OwnerHeartbeat, OwnerRecords, OwnerSessionId, Ownership, retry_with_limit};
+use tailwater_tiering::{OwnerRecords, OwnerSessionId, Ownership, retry_with_limit};
 use tailwater_types::{ClusterVersion, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::permit::RETRY_INTERVAL;
 use super::{BucketOwnership, OwnershipService};
-use crate::control::ControlRequest;
+use crate::control::{ClaimRequest, ControlRequest};
 use crate::manifest_check::ManifestCheck;
 
 /// Covers the ownership probe of another copy, which a slow store extends.
@@ -71,17 +71,6 @@ impl BucketClaimError {
     fn from_cause(cause: impl ToString) -> Self {
         Self::Unchecked(cause.to_string())
     }
-}
-
-/// Answered with an `Option<ClaimState>`, which is absent if the receiver has not taken the claim.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct ClaimRequest {
-    pub(super) claim_id: u64,
-    remaining_time: Duration,
-    /// Whether release 0.1 may have uploaded recently.
-    pub(super) may_have_legacy_writer: bool,
-    /// Listed before the checks. Any other heartbeat of another copy fails the claim.
-    pub(super) earlier_heartbeats: Vec<OwnerHeartbeat>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

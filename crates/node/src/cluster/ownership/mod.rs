@@ -21,7 +21,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::claim::BucketClaimError;
-pub(crate) use self::claim::ClaimRequest;
 pub(crate) use self::outdated_copy::DirectoryReport;
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::{ServingPermit, retry_request};

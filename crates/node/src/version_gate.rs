@@ -9,14 +9,14 @@ use tailwater_storage::Disk;
 use tailwater_types::{ClusterVersion, VersionRange};
 use tokio::sync::Notify;
 
-use super::require_version;
 use crate::NodeError;
+use crate::error::VersionError;
 
 const DIRECTORY: &str = "cluster-versions";
 
 /// Returns `None` for a directory that is empty, or of a release without the gate. Fails unless `supported` contains
 /// the version. Blocks on disk.
-pub(super) fn load_saved_version(
+pub(crate) fn load_saved_version(
     disk: &dyn Disk,
     supported: VersionRange,
 ) -> Result<Option<ClusterVersion>, NodeError> {
@@ -48,7 +48,7 @@ impl VersionGate {
         Ok(Self { supported, saved_version, ..Self::default() })
     }
 
-    pub(super) fn get_saved_version(&self) -> Option<ClusterVersion> {
+    pub(crate) fn get_saved_version(&self) -> Option<ClusterVersion> {
         Some(self.saved_version.load(Ordering::Acquire)).filter(|&version| version > 0).map(ClusterVersion)
     }
 
@@ -96,8 +96,18 @@ impl VersionGate {
             && self.announced_version.load(Ordering::Acquire) <= self.get_cluster_version().0
     }
 
-    pub(super) async fn wait_for_announcement(&self) -> ClusterVersion {
+    pub(crate) async fn wait_for_announcement(&self) -> ClusterVersion {
         self.announced.notified().await;
         ClusterVersion(self.announced_version.load(Ordering::Acquire))
     }
+}
+
+/// Fails unless `supported` contains `version`, the cluster version of `holder`.
+pub(crate) fn require_version(
+    supported: VersionRange,
+    version: ClusterVersion,
+    holder: &str,
+) -> Result<(), VersionError> {
+    let build_error = || VersionError::Unsupported { holder: holder.into(), version, supported };
+    supported.contains(version).then_some(()).ok_or_else(build_error)
 }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tailwater_streams::Command;
 use tailwater_tiering::{CatalogError, ProposalResult};
-use tailwater_types::{ClusterId, ClusterVersion, NodeId};
+use tailwater_types::{ClusterVersion, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::VersionReport;
-use crate::control::ControlRequest;
+use crate::control::{ControlRequest, VersionCommit};
+use crate::versions::VersionReport;
 use crate::{Node, RunningNode};
 
 /// Covers an election in the metadata group.
@@ -48,14 +48,6 @@ pub struct Finalization {
     pub previous_version: ClusterVersion,
     /// The version after it.
     pub cluster_version: ClusterVersion,
-}
-
-/// Asks the coordinator to commit `version`, which all of `checked_nodes` support.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct VersionCommit {
-    pub cluster_id: ClusterId,
-    version: ClusterVersion,
-    checked_nodes: Vec<NodeId>,
 }
 
 impl Node {

@@ -80,7 +80,7 @@ impl Grid {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use tailwater_placement::Member;
 
     use super::*;

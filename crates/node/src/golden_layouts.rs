@@ -8,7 +8,6 @@ use tailwater_tiering::{HeartbeatChain, ManifestPage, OwnerHeartbeat};
 use tailwater_trust::ReplicaGenerations;
 use tailwater_types::{GroupId, Heartbeat, LoadSample, MemberGeneration, Message, VersionRange};
 
-use super::VersionReport;
 use crate::active_runs::ActiveRun;
 use crate::cluster::{DirectoryReport, StatusReport};
 use crate::control::ControlRequest;
@@ -17,6 +16,7 @@ use crate::forced_recovery::RecoveryResponse;
 use crate::identity::Identity;
 use crate::retention::RetentionReport;
 use crate::store_access::ProbeResult;
+use crate::versions::VersionReport;
 
 #[test]
 fn match_golden_layouts() {
