@@ -159,4 +159,4 @@ checks add evidence from the files, the bucket and the peers. `decide_replica_tr
 | Is this the cluster's bucket? | `cluster.json` | [`node/store_binding.rs`](../crates/node/src/store_binding.rs) |
 | Is this the first start from a clean stop? | `claims/` | [`node/clean_stop.rs`](../crates/node/src/clean_stop.rs) |
 | Has this node served from a later directory? | `positions/` | [`node/run_history.rs`](../crates/node/src/run_history.rs), used by [`node/directory_check.rs`](../crates/node/src/directory_check.rs) and [`node/trust_disk.rs`](../crates/node/src/trust_disk.rs) |
-| Has another copy of the cluster run? | `owners/` | [`tiering/ownership/mod.rs`](../crates/tiering/src/ownership/mod.rs), [`node/cluster/ownership/permit.rs`](../crates/node/src/cluster/ownership/permit.rs) |
+| Has another copy of the cluster run? | `owners/` | [`tiering/ownership/mod.rs`](../crates/tiering/src/ownership/mod.rs), [`node/ownership/service/permit.rs`](../crates/node/src/ownership/service/permit.rs) |

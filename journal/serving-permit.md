@@ -7,7 +7,7 @@ first listing of the bucket, and 144 of 144 without the bucket. No disk can tell
 
 ## Options
 
-These were compared by reasoning. The rules are in `crates/node/src/cluster/ownership/permit.rs`.
+These were compared by reasoning. The rules are in `crates/node/src/ownership/service/permit.rs`.
 
 | Option | Verdict |
 |---|---|

@@ -29,7 +29,8 @@ use tailwater_types::{ClusterId, ClusterVersion, NodeId, Partitioning, RestoreSo
 use tokio::time::sleep;
 
 use crate::NodeError;
-use crate::cluster::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, MapUpdate, POLLED_SEED_COUNT, StatusReport};
+use crate::cluster::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, MapUpdate, POLLED_SEED_COUNT};
+use crate::cluster_status::StatusReport;
 use crate::control::{ControlRequest, Introduction};
 use crate::forced_recovery::find_last_epoch;
 use crate::local_node::LocalNode;

@@ -28,11 +28,14 @@ use tailwater_types::{Bytes, Priority, RunId};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
-use crate::cluster::{ClusterView, DirectoryReport, retry_request};
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::fingerprint::{Fingerprints, load_fingerprint_record};
 use crate::local_node::LocalNode;
-use crate::run_history::{OUTDATED_PATH, PositionRecords, RunHistory};
+use crate::ownership::service::DirectoryReport;
+use crate::positions::PositionRecords;
+use crate::retry::retry_request;
+use crate::run_history::{OUTDATED_PATH, RunHistory};
 use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 

@@ -2,6 +2,7 @@
 //!
 //! They work before a node belongs to a cluster, so they do not pass through the workers.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -181,3 +182,6 @@ pub(crate) enum RecoveryScrub {
     Rows(Bytes),
     Finished,
 }
+
+/// The last epoch of each recovered group.
+pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;

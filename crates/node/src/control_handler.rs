@@ -8,7 +8,7 @@ use tailwater_tiering::find_catalog;
 use tailwater_types::{Bytes, codec};
 
 use crate::Node;
-use crate::cluster::StatusReport;
+use crate::cluster_status::StatusReport;
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
 

@@ -17,11 +17,14 @@ use tailwater_trust::{
 use tailwater_types::{GroupId, Trust, WalPosition};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::fingerprint::Fingerprints;
 use crate::local_node::LocalNode;
-use crate::run_history::{PositionRecord, PositionRecords, RunHistory};
+use crate::ownership::{BucketOwnership, ServingPermit};
+use crate::positions::{PositionRecord, PositionRecords};
+use crate::retry::retry_request;
+use crate::run_history::RunHistory;
 use crate::worker_request::WorkerRequest;
 
 /// After this long without an answer of the bucket, an operator can let sole voters campaign.

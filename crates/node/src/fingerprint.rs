@@ -22,8 +22,8 @@ use tailwater_trust::DirectoryOrigin;
 use tailwater_types::{ClusterId, Priority, RunId, codec};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::retry_request;
 use crate::local_node::LocalNode;
+use crate::retry::retry_request;
 use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 

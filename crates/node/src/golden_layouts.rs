@@ -9,11 +9,12 @@ use tailwater_trust::ReplicaGenerations;
 use tailwater_types::{GroupId, Heartbeat, LoadSample, MemberGeneration, Message, VersionRange};
 
 use crate::active_runs::ActiveRun;
-use crate::cluster::{DirectoryReport, StatusReport};
+use crate::cluster_status::StatusReport;
 use crate::control::ControlRequest;
 use crate::fingerprint::FingerprintRecord;
 use crate::forced_recovery::RecoveryResponse;
 use crate::identity::Identity;
+use crate::ownership::service::DirectoryReport;
 use crate::retention::RetentionReport;
 use crate::store_access::ProbeResult;
 use crate::versions::VersionReport;
@@ -48,6 +49,7 @@ fn match_golden_layouts() {
     crate::clean_stop::trace_layouts(&mut tracer);
     crate::cluster::trace_layouts(&mut tracer);
     crate::forced_recovery::trace_layouts(&mut tracer);
+    crate::ownership::trace_layouts(&mut tracer);
     crate::relay::trace_layouts(&mut tracer);
     tracer.assert_golden_file();
 }

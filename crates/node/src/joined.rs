@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tailwater_placement::ClusterDescriptor;
 
 use crate::clean_stop::StopClaims;
-use crate::cluster::{BucketOwnership, CachedMap, ClusterView, StatusCollector};
+use crate::cluster::{CachedMap, ClusterView};
+use crate::cluster_status::StatusCollector;
 use crate::duplicates::DuplicateDetector;
 use crate::fingerprint::Fingerprints;
 use crate::forced_recovery::RecoveryRecords;
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
-use crate::run_history::PositionRecords;
+use crate::ownership::BucketOwnership;
+use crate::positions::PositionRecords;
 use crate::store_binding::StoreBinding;
 use crate::trust_disk::TrustRequester;
 use crate::{NodeError, StopClaim};

@@ -15,9 +15,9 @@ use tailwater_trust::{Evidence, StartupEvidence, Successor, Verdict, decide_repl
 use tailwater_types::{LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
-use crate::cluster::RejoinProgress;
 use crate::fingerprint::{FileCheck, FingerprintRecord, check_files};
 use crate::identity::Identity;
+use crate::report::RejoinProgress;
 use crate::run_history::{RunHistory, set_flag_file};
 use crate::salvage::DiscardedReplicas;
 use crate::service::{Service, create_shared_state};

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use tailwater_trust::Evidence;
 
 use crate::JoinedNode;
-use crate::cluster::{
-    ClusterAgent, ClusterView, CoordinatorService, OwnershipService, RejoinProgress, Reporter, RoutePublisher,
-};
+use crate::cluster::service::ClusterAgent;
+use crate::cluster::{ClusterView, CoordinatorService, RoutePublisher};
 use crate::directory_check::DirectoryCheck;
 use crate::forced_recovery::ForcedRecovery;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
+use crate::ownership::service::OwnershipService;
+use crate::positions::PositionPublisher;
 use crate::repair::DiskMonitor;
+use crate::report::{RejoinProgress, Reporter};
 use crate::retention::RetentionAgreement;
-use crate::run_history::{PositionPublisher, RunHistory};
+use crate::run_history::RunHistory;
 use crate::shared::Shared;
 use crate::store_access::StoreMonitor;
 use crate::trust_disk::DiskTrust;

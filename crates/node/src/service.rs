@@ -9,12 +9,14 @@ use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering
 use tailwater_types::{Bytes, NodeId};
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, channel, unbounded_channel};
 
-use crate::cluster::{INBOX_LENGTH, run_cluster_service};
+use crate::cluster::INBOX_LENGTH;
+use crate::cluster::service::send_presence;
 use crate::jobs::run_jobs;
 use crate::local_node::LocalNode;
 use crate::maintenance::run_maintenance;
 use crate::shared::{CheckpointState, MaintenanceJob, ReadJob, Shared};
 use crate::tiering_host::WorkerTieringHost;
+use crate::versions::follow_cluster_version;
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode};
 
@@ -164,4 +166,41 @@ impl Service {
             }
         }
     }
+}
+
+async fn run_cluster_service(
+    running: &RunningNode,
+    inbox: Receiver<(NodeId, Bytes)>,
+) -> Result<(), NodeError> {
+    let RunningNode { agent, cluster, .. } = running;
+    let run_infallible_tasks = async {
+        futures::join!(
+            agent.receive_cluster_messages(inbox, &running.shared.active_runs),
+            send_presence(
+                &running.node,
+                cluster,
+                &running.shared.wal,
+                &running.directory_check,
+                &running.position_publisher
+            ),
+            running.coordinator.run_coordinator(),
+            running.ownership_service.run_ownership_tasks(),
+            agent.send_reports(),
+            running.health.monitor_health(),
+            agent.poll_map_without_coordinator(),
+            agent.push_map_without_coordinator(),
+            cluster.save_changed_maps(),
+            agent.announce_new_address(),
+            cluster.replace_outdated_addresses(),
+            cluster.resolve_peer_addresses(),
+        );
+        Ok(())
+    };
+    futures::try_join!(
+        run_infallible_tasks,
+        cluster.introduce_to_seeds(),
+        cluster.watch_for_readmission(),
+        follow_cluster_version(&running.node, cluster)
+    )
+    .map(drop)
 }

@@ -12,9 +12,10 @@ use tailwater_tiering::{
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
-use crate::cluster::{BucketOwnership, OwnershipService};
 use crate::forced_recovery::find_group_epochs;
 use crate::local_node::LocalNode;
+use crate::ownership::BucketOwnership;
+use crate::ownership::service::OwnershipService;
 use crate::retention::RetentionAgreement;
 use crate::shared::Shared;
 use crate::store_access::StoreMonitor;

@@ -17,8 +17,7 @@ use tailwater_tiering::ProposalResult;
 use tailwater_types::{NodeId, Term};
 use tokio::time::{Instant, sleep};
 
-use super::agent::get_interval;
-use super::{CachedMap, ClusterView, RoutePublisher};
+use super::{CachedMap, ClusterView, RoutePublisher, get_interval};
 use crate::local_node::LocalNode;
 
 const PLANS_PER_REPORT_INTERVAL: u32 = 5;
@@ -81,7 +80,7 @@ impl CoordinatorService {
         Self { node: node.clone(), cluster: cluster.clone(), routes: routes.clone() }
     }
 
-    pub(super) async fn run_coordinator(&self) {
+    pub(crate) async fn run_coordinator(&self) {
         loop {
             if let Some((term, ClusterMetadata { cluster_map: encoding, .. })) =
                 self.cluster.find_metadata_leadership().await
@@ -182,6 +181,15 @@ impl CoordinatorService {
 }
 
 impl ClusterView {
+    /// Returns `None` unless this node is the coordinator.
+    pub(crate) fn get_coordinator_term(&self) -> Option<Term> {
+        self.coordination.lock().as_ref().map(|coordination| coordination.term)
+    }
+
+    pub(crate) fn is_coordinator(&self) -> bool {
+        self.coordination.lock().is_some()
+    }
+
     /// Returns the nodes' latest reports, if this node is the coordinator.
     pub(crate) fn collect_cached_reports(&self) -> Option<BTreeMap<NodeId, NodeReport>> {
         let map = self.get_map();

@@ -156,7 +156,7 @@ impl ClusterView {
         }
     }
 
-    pub(super) async fn save_changed_maps(&self) {
+    pub(crate) async fn save_changed_maps(&self) {
         loop {
             self.map_changed.notified().await;
             let (disk, encoding) =

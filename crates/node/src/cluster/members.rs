@@ -98,7 +98,7 @@ impl ClusterView {
     }
 
     /// Fails once the map shows that another data directory has joined with this removed node's ID.
-    pub(super) async fn watch_for_readmission(&self) -> Result<(), NodeError> {
+    pub(crate) async fn watch_for_readmission(&self) -> Result<(), NodeError> {
         let node_id = self.node.config.node_id;
         while !self.get_map().is_readmitted(node_id, self.node.get_admission_version()) {
             sleep(READMISSION_CHECK_INTERVAL).await;
@@ -111,7 +111,7 @@ impl ClusterView {
 
     /// Returns to a member's address in the map once the member answers there, and not at the address that it has
     /// announced. A duplicate process leaves such an announcement behind.
-    pub(super) async fn replace_outdated_addresses(&self) {
+    pub(crate) async fn replace_outdated_addresses(&self) {
         let cluster_id = Some(self.descriptor.cluster_id);
         let request = ControlRequest::Introduce(self.node.build_introduction(cluster_id));
         let answers_at = async |node: NodeId, address: &str| {
@@ -138,7 +138,7 @@ impl ClusterView {
     }
 
     /// Resolves each member's address once, so that a first connection succeeds during an outage of DNS.
-    pub(super) async fn resolve_peer_addresses(&self) {
+    pub(crate) async fn resolve_peer_addresses(&self) {
         let mut resolved_addresses = BTreeSet::new();
         loop {
             for address in self.node.addresses.list_peer_addresses(self.node.config.node_id) {

@@ -3,94 +3,44 @@
 //! That node is the *coordinator*. Every node reports to it and gets the map's changes in return, so
 //! the periodic traffic is a star. Requests and failover use only the cached map.
 
-mod agent;
 mod coordinator;
-mod divergence;
 mod hint;
 mod map_cache;
 mod members;
-mod ownership;
+mod message;
 mod peer_lists;
 mod presence;
-mod report;
 mod route_table;
 mod routes;
-mod status;
+pub(crate) mod service;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterDescriptor, MapChanges, MapVersion, NodeReport};
+use tailwater_placement::{ClusterDescriptor, ClusterMap, MapChanges, MapVersion, get_report_interval};
 use tailwater_storage::WalPosition;
 use tailwater_streams::ClusterMetadata;
-use tailwater_types::{Bytes, ClusterVersion, Message, NodeId, Term, codec, extensible};
+use tailwater_types::{Bytes, Message, NodeId, Term, codec};
 use tokio::sync::Notify;
-use tokio::sync::mpsc::Receiver;
 
-pub(crate) use self::agent::ClusterAgent;
-use self::agent::get_silence_timeout;
 pub(crate) use self::coordinator::CoordinatorService;
 use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::{CachedMap, load_saved_map};
 pub(crate) use self::members::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
-pub use self::ownership::BucketClaimError;
-pub(crate) use self::ownership::{
-    BucketOwnership, DirectoryReport, OwnershipService, ServingPermit, retry_request,
-};
-pub(crate) use self::report::{RejoinProgress, Reporter};
-use self::route_table::{Endpoint, RouteTable, RouteVersion};
+pub(crate) use self::message::{CheckResult, ClusterMessage, MapUpdate, OwnershipMessage};
 pub(crate) use self::routes::RoutePublisher;
-pub use self::status::{ClusterStatus, NodeState, NodeStatus};
-pub(crate) use self::status::{StatusCollector, StatusReport};
 use crate::local_node::LocalNode;
-use crate::versions::follow_cluster_version;
 use crate::worker_request::WorkerRequest;
-use crate::{NodeError, RunningNode};
 
+/// The coordinator is lost after this many report intervals without a message from it.
+const LOST_COORDINATOR_INTERVAL_COUNT: u32 = 2;
 /// Further control messages are dropped. All of them are repeated.
 pub(crate) const INBOX_LENGTH: usize = 2048;
 /// Covers the detection of a lost coordinator, and a round of map pushes whose calls time out.
 const MAX_UNANSWERED_REPORT_COUNT: u64 = 6;
-
-/// The [`extensible`] content of a [`Message::Control`]. Add new variants at the end: earlier releases ignore them.
-#[derive(Debug, Serialize, Deserialize)]
-enum ClusterMessage {
-    /// Any node answers it with an `Update`.
-    Report {
-        #[serde(with = "extensible")]
-        report: NodeReport,
-        map_checksum: u32,
-        endpoint: Endpoint,
-        route_version: RouteVersion,
-        admission_version: MapVersion,
-    },
-    /// An answer, or the coordinator's announcement of a change.
-    Update(MapUpdate),
-    Ownership(ownership::OwnershipMessage),
-    /// The coordinator's changes to the route table.
-    Routes(RouteTable),
-    Presence(presence::Presence),
-}
-
-/// What one node can tell another about the map.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct MapUpdate {
-    /// The coordinator, as far as the sender knows.
-    coordinator: Option<Coordinator>,
-    /// Leads to the sender's version.
-    pub changes: MapChanges,
-    /// The cluster version that the sender has saved.
-    cluster_version: ClusterVersion,
-}
-
-impl MapUpdate {
-    pub(crate) fn has_coordinator(&self) -> bool {
-        self.coordinator.is_some()
-    }
-}
 
 /// A node's view of the cluster.
 pub(crate) struct ClusterView {
@@ -108,37 +58,6 @@ pub(crate) struct ClusterView {
     observed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<WalPosition>)>>,
 }
 
-pub(crate) async fn run_cluster_service(
-    running: &RunningNode,
-    inbox: Receiver<(NodeId, Bytes)>,
-) -> Result<(), NodeError> {
-    let RunningNode { agent, cluster, .. } = running;
-    let run_infallible_tasks = async {
-        futures::join!(
-            agent.receive_cluster_messages(inbox, &running.shared.active_runs),
-            presence::send_presence(running),
-            running.coordinator.run_coordinator(),
-            running.ownership_service.run_ownership_tasks(),
-            agent.send_reports(),
-            running.health.monitor_health(),
-            agent.poll_map_without_coordinator(),
-            agent.push_map_without_coordinator(),
-            cluster.save_changed_maps(),
-            agent.announce_new_address(),
-            cluster.replace_outdated_addresses(),
-            cluster.resolve_peer_addresses(),
-        );
-        Ok(())
-    };
-    futures::try_join!(
-        run_infallible_tasks,
-        cluster.introduce_to_seeds(),
-        cluster.watch_for_readmission(),
-        follow_cluster_version(&running.node, cluster)
-    )
-    .map(drop)
-}
-
 impl ClusterView {
     pub(crate) fn request_report(&self) {
         self.report_requested.notify_one();
@@ -149,7 +68,7 @@ impl ClusterView {
         self.unanswered_report_count.load(Ordering::Relaxed) > MAX_UNANSWERED_REPORT_COUNT
     }
 
-    fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {
+    pub(crate) fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {
         self.send_encoded_message(destination, codec::encode(message).into());
     }
 
@@ -173,7 +92,7 @@ impl ClusterView {
 
     fn find_live_coordinator(&self) -> Option<Coordinator> {
         let (node, map) = (self.node.config.node_id, self.get_map());
-        let own_term = self.coordination.lock().as_ref().map(|coordination| coordination.term);
+        let own_term = self.get_coordinator_term();
         let other = self.hint.lock().find_live_coordinator(get_silence_timeout(&map));
         let own = own_term.map(|term| Coordinator { node, term });
         own.into_iter().chain(other.filter(|other| other.node != node)).max_by_key(|claim| claim.term)
@@ -206,8 +125,15 @@ impl ClusterView {
     }
 }
 
+pub(crate) fn get_interval(map: &ClusterMap) -> Duration {
+    get_report_interval(map.iter_members().count())
+}
+
+pub(crate) fn get_silence_timeout(map: &ClusterMap) -> Duration {
+    LOST_COORDINATOR_INTERVAL_COUNT * get_interval(map)
+}
+
 #[cfg(test)]
 pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
     tracer.trace_type::<ClusterMessage>("Message::Control");
-    ownership::trace_layouts(tracer);
 }

@@ -5,45 +5,39 @@
 //! peers, the message also takes the place of the heartbeats by which [`crate::duplicates`] finds a second process.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{MapVersion, MemberState};
 use tailwater_storage::WalPosition;
-use tailwater_types::{NodeId, RunId, Trust};
-use tokio::time::{Instant, sleep, timeout};
+use tailwater_types::{NodeId, RunId};
+use tokio::time::timeout;
 
-use super::{ClusterMessage, ClusterView};
-use crate::RunningNode;
+use super::ClusterView;
 use crate::active_runs::ActiveRuns;
 use crate::control::ControlRequest;
 use crate::run_history::RunHistory;
 
-const SEND_INTERVAL: Duration = Duration::from_millis(100);
-/// An unchanged position is repeated, so that an observer which has missed it does not keep a replaced directory's.
-const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the timeout of the control call of `cluster trust-disk`, which includes the query.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_OBSERVED_RUN_COUNT: usize = 16;
-const TRUST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Presence {
-    run_id: RunId,
-    admission_version: MapVersion,
+pub(crate) struct Presence {
+    pub(super) run_id: RunId,
+    pub(super) admission_version: MapVersion,
     /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
     /// Also absent for a node that is no observer.
-    position: Option<WalPosition>,
+    pub(super) position: Option<WalPosition>,
     /// False while a replica is unverified. Until then, an earlier run's position may show that it is a copy.
-    replaces_earlier_runs: bool,
-    replaces_heartbeat: bool,
+    pub(super) replaces_earlier_runs: bool,
+    pub(super) replaces_heartbeat: bool,
 }
 
 impl ClusterView {
     /// Returns the observers in ascending order of ID. A removed node has none.
-    fn collect_observers(&self) -> BTreeSet<NodeId> {
+    pub(super) fn collect_observers(&self) -> BTreeSet<NodeId> {
         let (peers, map, own_id) =
             (self.collect_replication_peers(), self.get_map(), self.node.config.node_id);
         if !peers.is_empty() || map.get_member_state(own_id) == MemberState::Removed {
@@ -110,65 +104,4 @@ impl ClusterView {
         let positions = join_all(calls).await.into_iter().flatten().flatten().flatten().flatten();
         positions.filter(|&position| history.lacks_position(self.node.environment.run_id, position)).collect()
     }
-}
-
-pub(super) async fn send_presence(running: &RunningNode) {
-    let RunningNode { node, cluster, shared, .. } = running;
-    let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
-    let (has_voted, is_verified) = (AtomicBool::new(false), AtomicBool::new(false));
-    let wait_for_vote = async {
-        running.directory_check.wait_until_not_stale().await;
-        running.position_publisher.wait_until_voting().await;
-        has_voted.store(true, Ordering::Relaxed);
-        while node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Unverified)
-        {
-            sleep(TRUST_POLL_INTERVAL).await;
-        }
-        is_verified.store(true, Ordering::Relaxed);
-    };
-    // Any member may have been an observer of a replaced directory, and become one again.
-    let notify_former_observers = async {
-        let (earlier_positions, ()) =
-            futures::join!(running.directory_check.list_observed_positions(), wait_for_vote);
-        let message = ClusterMessage::Presence(Presence {
-            run_id,
-            admission_version,
-            position: None,
-            replaces_earlier_runs: true,
-            replaces_heartbeat: false,
-        });
-        let observers = cluster.collect_observers();
-        for member in node.addresses.list_nodes().into_iter().filter(|_| !earlier_positions.is_empty()) {
-            if member != node.config.node_id && !observers.contains(&member) {
-                cluster.send_cluster_message(member, &message);
-            }
-        }
-    };
-    let send_messages = async {
-        let (mut map_version, mut observers, mut replaces_heartbeat) = (0, BTreeSet::new(), false);
-        let (mut sent_state, mut sent_time) = ((None, false), Instant::now());
-        loop {
-            let current_version = cluster.get_map().version;
-            if std::mem::replace(&mut map_version, current_version) != current_version {
-                observers = cluster.collect_observers();
-                replaces_heartbeat = cluster.collect_replication_peers().is_empty();
-            }
-            let position = has_voted.load(Ordering::Relaxed).then(|| shared.wal.get_synced_position(run_id));
-            let replaces_earlier_runs = is_verified.load(Ordering::Relaxed);
-            let state = (position, replaces_earlier_runs);
-            if replaces_heartbeat || state != sent_state || sent_time.elapsed() >= REPEAT_INTERVAL {
-                let message = ClusterMessage::Presence(Presence {
-                    run_id,
-                    admission_version,
-                    position,
-                    replaces_earlier_runs,
-                    replaces_heartbeat,
-                });
-                observers.iter().for_each(|&observer| cluster.send_cluster_message(observer, &message));
-                (sent_state, sent_time) = (state, Instant::now());
-            }
-            sleep(SEND_INTERVAL).await;
-        }
-    };
-    futures::join!(notify_former_observers, send_messages);
 }

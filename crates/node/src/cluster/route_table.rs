@@ -5,23 +5,24 @@
 
 use std::collections::BTreeMap;
 
-use super::peer_lists::PeerLists;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, MemberState};
 use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Slowness, Term};
+
+use super::peer_lists::PeerLists;
 
 /// At most one in this many nodes is ejected, but always one.
 const EJECTION_DIVISOR: usize = 4;
 
 /// The coordinator's term, and its number of changes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RouteVersion {
+pub(crate) struct RouteVersion {
     term: Term,
     change_count: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Readiness {
+pub(crate) enum Readiness {
     Ready,
     /// Severely slow, but ready until the cluster can spare it.
     AwaitingEjection,
@@ -32,7 +33,7 @@ pub(super) enum Readiness {
 
 /// What a node says about itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Endpoint {
+pub(crate) struct Endpoint {
     pub url: ByteString,
     pub readiness: Readiness,
 }
@@ -45,7 +46,7 @@ struct Versioned<T> {
 
 /// The whole table, or its changes after `base_version`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct RouteTable {
+pub(crate) struct RouteTable {
     base_version: Option<RouteVersion>,
     version: RouteVersion,
     endpoints: BTreeMap<NodeId, Versioned<Endpoint>>,
@@ -157,7 +158,7 @@ impl RouteTable {
     }
 
     /// A group without a reported leader has its preferred one. A node knows its own endpoint best.
-    pub fn build_route_map(
+    pub(super) fn build_route_map(
         &self,
         map: &ClusterMap,
         peers: &PeerLists,

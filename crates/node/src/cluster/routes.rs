@@ -8,10 +8,9 @@ use tailwater_placement::NodeReport;
 use tailwater_types::{NodeId, RouteMap, Slowness, Term};
 use tokio::time::Instant;
 
-use super::agent::get_silence_timeout;
 use super::peer_lists::PeerLists;
 use super::route_table::{Endpoint, Readiness, RouteTable, RouteVersion};
-use super::{ClusterMessage, ClusterView};
+use super::{ClusterMessage, ClusterView, get_silence_timeout};
 use crate::Impairment;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;

@@ -3,7 +3,6 @@
 //! A node serves only with a permit, and each source of a permit fences its replicas first: the record in the
 //! bucket, or the peer that passes its own permit on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,6 +13,7 @@ use tailwater_types::GroupId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ForcedRecovery, RecoveryError};
+use crate::control::GroupEpochMap;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
 
@@ -21,9 +21,6 @@ use crate::worker_request::WorkerRequest;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The last epoch of each recovered group.
-pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;
 
 #[derive(Default)]
 struct KnownEpochs {

@@ -25,18 +25,19 @@ use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retr
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub(crate) use self::fences::{GroupEpochMap, RecoveryFences};
+pub(crate) use self::fences::RecoveryFences;
 pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_takeover_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
-use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
-use crate::control::ControlRequest;
+use crate::cluster::ClusterView;
+use crate::control::{ControlRequest, GroupEpochMap};
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
+use crate::ownership::{BucketOwnership, ServingPermit};
 use crate::repair::DiskMonitor;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;

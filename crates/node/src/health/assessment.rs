@@ -6,6 +6,8 @@ use std::time::Duration;
 use tailwater_replication::ShardHealth;
 use tailwater_types::{NodeId, Slowness};
 
+use crate::impairment::Impairment;
+
 /// A condition counts once it has held for this much longer than it has not. Shorter stalls pass by
 /// themselves, sooner than leaders and clients could move.
 const CONFIRMATION_TIME: Duration = Duration::from_millis(700);
@@ -23,26 +25,6 @@ const PROBATION_FACTOR: u32 = 4;
 const SLOW_VOTE_PENALTY_FACTOR: u32 = 8;
 /// The probation shrinks again after each such time without an ejection.
 const PROBATION_DECAY_TIME: Duration = Duration::from_secs(300);
-
-/// Why a node cannot serve at normal speed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Impairment {
-    /// It reaches few peers, and no quorum in most of its groups.
-    #[error("the node is cut off from its peers")]
-    CutOff,
-    /// Its replicas lack committed entries.
-    #[error("the node is catching up")]
-    CatchingUp,
-    /// Most of its leaders find it several times slower than their other followers.
-    #[error("the node is several times slower than its peers")]
-    Slow(Slowness),
-    /// Its whole cluster is outdated, and refuses all requests.
-    #[error("another copy of this cluster uses its bucket")]
-    Superseded,
-    /// Its whole cluster may be outdated, and answers no request.
-    #[error("neither a peer nor the bucket has shown yet that the cluster is not an outdated copy")]
-    AwaitingPermit,
-}
 
 /// Filters short episodes out of a condition.
 #[derive(Debug, Default)]

@@ -19,11 +19,12 @@ use tailwater_types::{Fitness, Slowness};
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
-pub use self::assessment::Impairment;
 use self::limits::LoadController;
 use self::pacer::{BackgroundLoad, TrafficClasses};
-use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
+use crate::cluster::{ClusterView, RoutePublisher};
+use crate::impairment::Impairment;
 use crate::local_node::LocalNode;
+use crate::ownership::{BucketOwnership, ServingPermit};
 use crate::shared::Shared;
 use crate::worker::ConditionSource;
 use crate::worker_request::WorkerRequest;

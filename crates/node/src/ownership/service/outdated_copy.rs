@@ -11,11 +11,11 @@ use tailwater_tiering::{BranchId, UploadHistory};
 use tailwater_types::{GroupId, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::permit::RETRY_INTERVAL;
-use super::{OwnershipService, ServingPermit};
-use crate::control::ControlRequest;
+use super::OwnershipService;
+use crate::control::{ControlRequest, GroupEpochMap};
 use crate::directory_check::SuspectedReplicas;
-use crate::forced_recovery::GroupEpochMap;
+use crate::ownership::ServingPermit;
+use crate::retry::RETRY_INTERVAL;
 
 /// What the published WAL positions show about a node's data directory, and the recoveries that the node knows.
 #[derive(Debug, Serialize, Deserialize)]

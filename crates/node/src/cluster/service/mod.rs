@@ -1,36 +1,32 @@
 //! What every node does: report to the coordinator, and exchange map changes with whoever answers.
 
+mod presence;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::join_all;
-use tailwater_placement::{ClusterMap, MemberState, NodeReport, get_report_interval};
+use tailwater_placement::{MemberState, NodeReport};
 use tailwater_types::{Bytes, NodeId, extensible};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
 
-use super::{CachedMap, ClusterMessage, ClusterView, MapUpdate, OwnershipService, Reporter, RoutePublisher};
+pub(crate) use self::presence::send_presence;
+use super::{
+    CachedMap, ClusterMessage, ClusterView, MapUpdate, RoutePublisher, get_interval, get_silence_timeout,
+};
 use crate::active_runs::ActiveRuns;
 use crate::control::ControlRequest;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
+use crate::ownership::service::OwnershipService;
+use crate::report::Reporter;
 
 /// A node that leads a moving group reports this many times as often.
 const MOVE_REPORT_FACTOR: u32 = 5;
-/// The coordinator is lost after this many report intervals without a message from it.
-const LOST_COORDINATOR_INTERVAL_COUNT: u32 = 2;
 /// A node offers its map to this many members in each report interval.
 const MAP_PUSH_BATCH_LENGTH: usize = 8;
-
-pub(super) fn get_interval(map: &ClusterMap) -> Duration {
-    get_report_interval(map.iter_members().count())
-}
-
-pub(super) fn get_silence_timeout(map: &ClusterMap) -> Duration {
-    LOST_COORDINATOR_INTERVAL_COUNT * get_interval(map)
-}
 
 /// Sends this node's reports, and handles the cluster messages that it receives.
 pub(crate) struct ClusterAgent {
@@ -61,7 +57,7 @@ impl ClusterAgent {
         }
     }
 
-    pub(super) async fn receive_cluster_messages(
+    pub(crate) async fn receive_cluster_messages(
         &self,
         mut inbox: Receiver<(NodeId, Bytes)>,
         active_runs: &ActiveRuns,
@@ -76,7 +72,7 @@ impl ClusterAgent {
                     if active_runs.has_other_active_run(source, report.run_id)
                         && self.node.addresses.find_address(source).as_ref() != Some(&report.address) => {}
                 Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version, .. }) => {
-                    if self.cluster.coordination.lock().is_some() {
+                    if self.cluster.is_coordinator() {
                         self.routes.collect_routes(source, &report, endpoint, route_version);
                     }
                     self.answer_report(source, report, map_checksum)
@@ -147,7 +143,7 @@ impl ClusterAgent {
         }
     }
 
-    pub(super) async fn send_reports(&self) {
+    pub(crate) async fn send_reports(&self) {
         for attempt in 0usize.. {
             let cached = self.cluster.get_cached_map();
             let report = self.reporter.build_report().await;
@@ -189,7 +185,7 @@ impl ClusterAgent {
     /// While the coordinator is lost, asks seeds and members in turn. After a long absence, the
     /// metadata group may have left every node that the cached map names for it.
     /// A removed node always asks, because messages for its ID go to a node that joins with it.
-    pub(super) async fn poll_map_without_coordinator(&self) {
+    pub(crate) async fn poll_map_without_coordinator(&self) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         for attempt in 0usize.. {
             sleep(get_interval(&self.cluster.get_map())).await;
@@ -217,7 +213,7 @@ impl ClusterAgent {
 
     /// While the coordinator is lost, sends the map to members with an older one. They may know no node that runs,
     /// and would plan a forced recovery without the others' replicas.
-    pub(super) async fn push_map_without_coordinator(&self) {
+    pub(crate) async fn push_map_without_coordinator(&self) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let mut silent_nodes = BTreeSet::new();
         for round in self.node.config.node_id.0 as usize.. {
@@ -257,7 +253,7 @@ impl ClusterAgent {
     }
 
     /// While the map has another address for this node, tells its seeds and replication peers directly.
-    pub(super) async fn announce_new_address(&self) {
+    pub(crate) async fn announce_new_address(&self) {
         let node_id = self.node.config.node_id;
         let request =
             ControlRequest::Introduce(self.node.build_introduction(Some(self.cluster.descriptor.cluster_id)));

@@ -1,5 +1,8 @@
 //! The state of the whole cluster, for operators.
 
+mod divergence;
+mod remedies;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -9,13 +12,14 @@ use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeRepo
 use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
-use super::divergence::describe_divergences;
-use super::ownership::PENDING_PERMIT_REMEDY;
-use super::{BucketOwnership, ClusterView, Reporter};
+use self::divergence::describe_divergences;
+use self::remedies::{LeaderlessGroup, describe_lost_majority, list_remedies};
 use crate::RELEASE;
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::trust_disk::{LeaderlessGroup, describe_lost_majority, list_remedies};
+use crate::ownership::{BucketOwnership, PENDING_PERMIT_REMEDY};
+use crate::report::Reporter;
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
 /// last reports, if there is a coordinator.

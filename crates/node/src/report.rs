@@ -12,10 +12,12 @@ use tailwater_replication::GroupStatus;
 use tailwater_types::{GroupId, NodeId, Priority, SegmentId};
 use tokio::time::Instant;
 
-use super::{BucketOwnership, ClusterView, ServingPermit};
+use crate::cluster::ClusterView;
 use crate::directory_check::DirectoryCheck;
-use crate::health::{HealthMonitor, Impairment};
+use crate::health::HealthMonitor;
+use crate::impairment::Impairment;
 use crate::local_node::LocalNode;
+use crate::ownership::{BucketOwnership, ServingPermit};
 use crate::retention::RetentionAgreement;
 use crate::run_history::set_flag_file;
 use crate::shared::Shared;
@@ -25,7 +27,7 @@ const MIN_LOAD_WINDOW: Duration = Duration::from_millis(500);
 
 /// Turns the led groups' request counters into rates.
 #[derive(Default)]
-pub(super) struct LoadMeter {
+struct LoadMeter {
     measured_at: Option<Instant>,
     /// The counter and the rate at `measured_at`.
     groups: BTreeMap<GroupId, (u64, u32)>,
@@ -139,7 +141,7 @@ impl Reporter {
     }
 
     /// Records that the current map is as new as the coordinator's.
-    pub(super) fn confirm_map(&self) {
+    pub(crate) fn confirm_map(&self) {
         let mut progress = self.rejoin_progress.lock();
         if matches!(*progress, RejoinProgress::AwaitingCoordinator) {
             let map = self.cluster.get_map();

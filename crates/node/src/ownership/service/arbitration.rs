@@ -14,9 +14,10 @@ use tailwater_tiering::{
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
 
-use super::claim::ClaimState;
-use super::{BucketClaimError, CheckResult, OwnershipMessage, OwnershipService, ServingPermit};
-use crate::cluster::agent::get_interval;
+use super::OwnershipService;
+use crate::cluster::{CheckResult, OwnershipMessage, get_interval};
+use crate::ownership::ServingPermit;
+use crate::ownership::claim::{BucketClaimError, ClaimState};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 2, corruption_message: "it is damaged" };
 /// Has only the heartbeat chain, without [`Arbitration::stored_heartbeat`].
@@ -75,7 +76,7 @@ struct Arbitration<'a> {
 
 impl OwnershipService {
     pub(super) async fn run_arbitration(&self) {
-        let get_term = || self.cluster.coordination.lock().as_ref().map(|coordination| coordination.term);
+        let get_term = || self.cluster.get_coordinator_term();
         loop {
             sleep(LEADERSHIP_POLL_INTERVAL).await;
             let Some(term) = get_term() else { continue };

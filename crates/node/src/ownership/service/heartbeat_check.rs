@@ -2,7 +2,8 @@
 
 use tailwater_tiering::{OwnerHeartbeat, OwnerRecords, Ownership};
 
-use super::{OwnershipMessage, OwnershipService};
+use super::OwnershipService;
+use crate::cluster::OwnershipMessage;
 
 /// The first heartbeat of a run can be older than a copy of the bucket, so each session is checked twice.
 const CHECKS_PER_SESSION: usize = 2;

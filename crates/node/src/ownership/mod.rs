@@ -1,12 +1,8 @@
 //! What a node knows about the ownership of the cluster's prefix, which the coordinator decides and announces.
 
-mod arbitration;
 mod claim;
-mod heartbeat_check;
-mod history;
-mod outdated_copy;
 mod permit;
-mod rollback_check;
+pub(crate) mod service;
 mod session_file;
 
 use std::collections::VecDeque;
@@ -14,23 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
-use tailwater_types::{NodeId, RunId};
+use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership, WriteAccess};
+use tailwater_types::NodeId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::claim::BucketClaimError;
-pub(crate) use self::outdated_copy::DirectoryReport;
-pub(super) use self::permit::PENDING_PERMIT_REMEDY;
-pub(crate) use self::permit::{ServingPermit, retry_request};
+pub(crate) use self::permit::{PENDING_PERMIT_REMEDY, ServingPermit};
 use self::session_file::LocalSessions;
-use super::{ClusterMessage, ClusterView};
-use crate::active_runs::ActiveRuns;
-use crate::directory_check::DirectoryCheck;
-use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
-use crate::health::HealthMonitor;
+use crate::cluster::{CheckResult, ClusterMessage, ClusterView, OwnershipMessage};
+use crate::forced_recovery::RecoveryFences;
 use crate::local_node::LocalNode;
+use crate::retry::RETRY_INTERVAL;
 use crate::store_binding::StoreBinding;
 
 /// A node deletes nothing once the last announcement is this old.
@@ -44,40 +35,6 @@ const MAX_SESSION_COUNT: usize = 16;
 /// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
 const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 
-/// The result of a coordinator's listing of the bucket.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct CheckResult {
-    ownership: Ownership,
-    /// Whether the listing has a heartbeat of another copy. Otherwise only WAL positions can supersede the cluster.
-    has_foreign_heartbeat: bool,
-    /// Whether a running original has had time to answer the coordinator's first heartbeat. Until then, the
-    /// coordinator may be that of a copy which has learned the session from the original's nodes.
-    allows_deletion: bool,
-    /// Whether release 0.1 may still run on the originals of these disks.
-    is_unclaimed: bool,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) enum OwnershipMessage {
-    /// From the coordinator, after a listing of the bucket.
-    Announcement(CheckResult, OwnerHeartbeat, BranchId),
-    /// To the coordinator: the sender's bucket lacks the announced heartbeat.
-    HeartbeatMissing,
-    /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
-    /// It is also a `PermitRequest`.
-    Query(OwnerSessionId, RunId),
-    /// The sender is part of the session. The coordinator also sends it after a commit.
-    Running(OwnerSessionId),
-    /// From the coordinator, after `cluster claim-bucket` has succeeded.
-    Claimed,
-    /// A node whose [`ServingPermit`] is granted answers `Permit`, unless it hears another run of the sender.
-    PermitRequest(RunId),
-    /// With the sender's [`RecoveryFences`]. An answer applies only to the run that has asked, not to a copy of it.
-    Permit(GroupEpochMap, Option<RunId>),
-    /// From a node that hears no coordinator: the last heartbeat that one has announced to it.
-    LastHeartbeat(OwnerHeartbeat),
-}
-
 #[derive(Default)]
 struct OwnershipKnowledge {
     announcement: Option<(CheckResult, Instant)>,
@@ -90,7 +47,7 @@ struct OwnershipKnowledge {
     has_current_bucket: Option<bool>,
     /// The latest [`OwnershipMessage::LastHeartbeat`] since the last announcement.
     peer_heartbeat: Option<OwnerHeartbeat>,
-    /// The last result of [`OwnershipService::verify_access`].
+    /// The last result of [`service::OwnershipService::verify_access`].
     is_bucket_rolled_back: bool,
     /// When another node last reported [`OwnershipMessage::HeartbeatMissing`].
     missing_heartbeat_time: Option<Instant>,
@@ -166,7 +123,7 @@ impl BucketOwnership {
     pub(crate) async fn wait_for_ownership(&self) -> Option<Ownership> {
         let deadline = Instant::now() + COMMAND_ANNOUNCEMENT_TIMEOUT;
         while self.get_bucket_ownership().is_none() && Instant::now() < deadline {
-            sleep(permit::RETRY_INTERVAL).await;
+            sleep(RETRY_INTERVAL).await;
         }
         self.get_bucket_ownership()
     }
@@ -281,127 +238,8 @@ impl BucketOwnership {
     }
 }
 
-/// Keeps the [`BucketOwnership`] current, from the bucket and from peers' messages.
-pub(crate) struct OwnershipService {
-    node: Arc<LocalNode>,
-    cluster: Arc<ClusterView>,
-    binding: Arc<StoreBinding>,
-    ownership: Arc<BucketOwnership>,
-    health: Arc<HealthMonitor>,
-    directory_check: Arc<DirectoryCheck>,
-    tiering: Arc<TieringContext>,
-    active_runs: Arc<ActiveRuns>,
-}
-
-impl OwnershipService {
-    pub(crate) fn new(
-        ownership: &Arc<BucketOwnership>,
-        health: &Arc<HealthMonitor>,
-        directory_check: &Arc<DirectoryCheck>,
-        tiering: &Arc<TieringContext>,
-        active_runs: &Arc<ActiveRuns>,
-    ) -> Self {
-        Self {
-            node: ownership.node.clone(),
-            cluster: ownership.cluster.clone(),
-            binding: ownership.binding.clone(),
-            ownership: ownership.clone(),
-            health: health.clone(),
-            directory_check: directory_check.clone(),
-            tiering: tiering.clone(),
-            active_runs: active_runs.clone(),
-        }
-    }
-
-    pub(super) async fn run_ownership_tasks(&self) {
-        futures::join!(
-            self.ownership.save_local_sessions(),
-            self.check_announced_heartbeats(),
-            self.watch_for_rollback(),
-            self.run_arbitration(),
-            self.request_permits(),
-            self.check_own_positions(),
-            self.check_permit_in_bucket()
-        );
-    }
-
-    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
-    pub(super) fn share_running_session(&self, destination: NodeId, run_id: RunId) {
-        self.share_permit(destination, run_id);
-        let knowledge = self.ownership.knowledge.lock();
-        if let Some(&session_id) = knowledge.running_sessions.front() {
-            self.ownership.send_ownership_message(destination, OwnershipMessage::Running(session_id));
-        }
-    }
-
-    pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
-        let knowledge = &self.ownership.knowledge;
-        match message {
-            OwnershipMessage::Announcement(result, heartbeat, branch_id) => {
-                self.receive_announcement(source, result, heartbeat, branch_id)
-            }
-            OwnershipMessage::HeartbeatMissing => {
-                knowledge.lock().missing_heartbeat_time = Some(Instant::now())
-            }
-            OwnershipMessage::Query(session_id, run_id) => {
-                self.share_permit(source, run_id);
-                if knowledge.lock().running_sessions.contains(&session_id) {
-                    self.ownership.send_ownership_message(source, OwnershipMessage::Running(session_id));
-                }
-            }
-            OwnershipMessage::Running(session_id) => self.ownership.join_peer_session(session_id),
-            // This node may have missed the announcement of a rollback.
-            OwnershipMessage::Claimed => self.tiering.record_rollback(),
-            OwnershipMessage::PermitRequest(run_id) => self.share_permit(source, run_id),
-            OwnershipMessage::Permit(group_epochs, run_id) => {
-                self.ownership.fences.fence_replicas(&group_epochs);
-                if run_id.is_none_or(|run_id| run_id == self.node.environment.run_id) {
-                    self.ownership.grant_permit();
-                }
-            }
-            OwnershipMessage::LastHeartbeat(heartbeat) => self.record_peer_heartbeat(heartbeat),
-        }
-    }
-
-    fn receive_announcement(
-        &self,
-        source: NodeId,
-        result: CheckResult,
-        heartbeat: OwnerHeartbeat,
-        branch_id: BranchId,
-    ) {
-        let (state, ownership) = (&self.ownership, result.ownership);
-        state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
-        if matches!(state.get_bucket_ownership(), Some(Ownership::Contested | Ownership::Superseded)) {
-            state.knowledge.lock().conflict_time = Some(Instant::now());
-        }
-        let previous = state.knowledge.lock().announcement.replace((result, Instant::now()));
-        if previous.is_none_or(|(previous, _)| previous.ownership != ownership) {
-            match ownership.describe_restriction() {
-                Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
-                None => tracing::info!("the cluster owns its prefix in the bucket"),
-            }
-            if previous.is_some_and(|(previous, _)| previous.ownership == Ownership::RolledBack) {
-                self.tiering.record_rollback();
-            }
-            // The objects of a discarded copy can hold erased bytes.
-            if previous.is_some() && ownership == Ownership::Owner {
-                self.tiering.request_sweep();
-            }
-        }
-        self.ownership.set_permit_denied(ownership == Ownership::Superseded);
-        if ownership.get_write_access() != WriteAccess::None {
-            self.ownership.join_peer_session(heartbeat.session_id);
-            let mut knowledge = state.knowledge.lock();
-            knowledge.announced_heartbeat = Some((source, heartbeat, branch_id));
-            knowledge.peer_heartbeat = None;
-            state.heartbeat_announced.notify_one();
-        }
-    }
-}
-
 #[cfg(test)]
-pub(super) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
+pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
     tracer.trace_type::<Option<claim::ClaimState>>("response to ClaimBucket");
     tracer.trace_type::<(String, LocalSessions)>("file owner-session");
 }

@@ -5,8 +5,8 @@
 use tailwater_tiering::{Arbiter, OwnerHeartbeat, OwnerRecords, RequestError, WriteAccess};
 use tokio::time::sleep;
 
-use super::{OwnershipMessage, OwnershipService};
-use crate::cluster::agent::get_silence_timeout;
+use super::OwnershipService;
+use crate::cluster::{OwnershipMessage, get_silence_timeout};
 
 impl OwnershipService {
     /// Returns whether the bucket has the last known heartbeat. [`WriteAccess::Upload`] also accepts a later one.
