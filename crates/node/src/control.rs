@@ -14,11 +14,12 @@ use tailwater_replica_store::ScrubCursor;
 use tailwater_storage::WalPosition;
 use tailwater_tiering::OwnerHeartbeat;
 use tailwater_types::{
-    Bytes, ClusterId, ClusterVersion, GroupId, MemberGeneration, NodeId, ObjectDescriptor, SegmentId,
-    VersionRange, codec, extensible,
+    Bytes, ClusterId, ClusterVersion, GroupId, LogIndex, MemberGeneration, NodeId, ObjectDescriptor,
+    SegmentId, VersionRange, codec, extensible,
 };
 
 use crate::active_runs::RunState;
+use crate::recovery_plan::GroupRecovery;
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -92,9 +93,9 @@ pub(crate) enum ControlRequest {
     /// Lets the receiver start although the bucket does not answer. Answered with whether it is still starting.
     EndStoreWait(ClusterId),
     /// Answered with a `RecoveryResponse`.
-    Recover(crate::forced_recovery::RecoveryRequest),
+    Recover(RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.
-    ReadUncommitted(crate::forced_recovery::UncommittedRequest),
+    ReadUncommitted(UncommittedRequest),
     /// Answered with an `Option<ManifestPage>`.
     ReadManifest(ManifestRequest),
     /// Answered with an `Option<DirectoryReport>`, which only a running node of that cluster fills.
@@ -185,3 +186,24 @@ pub(crate) enum RecoveryScrub {
 
 /// The last epoch of each recovered group.
 pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;
+
+/// Answered with a `RecoveryResponse`, after the `forced_groups` are forced.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RecoveryRequest {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub epoch: u32,
+    /// The groups in which the receiver becomes the only voter.
+    pub forced_groups: Vec<GroupRecovery>,
+    /// The recorded recoveries that the sender knows.
+    pub group_epochs: GroupEpochMap,
+}
+
+/// Answered with an `Option<UncommittedPage>`, which only that node of that cluster fills.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct UncommittedRequest {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub group: GroupId,
+    pub after_index: LogIndex,
+}

@@ -6,7 +6,6 @@
 
 mod fences;
 mod ownership_probe;
-mod plan;
 mod record;
 mod replica_check;
 mod unconfirmed;
@@ -22,22 +21,19 @@ use tailwater_raft::{get_epoch, has_quorum};
 use tailwater_replication::{ForcedEpoch, ReplicaReport};
 use tailwater_streams::{MAX_EPOCH, choose_epoch_start_id};
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
-use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
+use tailwater_types::{EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub(crate) use self::fences::RecoveryFences;
 pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
-use self::plan::Reports;
-pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_takeover_epoch};
-pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::cluster::ClusterView;
-use crate::control::{ControlRequest, GroupEpochMap};
+use crate::control::{ControlRequest, RecoveryRequest};
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
 use crate::ownership::{BucketOwnership, ServingPermit};
+use crate::recovery_plan::{GroupRecovery, RecoveryPlan, Reports};
 use crate::repair::DiskMonitor;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
@@ -114,18 +110,6 @@ impl RecoveryError {
     fn from_store(cause: impl ToString) -> Self {
         Self::ObjectStore(cause.to_string())
     }
-}
-
-/// Answered with a [`RecoveryResponse`], after the `forced_groups` are forced.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RecoveryRequest {
-    pub cluster_id: ClusterId,
-    pub node_id: NodeId,
-    epoch: u32,
-    /// The groups in which the receiver becomes the only voter.
-    forced_groups: Vec<GroupRecovery>,
-    /// The recorded recoveries that the sender knows.
-    group_epochs: GroupEpochMap,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

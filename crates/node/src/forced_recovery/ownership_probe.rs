@@ -9,8 +9,8 @@ use tailwater_tiering::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{RecoveryError, RecoveryPlan};
-use crate::forced_recovery::ForcedRecovery;
+use super::{ForcedRecovery, RecoveryError};
+use crate::recovery_plan::RecoveryPlan;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
 pub const RECOVERY_OWNERSHIP_PROBE_DURATION: Duration = DISCARDING_OWNERSHIP_PROBE_DURATION;

@@ -7,9 +7,9 @@ use tailwater_replica_store::ScrubCursor;
 use tailwater_types::{LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::plan::Reports;
-use super::{ForcedRecovery, GroupRecovery, POLL_INTERVAL, RecoveryError, RecoveryPlan};
+use super::{ForcedRecovery, POLL_INTERVAL, RecoveryError};
 use crate::control::{ControlRequest, RecoveryScrub};
+use crate::recovery_plan::{GroupRecovery, RecoveryPlan, Reports};
 
 /// A corrupt replica gets this long to fetch a snapshot from an intact one.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);

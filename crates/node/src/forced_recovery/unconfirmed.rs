@@ -10,34 +10,23 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_replication::UncommittedPage;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::{TieringContext, retry_with_limit};
 use tailwater_types::{
-    Append, CloseReason, ClusterId, Create, ForkStep, GroupId, IncarnationCondition, LogIndex, LogPosition,
-    MediaType, Mutation, NodeId, Operation, StreamCommand,
+    Append, CloseReason, Create, ForkStep, GroupId, IncarnationCondition, LogIndex, LogPosition, MediaType,
+    Mutation, NodeId, Operation, StreamCommand,
 };
 
-use super::plan::Reports;
 use super::record::call_store;
-use super::{GroupRecovery, RecoveryError};
-use crate::control::ControlRequest;
-use crate::forced_recovery::{ForcedRecovery, RecoveryRecords};
+use super::{ForcedRecovery, RecoveryError, RecoveryRecords};
+use crate::control::{ControlRequest, UncommittedRequest};
+use crate::recovery_plan::{GroupRecovery, Reports};
 use crate::worker_request::WorkerRequest;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWUC", version: 1, corruption_message: "it is damaged" };
 const MAX_CONCURRENT_GROUPS: usize = 16;
-
-/// Answered with an `Option<UncommittedPage>`, which only that node of that cluster fills.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct UncommittedRequest {
-    pub cluster_id: ClusterId,
-    pub node_id: NodeId,
-    group: GroupId,
-    after_index: LogIndex,
-}
 
 /// Returns the line that `cluster recover --export` prints for `command`.
 fn format_operation(group: GroupId, position: LogPosition, command: &StreamCommand) -> String {

@@ -19,8 +19,8 @@ pub use self::claim::BucketClaimError;
 pub(crate) use self::permit::{PENDING_PERMIT_REMEDY, ServingPermit};
 use self::session_file::LocalSessions;
 use crate::cluster::{CheckResult, ClusterMessage, ClusterView, OwnershipMessage};
-use crate::forced_recovery::RecoveryFences;
 use crate::local_node::LocalNode;
+use crate::recovery_fences::RecoveryFences;
 use crate::retry::RETRY_INTERVAL;
 use crate::store_binding::StoreBinding;
 

@@ -10,7 +10,7 @@ use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
 
 /// The replicas of each reachable node.
-pub(super) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
+pub(crate) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
 
 /// What a forced recovery would do: the body of `GET /v1/cluster/recover`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub struct GroupRecovery {
 
 impl GroupRecovery {
     /// Returns the survivor, and each other replica whose log may not be a prefix of the survivor's.
-    pub(super) fn list_distinct_logs<'a>(&self, reports: &'a Reports) -> Vec<(NodeId, &'a ReplicaReport)> {
+    pub(crate) fn list_distinct_logs<'a>(&self, reports: &'a Reports) -> Vec<(NodeId, &'a ReplicaReport)> {
         let may_diverge = |replica: &ReplicaReport| {
             replica.last.term != self.last_entry.term
                 && get_epoch(replica.last.term) == get_epoch(self.last_entry.term)
@@ -71,7 +71,7 @@ impl RecoveryPlan {
     }
 
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
-    pub(super) fn compute(
+    pub(crate) fn compute(
         map: &ClusterMap,
         reports: &Reports,
         own_node: NodeId,
@@ -103,7 +103,7 @@ impl RecoveryPlan {
     }
 
     /// Appends the number of groups in `missing_objects` to `plan_id`, so that it confirms no further loss.
-    pub(super) fn set_missing_objects(&mut self, missing_objects: BTreeMap<GroupId, String>) {
+    pub(crate) fn set_missing_objects(&mut self, missing_objects: BTreeMap<GroupId, String>) {
         if !missing_objects.is_empty() {
             self.plan_id += &format!("-{}", missing_objects.len());
         }
