@@ -43,6 +43,8 @@ mod inspection;
 mod jobs;
 mod joined;
 mod latency_stats;
+#[cfg(test)]
+mod layering;
 mod local_node;
 mod mailbox;
 mod maintenance;
