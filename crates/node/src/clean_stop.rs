@@ -19,9 +19,8 @@ use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tailwater_replication::encode_empty_batch;
-use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalWriter};
+use tailwater_storage::{Disk, WalPosition, WalQueue, WalWriter};
 use tailwater_tiering::get_transfer_timeout;
 use tailwater_trust::{ReplicaGenerations, StopClaim};
 use tailwater_types::{Bytes, Priority, RunId};
@@ -36,6 +35,7 @@ use crate::ownership::service::DirectoryReport;
 use crate::positions::PositionRecords;
 use crate::retry::retry_request;
 use crate::run_history::{OUTDATED_PATH, RunHistory};
+use crate::stop_record::{FORMAT, Predecessors, StopRecord, decode_stop_record};
 use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 
@@ -44,11 +44,6 @@ const PATH: &str = "clean-stop";
 const ATTEMPTS_PATH: &str = "claim-attempts";
 /// The claim with which a stopping node checks the object store. Its content does not matter.
 const PROBE_NAME: &str = "probe";
-const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 3, corruption_message: "it is damaged" };
-/// Has no [`Predecessors::positions`].
-const FORMAT_V2: FileFormat = FileFormat { version: 2, ..FORMAT };
-/// Has an optional [`StopRecord`], and no generations.
-const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Startup waits this long for the object store, and then continues unverified if it can rejoin.
@@ -56,23 +51,6 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const WAIT_MESSAGE: &str =
     "not starting until the object store or every other voter answers, or `cluster resume` runs";
-
-/// Until the last WAL frame is durable, `position.sequence` is zero. Earlier releases saved `None` instead.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct StopRecord {
-    position: WalPosition,
-    /// A claim in any other store, such as a copy of the bucket, would not be exclusive.
-    store_address: (String, Option<String>),
-}
-
-/// Identifies the published positions of the directories that a stopped one has replaced by a rejoin.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Predecessors {
-    /// Those of the stopped directory. A predecessor has lower ones, and so can a successor that starts on a backup.
-    generations: ReplicaGenerations,
-    /// The node's positions in the bucket at the stop, which no successor can have published.
-    positions: Vec<WalPosition>,
-}
 
 #[derive(Debug, thiserror::Error)]
 enum CleanStopClaimError {
@@ -91,22 +69,6 @@ enum CleanStopClaimError {
 fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option<String>) {
     let normalize = |text: &str| text.trim_end_matches('/').to_owned();
     (normalize(url), endpoint.map(normalize))
-}
-
-/// Returns `None` for a damaged file, and for an interrupted stop of version 1.
-fn decode_stop_record(content: &[u8]) -> Option<(StopRecord, Predecessors)> {
-    if let Ok(record) = FORMAT_V1.decode::<Option<StopRecord>>(content) {
-        Some((record?, Predecessors::default()))
-    } else if let Ok((record, generations)) = FORMAT_V2.decode(content) {
-        Some((record, Predecessors { generations, positions: Vec::new() }))
-    } else {
-        FORMAT.decode(content).ok()
-    }
-}
-
-/// Returns whether `content` is that of an intact file `clean-stop`.
-pub(crate) fn is_stop_record(content: &[u8]) -> bool {
-    decode_stop_record(content).is_some()
 }
 
 /// Returns whether `published` is of a directory that the one with `own` generations has replaced by a rejoin.
@@ -464,21 +426,4 @@ impl StopClaims {
 #[cfg(test)]
 pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
     tracer.trace_type::<(StopRecord, Predecessors)>("file clean-stop");
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn decode_stop_record_of_versions_1_and_2() {
-        let position = WalPosition { sequence: 7, run_id: RunId(3) };
-        let record = StopRecord { position, store_address: ("s3://bucket".into(), None) };
-        for content in
-            [FORMAT_V1.encode(&Some(&record)), FORMAT_V2.encode(&(&record, ReplicaGenerations::new()))]
-        {
-            let (decoded, predecessors) = decode_stop_record(&content).unwrap();
-            assert_eq!((&decoded, predecessors), (&record, Predecessors::default()));
-        }
-    }
 }

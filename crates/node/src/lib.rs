@@ -69,6 +69,7 @@ mod salvage;
 mod service;
 mod shared;
 mod status;
+mod stop_record;
 mod store_access;
 mod store_binding;
 mod tiering_host;

@@ -7,8 +7,8 @@ use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_trust::{ReplicaGenerations, Successor};
 use tailwater_types::{Priority, RunId};
 
-use crate::clean_stop::is_stop_record;
 use crate::local_node::LocalNode;
+use crate::stop_record::is_stop_record;
 
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
