@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use tailwater_streams::QueryPlan;
 use tailwater_streams::archive::ArchiveLookup;
-use tailwater_streams::{QueryPlan, RowMiss};
 use tailwater_types::{Answer, FeedTask, GroupId, LogIndex, Query, Reply, Term, Unavailability, UnixMillis};
 
 use crate::archive_lookups::LookupRequest;
@@ -74,15 +74,16 @@ impl Group {
             return;
         }
         let confirmed_round = self.replica.get_confirmed_round();
-        for pending in std::mem::take(&mut self.leader.queries.0) {
+        for mut pending in std::mem::take(&mut self.leader.queries.0) {
             let is_due = pending.round <= confirmed_round && pending.index <= self.get_applied_index();
-            if !is_due || self.serve_query(&pending, context).is_err() {
+            if !is_due || !self.serve_query(&mut pending, context) {
                 self.leader.queries.0.push(pending);
             }
         }
     }
 
-    fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
+    /// Returns false if the query must wait for a row or for a command.
+    fn serve_query(&mut self, pending: &mut PendingQuery, context: &mut Context) -> bool {
         // A worker bounds these queries itself. Other reads could keep them out of the budget indefinitely.
         let is_exempt = matches!(
             *pending.query,
@@ -95,7 +96,7 @@ impl Group {
         let requester = pending.requester;
         if context.is_restoring(self.id) {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
-            return Ok(());
+            return true;
         }
         let mut time = self.read_time(context);
         if pending.query.is_listing() {
@@ -103,12 +104,18 @@ impl Group {
             let saved_time = context.machines.get_header(self.id).service_time;
             time.service = time.service.map(|_| saved_time.unwrap_or_default());
         }
-        match context.machines.plan_query_after_lookup(
-            self.id,
-            &pending.query,
-            pending.lookup.as_deref(),
-            time,
-        )? {
+        let lookup = pending.lookup.as_deref();
+        let Ok(plan) = context.machines.plan_query_after_lookup(self.id, &pending.query, lookup, time) else {
+            return false;
+        };
+        match plan {
+            QueryPlan::Propose(command) if self.replica.accepts_proposals() => {
+                let eviction_index = self.find_pending_eviction();
+                pending.index =
+                    eviction_index.unwrap_or_else(|| self.propose_command(command, None, context));
+                return false;
+            }
+            QueryPlan::Propose(_) => context.send_reply(requester, self.build_not_leader_reply()),
             QueryPlan::NeedsArchive(name) => {
                 self.wait_for_lookup(name, LookupRequest::Query(pending.clone()), context)
             }
@@ -132,7 +139,7 @@ impl Group {
             }
             QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Unavailability::Overloaded)),
         }
-        Ok(())
+        true
     }
 
     /// Answers every waiting query after the loss of leadership.

@@ -32,6 +32,8 @@ pub enum QueryPlan {
     Stored(Box<StoredQuery>),
     /// The query's name has no local row, and may be archived. Look it up, then plan again.
     NeedsArchive(tailwater_types::StreamName),
+    /// The query's stream has expired. Commit this command, then plan again.
+    Propose(crate::Command),
 }
 
 /// What a [`StoredQuery`] makes of the rows that it scans.
@@ -104,6 +106,10 @@ pub(crate) fn plan_query(
     let (kind, key_range) = match (query, stream) {
         (Query::DescribeSource(_), _) => {
             return QueryPlan::Ready(Answer::Source(stream.and_then(describe_source)));
+        }
+        // Only a committed removal holds under the next leader, and gives the name a valid creation token.
+        (Query::DescribeName(name), Some(stream)) if stream.is_expired(time, None) => {
+            return QueryPlan::Propose(crate::Command::Expire { name: name.clone(), retention_ms: None });
         }
         (Query::DescribeName(_), _) => return QueryPlan::Ready(Answer::Name(header.describe_name(stream))),
         (Query::Inspect { .. }, None) => return QueryPlan::Ready(Answer::Report(None)),

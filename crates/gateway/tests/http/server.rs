@@ -235,7 +235,7 @@ impl Leader {
         Reply::Answer(Box::new(match plan {
             QueryPlan::Ready(answer) => answer,
             QueryPlan::Stored(query) => query.execute(&EmptyCheckpoint, |_| true).unwrap(),
-            QueryPlan::NeedsArchive(name) => panic!("{name} is not archived"),
+            plan => panic!("no stream is archived or expired: {plan:?}"),
         }))
     }
 

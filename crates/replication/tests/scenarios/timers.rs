@@ -128,6 +128,30 @@ fn expire_at_absolute_time_despite_outage() {
 }
 
 #[test]
+fn describe_name_as_free_from_its_expiry_on_also_after_the_leader_fails() {
+    for timer in [Timer::Ttl, Timer::ExpiresAt] {
+        let mut cluster = start_timer(timer);
+        let find_incarnation = |cluster: &mut TestCluster, node| {
+            let query = Query::DescribeName(build_name("stream"));
+            match cluster.call_node(node, Request::Query(Box::new(query))) {
+                Reply::Answer(answer) => match *answer {
+                    Answer::Name(state) => state.stream_id,
+                    answer => panic!("the query got {answer:?}"),
+                },
+                reply => panic!("the query got {reply:?}"),
+            }
+        };
+        cluster.advance_time(TIMEOUT / 2);
+        assert!(find_incarnation(&mut cluster, 1).is_some(), "{timer:?}");
+        cluster.advance_time(TIMEOUT * 7 / 10);
+        assert_eq!(find_incarnation(&mut cluster, 1), None, "{timer:?}");
+        cluster.isolate_node(1);
+        let leader = cluster.wait_for_leader(&[2, 3]);
+        assert_eq!(find_incarnation(&mut cluster, leader), None, "{timer:?}");
+    }
+}
+
+#[test]
 fn reach_retention_although_every_term_is_shorter() {
     let mut cluster = start_timer(Timer::Retention);
     for _ in 0..6 {

@@ -25,6 +25,12 @@ pub(super) enum Resolution {
     Unknown,
 }
 
+/// Returns the command that gives `name`, which `lookup` has resolved to a record, its local rows again.
+pub(super) fn build_revival(name: &StreamName, lookup: Option<&ArchiveLookup>) -> Command {
+    let lookup = lookup.expect("a record comes from a lookup").clone();
+    Command::Archive(Box::new(ArchiveCommand::Revive(name.clone(), lookup)))
+}
+
 impl Group {
     /// Returns whether the name with the cached `row` has no local row, and may have a record.
     #[inline]
@@ -88,11 +94,7 @@ impl Group {
         if !holds_ttl && !self.header.is_regressed(&stream) && !matches!(plan, ReadPlan::Propose(_)) {
             return Ok(plan);
         }
-        let lookup = lookup.expect("a record comes from a lookup").clone();
-        Ok(ReadPlan::Propose(Command::Archive(Box::new(ArchiveCommand::Revive(
-            request.name.clone(),
-            lookup,
-        )))))
+        Ok(ReadPlan::Propose(build_revival(&request.name, lookup)))
     }
 
     /// Returns the loaded rows of `command`. A miss is no longer possible, because it must have no effect.

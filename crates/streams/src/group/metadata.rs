@@ -2,6 +2,7 @@
 
 use tailwater_types::{Answer, ForkStep, Query, RemovalSearch, StreamName};
 
+use super::archive::build_revival;
 use super::{CommandSlots, Group, Resolution};
 use crate::archive::ArchiveLookup;
 use crate::cache::{Row, RowCache, RowMiss, Slot};
@@ -59,7 +60,12 @@ impl Group {
         {
             match self.resolve_name(cache, name, lookup, &[slot])? {
                 Resolution::Absent => {}
-                Resolution::Archived(archived) => return Ok(archived.plan_query(query, &self.header, time)),
+                Resolution::Archived(archived) => {
+                    return Ok(match archived.plan_query(query, &self.header, time) {
+                        QueryPlan::Propose(_) => QueryPlan::Propose(build_revival(name, lookup)),
+                        plan => plan,
+                    });
+                }
                 Resolution::Unknown => return Ok(QueryPlan::NeedsArchive(name.clone())),
             }
         }

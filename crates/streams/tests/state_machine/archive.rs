@@ -226,6 +226,14 @@ impl Simulation<'_> {
                 QueryPlan::NeedsArchive(name) => {
                     (lookup, attempt) = (Some(self.look_up_name(&name, attempt)), attempt + 1)
                 }
+                QueryPlan::Propose(Command::Archive(command)) => {
+                    assert!(self.execute_archive_command(*command))
+                }
+                QueryPlan::Propose(command) => {
+                    let expected = self.reference.plan_query(query);
+                    assert!(matches!(&expected, QueryPlan::Propose(expected) if *expected == command));
+                    self.execute_maintenance(command);
+                }
             }
         };
         if stored.needs_archive(self.replica.saved.header.as_ref()) {
@@ -253,7 +261,7 @@ impl Simulation<'_> {
         match self.reference.retry_until_loaded(|machines| machines.plan_query(GROUP, query, time)) {
             QueryPlan::Ready(answer) => answer,
             QueryPlan::Stored(stored) => stored.execute(&self.reference.saved.rows, |_| false).unwrap(),
-            QueryPlan::NeedsArchive(_) => panic!("the reference has an archived stream"),
+            plan => panic!("the reference has an archived or expired stream: {plan:?}"),
         }
     }
 

@@ -100,7 +100,7 @@ impl FeedReplica {
         let answer = match self.replica.plan_query(&query) {
             QueryPlan::Ready(answer) => answer,
             QueryPlan::Stored(query) => query.execute(&self.replica.saved.rows, |_| true).unwrap(),
-            QueryPlan::NeedsArchive(_) => panic!("nothing is archived"),
+            plan => panic!("no stream is archived or expired: {plan:?}"),
         };
         let Answer::OutboxEntries(entries) = answer else { panic!("{answer:?}") };
         entries

@@ -35,7 +35,7 @@ fn finish_query(replica: &Replica, plan: QueryPlan) -> Answer {
     match plan {
         QueryPlan::Ready(answer) => answer,
         QueryPlan::Stored(query) => query.execute(&replica.saved.rows, |_| true).unwrap(),
-        QueryPlan::NeedsArchive(name) => panic!("{name} is not archived"),
+        plan => panic!("no stream is archived or expired: {plan:?}"),
     }
 }
 

@@ -25,7 +25,7 @@ fn may_have_removal(replica: &mut Replica, name: &str, mut start: TombstonePosit
         let answer = match replica.machines.plan_query(GROUP, &query, replica.time).unwrap() {
             QueryPlan::Ready(answer) => answer,
             QueryPlan::Stored(stored) => stored.execute(&replica.saved.rows, |_| true).unwrap(),
-            QueryPlan::NeedsArchive(name) => panic!("{name} is not archived"),
+            plan => panic!("no stream is archived or expired: {plan:?}"),
         };
         match answer {
             Answer::Removal(RemovalSearch::Incomplete(position)) => start = position,
