@@ -57,7 +57,8 @@ The [manual](../docs/conversations.md) leaves out these details.
 
 A stream's `updated_at` is the time of its creation, or of its last append, closure or `PATCH`. Reads, trims and keep-alives do not
 change it. Within a partition key, a later write has a later time, unless the clocks of most replicas have been set back by more than 10 s.
-For a stream that was last changed under release 0.2 or earlier, the time is an estimate.
+For a stream that was last changed under release 0.2 or earlier, the time is that of its last append on the group's service clock. It is early by that clock's pauses until then.
+Converting it to the wall clock at each read made it vary by up to 50 ms, and each later outage moved it forward, even past newer streams.
 
 | Key | A value | `null` |
 |---|---|---|

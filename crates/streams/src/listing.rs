@@ -148,7 +148,8 @@ impl RowScan {
         if !is_listed {
             return Ok(None);
         }
-        let estimate_time = || self.time.convert_to_wall_time(row.lifecycle.last_append_time).into();
+        // The service clock is the wall clock minus its pauses. A conversion would add every later pause too.
+        let estimate_time = || row.lifecycle.last_append_time.into();
         let stream = ListedStream {
             name: decode_name(key)?,
             info: row.get_current_info(self.last_regressed_id),

@@ -219,3 +219,27 @@ fn ignore_attributes_that_an_interrupted_restore_applies_again() {
     let plan = plan_listing(&mut replica, ListingOrder::Name, 9);
     assert_eq!(finish_listing(&replica, plan).0[0].2, "[2]");
 }
+
+#[test]
+fn keep_update_time_of_earlier_release_constant_and_before_later_updates() {
+    let build_time = |wall_ms, service_ms, spread_ms| GroupTime {
+        wall: QuorumTime { earliest: UnixMillis(wall_ms), spread_ms },
+        service: Some(UnixMillis(service_ms)),
+        service_spread_ms: 0,
+    };
+    let mut replica = Replica::new(0);
+    replica.time = build_time(50_000, 50_000, 0);
+    replica.execute_command(build_create("user/old", Expiry::Retention));
+    replica.execute_command(Command::ActivateVersion(ClusterVersion::FIRST_GATED));
+    replica.time = build_time(51_000, 51_000, 0);
+    replica.execute_command(build_create("user/new", Expiry::Retention));
+    // The spread of the wall clocks varies, and an outage then stops the service clock.
+    for time in [build_time(52_000, 52_000, 0), build_time(53_000, 52_990, 40), build_time(99_000, 54_000, 3)]
+    {
+        replica.time = time;
+        let plan = plan_listing(&mut replica, ListingOrder::NewestFirst, 9);
+        let Answer::Streams { streams, .. } = finish_query(&replica, plan) else { panic!("no listing") };
+        let times: Vec<_> = streams.iter().map(|stream| (stream.name.as_str(), stream.update_time)).collect();
+        assert_eq!(times, [("user/new", UnixMillis(51_000).into()), ("user/old", UnixMillis(50_000).into())]);
+    }
+}
