@@ -182,6 +182,7 @@ impl GroupBuffers {
                 lifecycle: stream.lifecycle,
                 is_deleted: false,
                 attributes: None,
+                writer_timeout_seconds: None,
             },
         });
     }

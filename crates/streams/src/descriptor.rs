@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
-use tailwater_types::{CloseReason, Expiry, RunAttributes, StreamOffset, UnixMillis, UpdateTime};
+use tailwater_types::{CloseReason, Expiry, RunAttributes, StreamOffset, UnixMillis, UpdateTime, codec};
 
 use crate::rows::{decode_value, encode_value};
 
@@ -78,6 +78,9 @@ pub struct StreamDescriptor {
     /// Present if the run has set them. Stored as a prefix, which merges and erasure understand.
     #[serde(skip)]
     pub attributes: Option<Box<RunAttributes>>,
+    /// Present from [`tailwater_types::ClusterVersion::STORED_WRITER_TIMEOUT`] on, if the stream has one. Stored as a suffix.
+    #[serde(skip)]
+    pub writer_timeout_seconds: Option<u32>,
 }
 
 impl StreamDescriptor {
@@ -91,11 +94,16 @@ impl StreamDescriptor {
     pub(crate) fn encode_into(&self, output: &mut Vec<u8>) {
         self.attributes.iter().for_each(|attributes| attributes.encode_into(output));
         encode_value(self, output);
+        self.writer_timeout_seconds.inspect(|seconds| codec::encode_into(seconds, output));
     }
 
     /// Decodes the result of [`Self::encode`].
     pub fn decode(encoded: &[u8]) -> io::Result<Self> {
         let (attributes, remainder) = RunAttributes::split_descriptor(encoded);
-        Ok(Self { attributes: attributes.map(Box::new), ..decode_value(remainder)? })
+        let (descriptor, writer_timeout_seconds) = match decode_value(remainder) {
+            Ok(descriptor) => (descriptor, None),
+            Err(_) => decode_value(remainder).map(|(descriptor, seconds)| (descriptor, Some(seconds)))?,
+        };
+        Ok(Self { attributes: attributes.map(Box::new), writer_timeout_seconds, ..descriptor })
     }
 }

@@ -121,6 +121,10 @@ impl Transition<'_> {
         };
         self.header.last_update_time =
             self.header.last_update_time.max(stream.lifecycle.update_time.unwrap_or_default());
+        // The stream is closed, so this starts no timer.
+        if let Some(seconds) = descriptor.writer_timeout_seconds {
+            stream.extension.get_or_insert_default().writer_timeout_seconds = Some(seconds);
+        }
         if let Some(attributes) = &descriptor.attributes {
             self.restore_attributes(stream, attributes);
         }

@@ -116,6 +116,8 @@ impl Transition<'_> {
         descriptor.lifecycle = stream.lifecycle;
         descriptor.lifecycle.last_append_time =
             self.time.convert_to_wall_time(stream.lifecycle.last_append_time);
+        descriptor.writer_timeout_seconds = (stream.get_writer_timeout())
+            .filter(|_| self.header.is_active(tailwater_types::ClusterVersion::STORED_WRITER_TIMEOUT));
         descriptor
     }
 

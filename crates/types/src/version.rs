@@ -19,6 +19,8 @@ impl ClusterVersion {
     pub const FEEDS: Self = Self(4);
     /// Moves the rows of idle streams to the bucket.
     pub const ROW_ARCHIVE: Self = Self(5);
+    /// Segments record each stream's writer timeout, so that a restore keeps it.
+    pub const STORED_WRITER_TIMEOUT: Self = Self(6);
 }
 
 impl Default for ClusterVersion {
@@ -45,7 +47,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// The range of this build.
     pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::ROW_ARCHIVE };
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::STORED_WRITER_TIMEOUT };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {

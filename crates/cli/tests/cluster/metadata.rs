@@ -89,6 +89,22 @@ fn list_newest_first_through_a_crash_and_a_restore() {
 }
 
 #[test]
+fn keep_writer_timeout_through_a_restore() {
+    let mut cluster = start_cluster(ClusterOptions { node_count: 1, ..build_lifecycle_options() });
+    let (timeout, closure) = (("stream-writer-timeout", "3600"), ("stream-closed", "true"));
+    create_stream(&cluster, "closed", &[timeout]);
+    assert_eq!(send_to_stream(&cluster, "POST", "closed", &[closure], "").status, 204);
+    create_stream(&cluster, "open", &[timeout]);
+    create_stream(&cluster, "plain", &[]);
+    assert_eq!(send_to_stream(&cluster, "POST", "plain", &[BINARY_TYPE], "text").status, 204);
+    wait_until_tiered(&cluster, &[0]);
+    lose_and_restore_cluster(&mut cluster, None);
+    let expected = json!([["user/7/~/plain", null], ["user/7/~/open", 3600], ["user/7/~/closed", 3600]]);
+    assert_eq!(list_fields(&cluster, 0, &["name", "writer_timeout_seconds"]), expected);
+    assert_eq!(send_to_stream(&cluster, "PUT", "closed", &[timeout, closure], "").status, 200);
+}
+
+#[test]
 fn refuse_invalid_requests_without_a_change() {
     let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
     create_stream(&cluster, "a", &[]);

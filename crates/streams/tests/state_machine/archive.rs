@@ -696,6 +696,7 @@ pub fn build_restored_run(name: &str, stream_id: u64, segment: u64, run_index: u
         lifecycle: Lifecycle { last_append_time: UnixMillis(1000), ..Lifecycle::default() },
         is_deleted: false,
         attributes: None,
+        writer_timeout_seconds: None,
     };
     let (name, stream_id, range) =
         (parse_name(name), StreamId(stream_id), StreamOffset(segment)..StreamOffset(segment + 1));

@@ -203,6 +203,7 @@ fn ignore_attributes_that_an_interrupted_restore_applies_again() {
             lifecycle: Lifecycle::default(),
             is_deleted: false,
             attributes: Some(Box::new(attributes)),
+            writer_timeout_seconds: None,
         };
         let (name, range, descriptor) = (parse_name("user/1"), Default::default(), descriptor.encode());
         let run = RunSummary { stream_id: StreamId(1), name, range, receipts: Vec::new(), descriptor };

@@ -181,6 +181,23 @@ fn apply_archive_commands(
     );
 }
 
+/// The first stream precedes the version, so only its closure records its writer timeout.
+fn list_writer_timeout_commands() -> Vec<Command> {
+    let create = Create {
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        data: "data".into(),
+        close: None,
+        writer_timeout_seconds: Some(300),
+    };
+    let closure = Append { close: Some(CloseReason::Completed), ..build_append(b"data", None) };
+    vec![
+        build_command("h", None, Operation::Create(create)),
+        Command::ActivateVersion(ClusterVersion::STORED_WRITER_TIMEOUT),
+        build_command("h", None, Operation::Append(closure)),
+    ]
+}
+
 fn format_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -207,6 +224,7 @@ fn match_golden_entries_headers_and_rows() {
     };
     list_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     apply_archive_commands(&mut replica, &mut apply_command);
+    list_writer_timeout_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()
