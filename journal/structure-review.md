@@ -73,6 +73,43 @@ It independently found the first two weak points above, and `Shard` has methods 
 It added the commit and the acknowledgement to the table of an append, corrected two of its entry points, and renamed the
 gateway's "busy" connection, which was easy to confuse with `ClientClass::Busy`.
 
+## The cycle in `node`
+
+A later review found that most of the crate's modules import each other. The count below is of top-level modules, with their
+`crate::` paths as edges, and with re-exports resolved.
+
+| After | Change | Modules in the largest cycle |
+|---|---|---|
+| `c6ba2d10` | | 43 of 48 |
+| `3df68b8f` | Constructors take their dependencies instead of `JoinedNode` | 44 of 50 |
+| `90f91835` | The worker gets a `ConditionSource`, and a `WorkerRequest` is only data | 41 of 52 |
+| `354361ea` | Addresses, control payloads and the version gate move below the services | 24 of 58 |
+| `ce3ede97` | The cluster view and the bucket's ownership are separated from their tasks | 21 of 64 |
+| `b1caa454` | The recovery's fences, plan and requests move below their users | 12 of 66 |
+| The same | `cluster::service` and `ownership::service` count as modules of their own | None of 68 |
+
+**The first guess was wrong.** The constructors were taken for the cause, but changing them left the cycle as large as before. Most edges
+came from types that were defined beside the service that handles them: `ControlRequest` imported its payloads, `WorkerRequest` its
+results, and `Shared` its parts, and every service imports those three.
+
+The two `service` submodules stay below their parents, because they write the parents' private state. As top-level modules they would
+need those fields to be visible in the whole crate. A [test](../crates/node/src/layering.rs) fails on any cycle, and if the worker
+depends on membership or recovery. Both of its cases fail on `c6ba2d10`. It does not see a method that one module adds to another's type.
+
+The crate grew by about 470 lines, mostly imports and that test. Before the commits were rebased, 30 runs of ten simulator scenarios had
+identical traces before the first and after the last of them. The 40 largest textual duplicates in the crates are test
+steps, signatures, field lists and constants, and no public item was unused. The health monitor, the reporter and the worker still get all of `Shared`.
+
+## Assertions
+
+`1a7af800` raised the runtime assertions of `raft`, `replication` and `streams` from 20 to 66, and the asserted relations among their
+constants from 7 to 37. Three of the new ones run in release builds, because they are cheap and depend on no input: a term and its vote
+never regress, the applied index never passes the commit index, and the runs of a page are adjacent. Apply checks its rows only with debug
+assertions, since an entry that panics would stop every replica at every restart.
+
+3,000 swarm seeds passed, and no assertion found a bug. Two drafts were wrong: that a dirty row is pinned, and that a loading one is.
+The rows of a closed group keep those states without a pin, but nothing can reach them. Both are now asserted only for open groups.
+
 ## Rules in detail
 
 The [manual](../docs/architecture.md) leaves out these details.
