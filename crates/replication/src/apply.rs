@@ -99,7 +99,7 @@ impl Group {
 
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
-        let has_more_work = !context.memory.is_apply_paused() && self.apply_batch(max_entry_count, context);
+        let has_more_work = self.apply_batch(max_entry_count, context);
         self.account_unapplied_bytes(context);
         has_more_work
     }
@@ -131,8 +131,13 @@ impl Group {
     fn apply_batch(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
         let end_index =
             self.replica.get_commit_index().min(self.apply.applied_index + max_entry_count as u64);
+        let limit_bytes = context.get_apply_limit_bytes();
         self.report_due_checksum(context);
         while self.apply.applied_index < end_index && !self.apply.has_undecodable_entry {
+            if context.machines.get_unsaved_bytes() > limit_bytes {
+                context.memory.pause_apply();
+                return false;
+            }
             let batch_end_index = end_index.min(self.state_check.get_requested_index());
             if !self.replay_appends(batch_end_index, context) && self.apply_next_entry(context).is_err() {
                 self.prefetch_later_entries(context);

@@ -31,8 +31,7 @@ pub(crate) struct MemoryPressure {
     is_backlogged: bool,
     /// Size of the entries that followers have accepted since the last flush, which checks the budgets.
     received_entry_bytes: usize,
-    /// Whether committed entries wait until a checkpoint has freed memory. Applying an append to an
-    /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
+    /// Whether committed entries wait because of [`Context::get_apply_limit_bytes`].
     is_apply_paused: bool,
     /// The estimated size of the entries that wait for row loads or for slow followers.
     unapplied_bytes: usize,
@@ -57,8 +56,9 @@ impl MemoryPressure {
         self.is_backlogged
     }
 
-    pub(crate) fn is_apply_paused(&self) -> bool {
-        self.is_apply_paused
+    /// Makes [`Shard::check_memory`] resume all groups once a checkpoint has freed memory.
+    pub(crate) fn pause_apply(&mut self) {
+        self.is_apply_paused = true;
     }
 
     /// Changes one replica's part of `unapplied_bytes`.
@@ -83,6 +83,12 @@ impl MemoryPressure {
 impl Context {
     pub(crate) fn get_log_budget_bytes(&self) -> usize {
         self.condition.limit_budget(self.config.log_cache_bytes)
+    }
+
+    /// No entry is applied while the unsaved changes exceed this. Applying an append to an idle stream takes several
+    /// times the memory of its entry, so refusing new entries is no bound.
+    pub(crate) fn get_apply_limit_bytes(&self) -> usize {
+        self.condition.limit_budget(self.config.unsaved_budget_bytes) / 2 * 3
     }
 
     /// A group defers bulk writes while its unapplied proposals exceed this. A checkpoint saves them in one row, of
@@ -175,8 +181,8 @@ impl Shard {
         context.memory.defers_bulk_writes = unsaved_bytes > unsaved_budget_bytes / 2;
         context.memory.is_backlogged = unsaved_bytes > unsaved_budget_bytes / 4 * 5
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
-        let is_apply_paused = unsaved_bytes > unsaved_budget_bytes / 2 * 3;
-        if std::mem::replace(&mut context.memory.is_apply_paused, is_apply_paused) && !is_apply_paused {
+        if context.memory.is_apply_paused && unsaved_bytes <= context.get_apply_limit_bytes() {
+            context.memory.is_apply_paused = false;
             self.groups.visit_all(|group| group.get_applied_index() < group.replica.get_commit_index());
         }
         // Captured state counts as unsaved until its checkpoint finishes.

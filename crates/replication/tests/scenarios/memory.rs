@@ -37,6 +37,28 @@ fn bound_follower_memory_when_delayed_appends_arrive_in_one_turn() {
 }
 
 #[test]
+fn pause_apply_within_a_flush_and_resume_it_after_a_checkpoint() {
+    const BUDGET_BYTES: usize = 64 << 10;
+    let mut cluster = TestCluster::create_with(&NODES, |config| {
+        if config.node_id.0 == 3 {
+            config.unsaved_budget_bytes = BUDGET_BYTES;
+        }
+    });
+    cluster.delay_packets(|packet| packet.destination == 3);
+    (0..1000).for_each(|sequence| cluster.append_bytes(1, sequence, 500));
+    cluster.heal_network();
+    let (applied_index, mut checkpoint_count) = (cluster[1].get_status().applied_index, 0);
+    while cluster[3].get_status().applied_index < applied_index {
+        assert!(checkpoint_count < 20, "the follower does not resume");
+        cluster.advance_time(Duration::from_secs(1));
+        let unsaved_bytes = cluster[3].shard.get_stats().unsaved_bytes;
+        assert!(unsaved_bytes < 2 * BUDGET_BYTES, "the follower has {unsaved_bytes} unsaved bytes");
+        cluster[3].run_checkpoint();
+        checkpoint_count += 1;
+    }
+}
+
+#[test]
 fn keep_half_of_unsaved_budget_for_small_writes() {
     let mut cluster = TestCluster::create_with(&NODES, |config| config.unsaved_budget_bytes = 4 << 20);
     cluster.append_bytes(1, 0, 2100 << 10);
