@@ -49,7 +49,7 @@ impl Default for Invariants {
             Box::new(recovery::Recovery),
             Box::new(consensus::Consensus::default()),
             Box::new(agreement::Agreement::default()),
-            Box::new(memory::Memory),
+            Box::new(memory::Memory::default()),
             Box::new(placement::Placement),
             Box::new(objects::Objects),
             Box::new(erasure::Erasure::default()),
