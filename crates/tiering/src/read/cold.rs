@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
 use tailwater_archive::BlockEntry;
@@ -14,7 +13,8 @@ use tailwater_budget::{Budget, Reservation};
 use tailwater_segment::{BlockSpan, Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, ReceiptRun, StreamId, StreamOffset};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::cache::Cache;
 use super::concatenate_chunks;
@@ -35,6 +35,8 @@ const MAX_SMALL_SCAN_BYTES: u64 = 64 << 10;
 const SCAN_BUDGET_DIVISOR: usize = 8;
 /// They wait for the timeout of a lookup divided by this, so that one that starts also has time to finish.
 const SCAN_WAIT_DIVISOR: u32 = 4;
+/// The most decoding tasks in the thread pool, where they run even if their read has ended. Others wait in their read.
+const MAX_DECODE_TASK_COUNT: usize = 256;
 const MAX_GET_ATTEMPTS: u32 = 6;
 /// The first attempt's timeout. Each later attempt has this much more.
 const GET_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -50,6 +52,14 @@ struct OpenObject {
     whole_object: Option<FetchedRange>,
 }
 
+impl OpenObject {
+    fn report_missing_content(&self) -> StoredReadError {
+        let Self { group, descriptor, .. } = self;
+        tracing::error!(%group, ?descriptor, "object lacks content that the index refers to");
+        StoredReadError::Corrupt
+    }
+}
+
 /// Holds the limits and the cache that all cold reads of a node share.
 pub(super) struct ColdReader {
     context: Arc<TieringContext>,
@@ -61,6 +71,7 @@ pub(super) struct ColdReader {
     outage: OutageDetector,
     /// Bounds the bytes that receipt searches queue for decoding, ahead of every cold read.
     receipt_scans: Budget,
+    decode_slots: Arc<Semaphore>,
 }
 
 impl ColdReader {
@@ -73,6 +84,7 @@ impl ColdReader {
             backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
             outage: OutageDetector::default(),
             receipt_scans: Budget::new((config.cold_read_bytes / SCAN_BUDGET_DIVISOR).max(1)),
+            decode_slots: Arc::new(Semaphore::new(MAX_DECODE_TASK_COUNT)),
             context,
         }
     }
@@ -87,16 +99,14 @@ impl ColdReader {
         batches: &[Arc<FetchedBatch>],
     ) -> Result<Bytes, StoredReadError> {
         let object = self.open_object(group, descriptor).await?;
-        self.run_lookup(group, descriptor, async {
-            let Some(span) = object.footer.find_blocks(stream_id, range.clone()) else { return Ok(None) };
-            let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
-                let mut data = Vec::with_capacity((range.end - range.start) as usize);
-                let end_offset = footer.copy_range(span, span_bytes, stream_id, range.clone(), &mut data)?;
-                Ok((end_offset == range.end).then(|| data.into()))
-            };
-            self.read_blocks(&object, span, batches, decode).await
-        })
-        .await
+        let span = object.footer.find_blocks(stream_id, range.clone());
+        let span = span.ok_or_else(|| object.report_missing_content())?;
+        let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
+            let mut data = Vec::with_capacity((range.end - range.start) as usize);
+            let end_offset = footer.copy_range(span, span_bytes, stream_id, range.clone(), &mut data)?;
+            Ok((end_offset == range.end).then(|| data.into()))
+        };
+        self.read_blocks(&object, span, batches, decode).await?.ok_or_else(|| object.report_missing_content())
     }
 
     /// Returns the blocks of `range`, unless the footer is unavailable.
@@ -119,25 +129,22 @@ impl ColdReader {
         query: &ReceiptQuery,
     ) -> Result<ReceiptRun, StoredReadError> {
         let object = self.open_object(group, descriptor).await?;
-        self.run_lookup(group, descriptor, async {
-            let spans = object.footer.find_receipt_blocks(query.stream_id);
-            let _reservation = self.admit_receipt_scan(&spans).await?;
-            let mut lookups = FuturesUnordered::new();
-            for span in spans {
-                let (stream_id, producer) = (query.stream_id, query.producer.clone());
-                let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
-                    footer.find_receipt(span, span_bytes, stream_id, &producer)
-                };
-                lookups.push(self.read_blocks(&object, span, &[], decode));
+        let spans = object.footer.find_receipt_blocks(query.stream_id);
+        let _reservation = self.admit_receipt_scan(&spans).await?;
+        let mut lookups = FuturesUnordered::new();
+        for span in spans {
+            let (stream_id, producer) = (query.stream_id, query.producer.clone());
+            let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
+                footer.find_receipt(span, span_bytes, stream_id, &producer)
+            };
+            lookups.push(self.read_blocks(&object, span, &[], decode));
+        }
+        while let Some(receipts) = lookups.try_next().await? {
+            if let Some(receipts) = receipts {
+                return Ok(receipts);
             }
-            while let Some(end_offset) = lookups.try_next().await? {
-                if end_offset.is_some() {
-                    return Ok(end_offset);
-                }
-            }
-            Ok(None)
-        })
-        .await
+        }
+        Err(object.report_missing_content())
     }
 
     async fn admit_receipt_scan(&self, spans: &[BlockSpan]) -> Result<Option<Reservation>, StoredReadError> {
@@ -148,20 +155,6 @@ impl ColdReader {
         let max_wait = self.context.config.cold_read_timeout / SCAN_WAIT_DIVISOR;
         let reservation = timeout(max_wait, self.receipt_scans.reserve_bytes(byte_count as usize)).await;
         reservation.map(Some).map_err(|_| StoredReadError::Overloaded)
-    }
-
-    /// Applies the timeout of one round trip. `lookup` returns `None` if the intact object lacks the indexed content.
-    async fn run_lookup<T>(
-        &self,
-        group: GroupId,
-        descriptor: ObjectDescriptor,
-        lookup: impl Future<Output = Result<Option<T>, StoredReadError>>,
-    ) -> Result<T, StoredReadError> {
-        let result = timeout(self.context.config.cold_read_timeout, lookup).await;
-        result.unwrap_or(Err(StoredReadError::Unavailable))?.ok_or_else(|| {
-            tracing::error!(%group, ?descriptor, "object lacks content that the index refers to");
-            StoredReadError::Corrupt
-        })
     }
 
     async fn open_object(
@@ -177,9 +170,7 @@ impl ColdReader {
         let is_small = byte_count <= WHOLE_OBJECT_BYTES;
         let start = if is_small { 0 } else { byte_count.saturating_sub(footer_byte_count.into()) };
         let decode = move |suffix: Bytes| Ok((decode_footer(group, &descriptor, &suffix)?, suffix));
-        // This round trip has its own timeout, because a store that has answered it is not failing.
-        let fetch = self.fetch_verified(group, descriptor, start..byte_count, decode).map_ok(Some);
-        let (footer, suffix) = self.run_lookup(group, descriptor, fetch).await?;
+        let (footer, suffix) = self.fetch_verified(group, descriptor, start..byte_count, decode).await?;
         let footer = Arc::new(footer);
         self.footers.lock().insert((group, descriptor.key), footer.clone(), footer.get_memory_bytes());
         let whole_object =
@@ -249,10 +240,7 @@ impl ColdReader {
     pub async fn fetch_chunk(&self, group: GroupId, chunk: &Chunk) -> Result<Option<Bytes>, StoredReadError> {
         let (key, task_chunk) = (chunk.table.key, chunk.clone());
         let range = ObjectRange { group, key, byte_range: chunk.get_byte_range() };
-        let fetch = self.fetch_existing(&range, move |bytes| task_chunk.verify_bytes(bytes));
-        let bytes = timeout(self.context.config.cold_read_timeout, fetch)
-            .await
-            .unwrap_or(Err(StoredReadError::Unavailable))?;
+        let bytes = self.fetch_existing(&range, move |bytes| task_chunk.verify_bytes(bytes)).await?;
         for (block, bytes) in bytes.iter().flat_map(|bytes| chunk.split_bytes(bytes)) {
             let id = (group, key, block.get_byte_range().start);
             self.blocks.lock().insert(id, Bytes::copy_from_slice(&bytes), bytes.len());
@@ -276,17 +264,24 @@ impl ColdReader {
 
     /// Fetches `range` until `decode` accepts it, or the object is not found. Reports corruption only if several responses
     /// failed verification, because one can be corrupt in transit.
+    ///
+    /// `cold_read_timeout` does not interrupt the decoding. Under overload, every read would otherwise end just when
+    /// its turn comes.
     async fn fetch_existing<T: Send + 'static, E: Display + Send + 'static>(
         &self,
         range: &ObjectRange,
         decode: impl Fn(Bytes) -> Result<T, E> + Clone + Send + 'static,
     ) -> Result<Option<T>, StoredReadError> {
+        let deadline = Instant::now() + self.context.config.cold_read_timeout;
         let mut segment_errors = Vec::new();
         for attempt in 1..=MAX_GET_ATTEMPTS {
-            if attempt > 1 {
-                sleep(self.backoff.draw_delay(attempt - 1)).await;
-            }
-            match self.fetch_once(range, attempt).await? {
+            let fetch = async {
+                if attempt > 1 {
+                    sleep(self.backoff.draw_delay(attempt - 1)).await;
+                }
+                self.fetch_once(range, attempt).await
+            };
+            match timeout_at(deadline, fetch).await.unwrap_or(Err(StoredReadError::Unavailable))? {
                 Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
                     Ok(value) => return Ok(Some(value)),
                     Err(error) => segment_errors.push(error),
@@ -319,7 +314,12 @@ impl ColdReader {
         bytes: Bytes,
         decode: impl FnOnce(Bytes) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
-        let result = self.context.executor.run(Priority::ColdRead, move || decode(bytes)).await;
+        let slot = self.decode_slots.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let task = move || {
+            let _slot = slot;
+            decode(bytes)
+        };
+        let result = self.context.executor.run(Priority::ColdRead, task).await;
         result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
     }
 

@@ -18,6 +18,8 @@ pub(super) const MAX_WAITER_COUNT: usize = 4096;
 const SPARE_DIVISOR: usize = 8;
 /// The mean time for which a permit is held follows about this many permits.
 const HOLD_TIME_SAMPLE_COUNT: u32 = 32;
+/// A read stops waiting this many mean hold times before its deadline. A later start would probably waste its permit.
+const RESERVED_HOLD_TIME_COUNT: u32 = 2;
 
 /// Limits the memory and the number of the running reads of one kind.
 pub(super) struct ReadQueue {
@@ -70,8 +72,10 @@ impl ReadQueue {
     /// Adds a read of `byte_count` bytes. Returns `None` if it would probably wait longer than `context` allows.
     pub fn add_waiter(self: &Arc<Self>, context: RequestContext, byte_count: usize) -> Option<Waiter> {
         let byte_count = byte_count.clamp(self.min_charged_bytes, self.capacity_bytes);
-        let (client_id, max_wait) = (context.client_id, context.get_max_queue_time());
-        let mut state = self.state.lock();
+        let (client_id, mut state) = (context.client_id, self.state.lock());
+        let reserved_time = state.mean_hold_time * RESERVED_HOLD_TIME_COUNT;
+        let max_wait =
+            context.get_max_queue_time().min(context.get_remaining_time().saturating_sub(reserved_time));
         let own_bytes = state.clients.get(&client_id).map_or(0, |client| client.waiting_bytes);
         // The last quarter is for clients that have no waiter yet.
         let max_waiter_count = if own_bytes == 0 { MAX_WAITER_COUNT } else { MAX_WAITER_COUNT / 4 * 3 };

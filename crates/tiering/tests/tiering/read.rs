@@ -9,9 +9,10 @@ use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tailwater_streams::WriteResult;
 use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader, TieringConfig};
+use tailwater_types::limits::REQUEST_TIMEOUT;
 use tailwater_types::{
-    Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, StreamError,
-    StreamOffset,
+    Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, RequestContext,
+    StreamError, StreamOffset,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -347,12 +348,41 @@ async fn prefetch_ahead_of_a_scan_and_release_an_abandoned_one() {
 
 /// Holds each task until the test runs it.
 #[derive(Default)]
-struct QueueingExecutor(Mutex<Vec<Box<dyn FnOnce() + Send>>>);
+struct QueueingExecutor(Mutex<Vec<(Priority, Task)>>);
+
+type Task = Box<dyn FnOnce() + Send>;
 
 impl BlockingExecutor for QueueingExecutor {
-    fn spawn(&self, _priority: Priority, task: Box<dyn FnOnce() + Send>) {
-        self.0.lock().push(task);
+    fn spawn(&self, priority: Priority, task: Task) {
+        self.0.lock().push((priority, task));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bound_decode_tasks_of_expired_reads_and_let_later_reads_wait_for_them() {
+    let node = start_with_objects(32, 100).await;
+    let executor = Arc::new(QueueingExecutor::default());
+    let reader = StoredReader::new(node.create_context_with_executor(build_config(), executor.clone()));
+    let read_page = || {
+        let read = node.plan_stored_read(GROUP, StreamOffset::ZERO, 1 << 20);
+        reader.read_stored_bytes(GROUP, read, RequestContext::default(), || ())
+    };
+    let run_tasks = async |is_due: &dyn Fn(Priority) -> bool| {
+        loop {
+            let tasks: Vec<_> = executor.0.lock().extract_if(.., |(priority, _)| is_due(*priority)).collect();
+            tasks.into_iter().for_each(|(_, task)| task());
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let resume_time = Instant::now() + REQUEST_TIMEOUT + 2 * build_config().cold_read_timeout;
+    let is_due = |priority| priority != Priority::ColdRead || Instant::now() >= resume_time;
+    let send_reads = async {
+        let results = join_all((0..20).map(|_| read_page())).await;
+        assert!(results.iter().all(|result| matches!(result, Err(StoredReadError::Unavailable))));
+        assert_eq!(executor.0.lock().len(), 256, "20 reads have 640 footers to decode");
+        assert_eq!(read_page().await.unwrap().data, node.contents[0]);
+    };
+    tokio::select! { () = send_reads => {} () = run_tasks(&is_due) => {} }
 }
 
 #[tokio::test(start_paused = true)]
@@ -380,7 +410,7 @@ async fn leave_a_thread_free_beside_receipt_searches_in_local_segments() {
         }
         let tasks = std::mem::take(&mut *executor.0.lock());
         task_counts.push(tasks.len());
-        tasks.into_iter().for_each(|task| task());
+        tasks.into_iter().for_each(|(_, task)| task());
     };
     // The first tasks only locate the segments.
     assert_eq!(task_counts, [PRODUCER_COUNT, 3, 3, 3, 1]);

@@ -76,6 +76,18 @@ async fn let_later_pages_wait_until_their_deadline() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refuse_later_pages_that_would_start_too_late_to_finish() {
+    let node = start_cold_node(build_serial_config(), 100, 2000).await;
+    for _ in 0..100 {
+        node.verify_page(GROUP, 0, 100).await.unwrap();
+    }
+    let context = RequestContext::default().limit_remaining_time(Duration::from_secs(9));
+    let results = join_all((0..5).map(|_| time_read(&node, context, 100))).await;
+    assert_eq!(results[..2], [(Ok(100), 2000), (Ok(100), 4000)]);
+    assert_eq!(results[3..], [(REFUSAL, 0); 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn serve_a_client_before_the_backlog_of_another() {
     let node = start_cold_node(build_serial_config(), 100, 100).await;
     let client_ids = std::iter::repeat_n(1, 1000).chain([2]);
