@@ -346,6 +346,34 @@ fn skip_lost_object_or_end_at_overtaken_upload_on_request() {
     }
 }
 
+/// The first attempt copies the object after a corrupt one. The restored group then reuses the corrupt one's segment ID.
+#[test]
+fn ignore_copy_of_object_that_a_later_attempt_has_omitted() {
+    run_test(async |mut launcher| {
+        let group = build_name(0).get_group(8);
+        let mut paths = upload_three_objects(&mut launcher).await.into_iter();
+        let path = paths.find(|path| parse_object_path(path).unwrap().1 == group).unwrap();
+        let mut bytes = copy_objects(&launcher, 0).await[&path].to_vec();
+        // The footer stays valid, so only the download fails.
+        bytes[20] ^= 1;
+        launcher.object_store.put(&path, bytes.into()).await.unwrap();
+        delete_objects(&launcher, "/owners/").await;
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_restore_error(&processes[0], "is corrupt").await;
+        launcher.object_store.delete(&path).await.unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        let new_index = (STREAM_COUNT..).find(|&index| build_name(index).get_group(8) == group).unwrap();
+        create_streams(&processes[0], new_index..new_index + 1).await;
+        sleep(UPLOAD_DELAY).await;
+        let source_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+        drop(processes);
+        let info = get_stream_info(&restore_from(&mut launcher, source_id).await[0], 0).await;
+        assert_eq!((info.start_offset.0, info.tail_offset.0), (0, "stream-0".len() as u64));
+    });
+}
+
 #[test]
 fn continue_restore_after_object_that_was_replaced_with_empty_one() {
     run_test(async |mut launcher| {

@@ -4,9 +4,12 @@
 //! is only read, so a restore can be abandoned or repeated, and two clusters never share an object.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::try_join_all;
+use futures::stream::{FuturesOrdered, TryStreamExt};
 use tailwater_segment::{
     EncodedSegment, Footer, Merger, RewriteOutput, RunScanner, SegmentIdentity, StoredSegment,
 };
@@ -20,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::archive::RestoreArchiver;
 use super::merge::WRITER_OPTIONS;
-use super::restore_plan::{get_segments, subtract_ranges};
+use super::restore_plan::{RestorePlan, get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
 use crate::catalog::{build_catalog_path, load_partitioning};
@@ -29,10 +32,48 @@ use crate::{OwnerRecords, TieringContext, TieringHost, WriteAccess, format_objec
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RUNS_PER_BATCH: usize = 256;
+const MAX_CONCURRENT_COPIES: usize = 16;
 /// An error is reported after this many attempts in a row, so that one wrong listing or response fails nothing.
 const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
 /// A blocked group reads all its footers in each attempt, so it pauses this many times as long as that took.
 const BLOCKED_PAUSE_FACTOR: u32 = 4;
+
+/// One object of a plan, and what its predecessors leave.
+struct ObjectCopy<'a> {
+    object: ObjectDescriptor,
+    /// If `object` is part of a discarded history's object: that object, and the plan's later ones.
+    substitute: Option<(ObjectDescriptor, &'a [ObjectDescriptor])>,
+    first_run_index: u64,
+    /// The end of the earlier objects' segments.
+    restored_end: SegmentId,
+}
+
+impl ObjectCopy<'_> {
+    /// A substitute is in memory beside one later object, and then beside its truncated copy.
+    fn count_memory_bytes(&self) -> u64 {
+        let byte_count = self.object.byte_count;
+        let extra_bytes = self.substitute.map_or(0, |(_, later_objects)| {
+            later_objects.iter().map(|later| later.byte_count).fold(byte_count, u64::max)
+        });
+        byte_count + extra_bytes
+    }
+}
+
+/// Returns the number of objects from `first_index` that are copied concurrently. A substitute is copied alone, because it
+/// may turn out to be empty.
+fn count_concurrent_copies(
+    plan: &RestorePlan,
+    first_index: usize,
+    max_count: usize,
+    max_bytes: u64,
+) -> usize {
+    let mut byte_count = 0;
+    let objects = plan.objects[first_index..].iter().take(max_count).take_while(|object| {
+        byte_count += object.byte_count;
+        byte_count <= max_bytes && !plan.substitutes.contains_key(&object.key)
+    });
+    objects.count().max(1)
+}
 
 /// Withdraws a group's reported error when its restore or its leadership ends.
 struct RestoreErrorGuard<'a>(&'a TieringContext, GroupId);
@@ -104,22 +145,34 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let stored_objects: Vec<_> =
             plan.objects.iter().map(|object| *plan.substitutes.get(&object.key).unwrap_or(object)).collect();
         let (mut restored_ranges, mut end) = (Vec::new(), next_segment);
-        let mut archiver = RestoreArchiver::new(self);
-        for (index, &object) in plan.objects.iter().enumerate() {
-            let substitute =
-                plan.substitutes.get(&object.key).map(|&stored| (stored, &stored_objects[index + 1..]));
-            let first_run_index = std::mem::take(&mut next_run_index);
-            if self.restore_object(bucket, object, substitute, first_run_index, end).await? {
-                archiver.limit_local_rows().await?;
-                restored_ranges.push(get_segments(&object));
-                end = get_segments(&object).end;
-            }
-            self.context.restore_errors.lock().remove(&self.led_group.group);
+        let (mut archiver, mut next_index, mut max_copy_count) = (RestoreArchiver::new(self), 0, 1);
+        while next_index < plan.objects.len() {
+            let copy_count =
+                count_concurrent_copies(&plan, next_index, max_copy_count, self.limits.max_object_bytes);
+            let mut restored_end = end;
+            let copies = (next_index..next_index + copy_count).map(|index| {
+                let object = plan.objects[index];
+                ObjectCopy {
+                    object,
+                    substitute: (plan.substitutes.get(&object.key))
+                        .map(|&stored| (stored, &stored_objects[index + 1..])),
+                    first_run_index: std::mem::take(&mut next_run_index),
+                    restored_end: std::mem::replace(&mut restored_end, get_segments(&object).end),
+                }
+            });
+            restored_ranges.extend(self.restore_objects(bucket, copies.collect()).await?);
+            end = restored_ranges.last().map_or(end, |range: &Range<SegmentId>| range.end);
+            next_index += copy_count;
+            // A pass needs the memory of the copies and fences their uploads, so it must wait for all of them. They
+            // therefore cover no more objects than have been restored since the last pass.
+            let has_archived = archiver.limit_local_rows().await?;
+            max_copy_count = if has_archived { 1 } else { MAX_CONCURRENT_COPIES.min(2 * max_copy_count) };
         }
         if !subtract_ranges(SegmentId(0)..end, restored_ranges.into_iter()).is_empty() {
-            // A restore of this cluster must not take the inherited gaps for missing objects. This list
-            // needs no delete access, because the group has replaced no object yet.
-            self.wait_for_header(|header| header.restore.next_segment >= end).await;
+            // A restore of this cluster must not take the inherited gaps for missing objects, nor use an earlier
+            // attempt's copies of segments whose IDs this group will reuse. This list needs no delete access, because
+            // the group has replaced no object yet.
+            self.fence_earlier_uploads().await?;
             self.publish_references(WriteAccess::Upload).await?;
         }
         self.finish_restore(source).await
@@ -145,15 +198,41 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if self.get_header().restore.is_partial() { Err(MaintenanceError::Outdated) } else { Ok(true) }
     }
 
-    /// If `object` is part of a discarded history's object, `substitute` has that object and the plan's later ones.
-    /// Returns false if nothing of it remains.
+    /// Transfers `copies` concurrently, and commits them in order. Returns the segments of those that are not empty.
+    async fn restore_objects(
+        &self,
+        bucket: &Bucket,
+        copies: Vec<ObjectCopy<'_>>,
+    ) -> Result<Vec<Range<SegmentId>>> {
+        let _permit = self.limits.rewrites.acquire_slot().await;
+        let memory_bytes: u64 = copies.iter().map(ObjectCopy::count_memory_bytes).sum();
+        let _reservation = self.limits.rewrite_memory.reserve_input(memory_bytes as usize).await;
+        let mut last_commit = None;
+        let restores = copies.into_iter().map(|copy| {
+            let (commit_sender, commit_receiver) = oneshot::channel();
+            let previous_commit = last_commit.replace(commit_receiver);
+            async move {
+                let segments = get_segments(&copy.object);
+                let is_restored = self.restore_object(bucket, copy, previous_commit).await?;
+                commit_sender.send(()).ok();
+                self.context.restore_errors.lock().remove(&self.led_group.group);
+                Ok(is_restored.then_some(segments))
+            }
+        });
+        // The order of the results makes the first failed object the reported one.
+        restores
+            .collect::<FuturesOrdered<_>>()
+            .try_filter_map(async |segments| Ok(segments))
+            .try_collect()
+            .await
+    }
+
+    /// Proposes no entry before `previous_commit`. Returns false if nothing of a substitute remains.
     async fn restore_object(
         &self,
         bucket: &Bucket,
-        object: ObjectDescriptor,
-        substitute: Option<(ObjectDescriptor, &[ObjectDescriptor])>,
-        first_run_index: u64,
-        restored_end: SegmentId,
+        ObjectCopy { object, substitute, first_run_index, restored_end }: ObjectCopy<'_>,
+        previous_commit: Option<oneshot::Receiver<()>>,
     ) -> Result<bool> {
         let ObjectDescriptor {
             key,
@@ -163,13 +242,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             footer_byte_count,
             footer_checksum,
         } = object;
-        let _permit = self.limits.rewrites.acquire_slot().await;
-        // A substitute is in memory beside one later object, and then beside its truncated copy.
-        let extra_bytes = substitute.map_or(0, |(_, later_objects)| {
-            later_objects.iter().map(|later| later.byte_count).fold(byte_count, u64::max)
-        });
-        let _reservation =
-            self.limits.rewrite_memory.reserve_input((byte_count + extra_bytes) as usize).await;
         let (input, segment) = if let Some((stored, later_objects)) = substitute {
             let output = self.truncate_object(bucket, stored, last_segment, later_objects).await?;
             let RewriteOutput::Segment(segment) = output else { return Ok(false) };
@@ -183,10 +255,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         };
         let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
         let upload = self.upload_object(identity, &segment, UploadClass::Unpaced);
-        let (uploaded, run_count) = futures::try_join!(
-            upload,
-            self.restore_runs(bucket, object, input, first_run_index, restored_end)
-        )?;
+        let index_runs = async {
+            if let Some(commit) = previous_commit {
+                commit.await.map_err(|_| MaintenanceError::Outdated)?;
+            }
+            self.restore_runs(bucket, object, input, first_run_index, restored_end).await
+        };
+        let (uploaded, run_count) = futures::try_join!(upload, index_runs)?;
         self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;
         self.context.metrics.restored_bytes.add(byte_count);
         Ok(true)

@@ -13,7 +13,7 @@ use crate::{TieringHost, WriteAccess};
 /// So many times more revivals than new streams start a pass. A revived stream is likely to be revived again.
 const MAX_REVIVAL_FACTOR: u64 = 16;
 
-/// The archiver of one attempt of a restore. It runs between two objects.
+/// The archiver of one attempt of a restore. It runs while no object is being copied.
 pub(in crate::maintenance) struct RestoreArchiver<'a, Host> {
     task: &'a GroupTask<'a, Host>,
     state: ArchiverState,
@@ -27,8 +27,8 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         Self { task, state: ArchiverState::default(), stream_count: 0, retained_count: 0 }
     }
 
-    /// Makes a pass if enough streams have got local rows since the last one.
-    pub async fn limit_local_rows(&mut self) -> Result<()> {
+    /// Makes a pass if enough streams have got local rows since the last one. Returns whether it did.
+    pub async fn limit_local_rows(&mut self) -> Result<bool> {
         let (task, header) = (self.task, self.task.get_header());
         // A count lags behind by one checkpoint.
         task.host.request_checkpoint();
@@ -38,12 +38,12 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         // Such a delay is how an operator turns the archive off.
         let is_disabled = task.get_config().archive_delay > task.get_config().retention;
         if !is_due || is_disabled || !header.is_active(ClusterVersion::ROW_ARCHIVE) {
-            return Ok(());
+            return Ok(false);
         }
         match Box::pin(self.run_pass()).await {
             // A later pass deletes the replaced tables.
-            Err(MaintenanceError::DeletionSuspended) => Ok(()),
-            result => result,
+            Ok(()) | Err(MaintenanceError::DeletionSuspended) => Ok(true),
+            Err(error) => Err(error),
         }
     }
 
