@@ -302,6 +302,16 @@ fn serve_appends_and_other_readers_while_cold_reads_overload_a_slow_store() {
 }
 
 #[test]
+fn complete_cold_reads_while_abandoned_ones_overload_the_decoding() {
+    assert_seeds_pass("slow-decoding", 0..4);
+}
+
+#[test]
+fn restore_many_small_objects_from_a_slow_store() {
+    assert_seeds_pass("small-object-restore", 0..2);
+}
+
+#[test]
 fn drain_after_store_stall() {
     assert_seeds_pass("short-store-stall", 0..1);
 }

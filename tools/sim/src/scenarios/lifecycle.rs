@@ -16,7 +16,9 @@ use crate::random::draw_duration;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
 use crate::signal::{FaultGuard, wait_until};
-use crate::workloads::{retry_until_answered, run_appender, run_reader, start_random_workloads};
+use crate::workloads::{
+    append_record, retry_until_answered, run_appender, run_reader, start_random_workloads,
+};
 
 /// Streams expire and are created again. None may expire early, and in the end nothing is stored.
 pub(super) async fn run_retention() {
@@ -61,6 +63,29 @@ pub(super) async fn run_restore() {
         verify!(DURABILITY, content == expected_content, "{} differs after the restore", stream.name);
         count_path("restored stream compared");
     }
+}
+
+/// A group has more objects than a slow store can copy one at a time within [`RECOVERY_TIMEOUT`].
+pub(super) async fn run_small_object_restore() {
+    const OBJECT_COUNT: usize = 400;
+    let mut settings = Settings {
+        group_count: 1,
+        max_store_delay: Duration::from_millis(500),
+        ..Settings::create_production_like()
+    };
+    settings.node.flush_interval = Duration::from_millis(500);
+    let source = Cluster::bootstrap(settings).await;
+    let (client, stream) = (Client::new(&source), source.add_stream(Expiry::Retention, false));
+    for _ in 0..OBJECT_COUNT {
+        let append = async || append_record(&client, &stream).await;
+        retry_until_answered("availability", &stream, RECOVERY_TIMEOUT, append).await;
+        sleep(2 * source.settings.node.flush_interval).await;
+    }
+    wait_for_uploads(&source).await;
+    let expected_content = read_content(&source, &stream).await;
+    let (restored, _outages) = restore_under_faults(&source).await;
+    let content = read_content(&restored, &stream).await;
+    verify!(DURABILITY, content == expected_content, "{} differs after the restore", stream.name);
 }
 
 pub(super) async fn wait_for_uploads(source: &Rc<Cluster>) {

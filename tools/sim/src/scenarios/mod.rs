@@ -18,6 +18,8 @@ mod membership;
 mod metadata;
 mod peer_traffic;
 mod rare_paths;
+mod reelection;
+mod slow_decoding;
 mod slow_nodes;
 mod slow_store;
 mod store_stall;
@@ -59,6 +61,7 @@ pub const SCENARIOS: &[Scenario] = &[
         run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
     },
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
+    Scenario { name: "slow-decoding", run: || slow_decoding::run_slow_decoding().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
     Scenario { name: "upgrade", run: || upgrade::run_upgrade().boxed_local() },
     Scenario { name: "divergence", run: || divergence::run_divergence().boxed_local() },
@@ -73,6 +76,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
     Scenario { name: "sole-voter-catch-up", run: || catch_up::run_sole_voter_catch_up().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
+    Scenario { name: "reelected-coordinator", run: || reelection::run_reelected_coordinator().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "lost-claim", run: || lost_claim::run_lost_claim().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
@@ -114,6 +118,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "archive-bounded-restore",
         run: || archive::lifecycle::run_bounded_restore().boxed_local(),
     },
+    Scenario { name: "small-object-restore", run: || lifecycle::run_small_object_restore().boxed_local() },
     Scenario { name: "archive-barriers", run: || run_with_archive(swarm::run_barriers()) },
     Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
     Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },
