@@ -127,7 +127,8 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [The peak with release 0.1](peak-of-release-0.1.md) | Thirty minutes on 12 machines with faults, and other cluster sizes |
 | [The peak with routed clients](peak-with-routing.md) | Five minutes beside release 0.1, thirty with faults, and other cluster sizes |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
-| [Comparison with peers](comparison-with-peers.md) | Tailwater, Ursula and NATS JetStream on the same machine |
+| [Comparison with peers](comparison-with-peers.md) | Tailwater, NATS JetStream, Valkey, Ursula and Electric's server on the same machine |
+| [Cost of release 0.3](cost-of-release-0.3.md) | The small cluster beside release 0.2 and the first version, and where the added CPU time goes |
 | [Capacity and cost](cost-model.md) | Unit costs, 20 million streams, heavy clients, and the price of a large service |
 | [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |

@@ -1,6 +1,30 @@
 # Tailwater beside its peers
 
-## Latest runs
+## Release 0.3
+
+A plain release build of `5ef0b031` alternated with the peers on the [small cluster's](small-cluster-runs.md#method) machine, for 10 s after 6 s of warm-up.
+Rates are acknowledged thousands/s, without readers. No run had a violation.
+
+| System | Load | Rate | Tailwater's ratio |
+|---|---|---|---|
+| Tailwater | `routed-appends-360000` | 281, 241, 299 | |
+| | `routed-appends-280000` | 277, 240, 272, at a p99 of 0.12, 9.1 and 1.3 s | |
+| | `routed-batches-360000` | 252, 282, 278, with about a million retries each | |
+| NATS 2.15.1 | 4,000 messages in flight for each of three streams | 154, 163, 158 | 1.8, 1.5, 1.9, which **misses** the goal of 2 |
+| Valkey 9.1.0 | 120 connections, each with 100 `XADD` and one `WAITAOF 1 1 0` in flight | 304, 333, 333 | **0.9, 0.7, 0.9** |
+| | 3,000 connections, each with one `XADD` and one `WAITAOF` | At least 75, 68, 68 | None, because the publishers were saturated |
+| Ursula 0.11.5 | 55,000/s offered, 48 groups | 38, 38, 38 | 7.3, 6.3, 7.8 |
+| One node of Tailwater | 90,000/s offered over HTTP/1.1 | 73, 81, 82 | |
+| Electric's server 0.1.5 | The same | 33, 31, 37 | 2.2, 2.7, 2.2 |
+
+With readers, at 5,000 appends/s, Tailwater's p99 was 1.9, 1.8 and 1.7 ms, and that of Ursula with 24 groups was 22, 55 and 22 ms.
+
+NATS is from Debian unstable, Valkey from conda-forge, and the other two are release builds of their crates. NATS and Ursula had the settings [below](#method).
+Each pair of Valkey's cores ran one primary and two replicas of the others, with `appendfsync always` and no rewrites or snapshots. Electric's server had its defaults, which
+sync a WAL, and two cores. NATS and Valkey got 300 B messages for 10,000 keys from three closed-loop Python processes, which read nothing back. They used at most a fifth of a core each,
+except with single `XADD`s. The other systems got `tailwater bench --threads 4`, whose open loop costs an overloaded server more. NATS's fast-ingest batches were not repeated.
+
+## Release 0.2
 
 The profile-guided build of `e618274` alternated with Debian's NATS 2.15.1 in the [small cluster's latest rounds](small-cluster-runs.md#latest-runs), for 6 s after 4 s
 of warm-up. NATS was configured as [below](#method), with a new publisher of the same design: 4,000 messages in flight for each stream, and fast-ingest

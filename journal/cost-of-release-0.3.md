@@ -1,0 +1,62 @@
+# What release 0.3 costs a small cluster
+
+## Problem
+
+The features and fixes of release 0.3 may cost three small nodes at most 10% of release 0.2's figures. The first comparison showed more than that
+in an overload, and seemed to show it in the tail of `chat-100000`.
+
+## Method
+
+`scripts/benchmark.sh` on an otherwise idle virtual machine with 32 AMD EPYC cores, by the [small cluster's method](small-cluster-runs.md#method). Each table is from
+one machine, and its builds alternated. The newest build's generator drove all. Release 0.2 is `fe32525d`. CPU time is summed over the nodes.
+
+```sh
+BENCHMARK_PROGRAM=OLD_BUILD/tailwater BENCHMARK_GENERATOR=target/release/tailwater scripts/benchmark.sh chat-100000
+```
+
+## The first comparison
+
+Plain release builds. The host disturbed release 0.2's first run.
+
+| Scenario | Figure | Release 0.2 | `c6ba2d10` |
+|---|---|---|---|
+| `chat-2000` | p99 (ms) | 14.6, 9.3, 1.7 | 4.0, 2.1, 4.3 |
+| `http1-30000` | p99 (ms) | 30.5, 8.5, 8.8 | 8.3, 10.2, 8.6 |
+| `chat-100000` | p99 (ms) | 4,227, 11.6, 10.6 | 46.3, 16.8, 16.8 |
+| `routed-340000` | Stored (thousands/s) | 246, 234, 272 | 202, 241, 222 |
+| `viral-20000` | p99 (ms) | 40.2, 27.8, 29.2 | 27.3, 28.2, 27.0 |
+| `kill-30000` | Longest write pause (ms) | 66, 55, 46 | 54, 85, 54 |
+| `idle` | Cores; resident MiB | 0.040-0.063; 102-114 | 0.053-0.062; 109-124 |
+
+## The cause
+
+| Scenario | Figure | Release 0.2 | `f42f814f` | The same with `peer.compression=false` |
+|---|---|---|---|---|
+| `chat-100000` | p99 (ms) | 15.3, 10.7, 11.1 | 15.1, 10.8, 11.9 | 16.5, 11.1, 12.2 |
+| | CPU (µs) | 43.8, 40.2, 40.4 | 45.8, 40.4, 42.5 | 46.9, 41.3, 41.8 |
+| `routed-340000` | Stored (thousands/s) | 203, 277, 277 | 181, 242, 238 | 230, 240, 251 |
+| | CPU (µs) | 28.3, 21.0, 21.2 | 31.1, 23.5, 24.0 | 24.8, 23.7, 22.7 |
+
+The tail of `chat-100000` did not repeat. On a machine that runs nothing else, one build's CPU time still moves by a third between runs, and the p99
+follows it. With `perf` running, one more pair had 11.2 and 16.1 ms, and a pair at 240,000 routed appends/s had 25.5 and 25.4 µs.
+
+| Guess | Result |
+|---|---|
+| Compression between nodes | Wrong. These nodes share a zone, so it is off, and the setting changes neither the bytes nor the time |
+| Long cycles | Wrong. `tailwater_cycle_seconds` was zero in every sample |
+| More checkpoints | Wrong. 12-15 against 12-13 in 9 s, and their thread takes no more time |
+| State checksums | 0.2 µs, or 1% at saturation |
+| **Sessions** | About 1.2 µs, estimated from the functions below |
+
+Since `0532cd96`, an append with a producer also carries its router's session, so that a retry inside the cluster is not answered as a duplicate. Each
+replica therefore decodes the tag, finds a second row, and changes a queue of outcomes. The messages between nodes grew by 3%.
+
+| Samples for each append at 240,000/s (µs) | Release 0.2 | `f42f814f` |
+|---|---|---|
+| `streams::sessions` | 0.01 | 0.25 |
+| Its binary searches | 0 | 0.14 |
+| `streams::cache` | 0.39 | 0.60 |
+| Decoding operations, and collecting a follower's batch | 0.54 | 0.88 |
+| `replication::apply` | 0.40 | 0.53 |
+
+The overloaded runs end with violations, which the script had only counted. In all nine they were `late_delivery`: a reader was still behind 3 s after the load ended.
