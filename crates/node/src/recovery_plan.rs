@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
 use tailwater_raft::{can_elect_unanimously, find_kept_index, get_epoch, get_members, has_quorum, is_voter};
 use tailwater_replication::{OperationCounts, ReplicaReport};
-use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
+use tailwater_types::{ClusterId, GroupId, LogIndex, LogPosition, NodeId, Trust};
 
 /// The replicas of each reachable node.
 pub(crate) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
@@ -72,6 +72,7 @@ impl RecoveryPlan {
 
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
     pub(crate) fn compute(
+        cluster_id: ClusterId,
         map: &ClusterMap,
         reports: &Reports,
         own_node: NodeId,
@@ -86,7 +87,7 @@ impl RecoveryPlan {
             .filter(|planned| is_superseded || !planned.has_quorum)
             .collect();
         let mut hasher = DefaultHasher::new();
-        unreachable_nodes.hash(&mut hasher);
+        (cluster_id, &unreachable_nodes).hash(&mut hasher);
         // A leader that has lost its quorum may still extend its log, which does not change the plan.
         for GroupRecovery { group, survivor, last_entry, missing_voters, has_quorum, .. } in &groups {
             // In a group with a leader, the most complete replica changes with each entry.

@@ -220,6 +220,7 @@ impl ForcedRecovery {
     /// Returns the plan without its `missing_objects`.
     fn compute_plan(&self, reports: &Reports) -> RecoveryPlan {
         RecoveryPlan::compute(
+            self.cluster.descriptor.cluster_id,
             &self.cluster.get_map(),
             reports,
             self.node.config.node_id,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::{MemberChange, NodeStatus, RecoveryPlan};
+use tailwater_node::{MemberChange, NodeStatus, RecoveryError, RecoveryPlan};
 use tailwater_raft::get_epoch;
 use tailwater_types::{CloseReason, NodeId, Trust};
 use tokio::time::sleep;
@@ -43,6 +43,20 @@ fn plan_with_nodes_that_joined_while_survivor_was_down() {
             assert_eq!(member_count == 5, are_new_nodes_running);
         });
     }
+}
+
+#[test]
+fn refuse_plan_id_of_another_cluster() {
+    run_test(async |mut launcher| {
+        let (_, other_survivor) = lose_majority(&mut launcher).await;
+        let plan_id = other_survivor.node.plan_recovery().await.unwrap().plan_id;
+        drop(other_survivor);
+        launcher.switch_to_new_network();
+        delete_objects(&launcher, "").await;
+        let (_, survivor) = lose_majority(&mut launcher).await;
+        let result = survivor.node.force_recovery(&plan_id).await;
+        assert!(matches!(result, Err(RecoveryError::PlanChanged(_))), "{result:?}");
+    });
 }
 
 #[test]
