@@ -40,6 +40,7 @@ fn match_golden_layouts() {
         .trace_type::<Option<RetentionReport>>("response to GetRetention")
         .trace_type::<Option<LoadSample>>("response to SampleLoad")
         .trace_type::<Identity>("file identity")
+        .trace_type::<(tailwater_types::ClusterVersion, Identity)>("file identity, version 5")
         .trace_type::<ClusterMap>("file cluster-map")
         .trace_type::<(FileFingerprint, FingerprintRecord)>("file fingerprint")
         .trace_type::<OwnerHeartbeat>("file last-heartbeat")

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{BootstrapLayout, ClusterDescriptor, MapVersion};
 use tailwater_storage::{Disk, FileFormat};
-use tailwater_types::NodeId;
+use tailwater_types::{ClusterVersion, NodeId};
 
 use crate::NodeError;
 
@@ -13,9 +13,11 @@ const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TWID",
-    version: 4,
+    version: 5,
     corruption_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
 };
+/// Has no [`Identity::cluster_version`], and is written at [`ClusterVersion::FIRST_GATED`].
+const FORMAT_V4: FileFormat = FileFormat { version: 4, ..FORMAT };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -27,6 +29,10 @@ pub(crate) struct Identity {
     pub admission_version: MapVersion,
     /// Tells the directory and its copies from an empty replacement: the run that joined the cluster. Zero before version 3.
     pub directory_id: u64,
+    /// Tells a directory that has lost `cluster-versions/` from one of a release without the version gate.
+    /// Absent at [`ClusterVersion::FIRST_GATED`]. It precedes the other fields in the file.
+    #[serde(skip)]
+    pub cluster_version: Option<ClusterVersion>,
 }
 
 /// Returns the number of replicas of each group in the cluster that `disk` belongs to, if any.
@@ -68,7 +74,10 @@ impl Identity {
         let Ok(((node_id, fields, bootstrap_layout, needs_bootstrap), admission_version, directory_id)) =
             version_2.or_else(|_| get_format(3).decode(content))
         else {
-            return FORMAT.decode(content);
+            return FORMAT_V4.decode(content).or_else(|_| {
+                let (version, identity) = FORMAT.decode(content)?;
+                Ok(Self { cluster_version: Some(version), ..identity })
+            });
         };
         let (cluster_id, group_count, replica_count, nodes, restore_source) = fields;
         let descriptor = ClusterDescriptor {
@@ -80,11 +89,31 @@ impl Identity {
             bootstrap_layout,
             partition_delimiter: None,
         };
-        Ok(Self { node_id, descriptor, needs_bootstrap, admission_version, directory_id })
+        Ok(Self {
+            node_id,
+            descriptor,
+            needs_bootstrap,
+            admission_version,
+            directory_id,
+            cluster_version: None,
+        })
+    }
+
+    /// Raises [`Self::cluster_version`] in the identity of `disk`, if it has one.
+    pub fn raise_cluster_version(disk: &dyn Disk, version: ClusterVersion) -> Result<(), NodeError> {
+        match Self::peek(disk) {
+            Some(identity) if version > identity.cluster_version.unwrap_or(ClusterVersion::FIRST_GATED) => {
+                Self { cluster_version: Some(version), ..identity }.save(disk)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
-        let content = FORMAT.encode(self);
+        let content = match self.cluster_version {
+            Some(version) => FORMAT.encode(&(version, self)),
+            None => FORMAT_V4.encode(self),
+        };
         // The backup is never older than the file.
         [BACKUP_PATH, PATH]
             .iter()
@@ -114,6 +143,6 @@ mod tests {
         let content = FileFormat { version: 3, ..FORMAT }.encode(&(fields, 5_u64, 6_u64));
         assert_eq!(Identity::decode(&content).as_ref(), Ok(&identity));
         assert_eq!(identity.descriptor.partition_delimiter.replace("/~/".parse().unwrap()), None);
-        assert_eq!(Identity::decode(&FORMAT.encode(&identity)), Ok(identity));
+        assert_eq!(Identity::decode(&FORMAT_V4.encode(&identity)), Ok(identity));
     }
 }

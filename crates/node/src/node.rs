@@ -112,6 +112,8 @@ impl Node {
                 needs_bootstrap: is_initial_voter,
                 admission_version,
                 directory_id: local.environment.run_id.0,
+                cluster_version: Some(cluster_version)
+                    .filter(|&version| version > ClusterVersion::FIRST_GATED),
             };
             local.versions.save_version(&*local.environment.disk, cluster_version)?;
             identity.save(&*local.environment.disk)?;

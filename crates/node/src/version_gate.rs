@@ -1,16 +1,19 @@
 //! The cluster version that a node has saved in its data directory.
 //!
 //! Each version is the name of an empty file. So the record has no format that could change, and never decreases.
+//! The identity file has a copy, for a directory that loses all its other files.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
+use parking_lot::Mutex;
 use tailwater_storage::Disk;
 use tailwater_types::{ClusterVersion, VersionRange};
 use tokio::sync::Notify;
 
 use crate::NodeError;
 use crate::error::VersionError;
+use crate::identity::Identity;
 
 const DIRECTORY: &str = "cluster-versions";
 
@@ -25,6 +28,7 @@ pub(crate) fn load_saved_version(
         result => result.map_err(NodeError::wrap_io_error("list `cluster-versions/`"))?,
     };
     let version = names.iter().filter_map(|name| name.parse().ok()).max().map(ClusterVersion);
+    let version = version.max(Identity::peek(disk).and_then(|identity| identity.cluster_version));
     version.map(|version| require_version(supported, version, "the data directory")).transpose()?;
     Ok(version)
 }
@@ -35,6 +39,8 @@ pub struct VersionGate {
     supported: VersionRange,
     /// Zero until the data directory has a version.
     saved_version: AtomicU32,
+    /// Held while a version is saved.
+    save_lock: Mutex<()>,
     announced_version: AtomicU32,
     announced: Notify,
     /// Whether the coordinator has announced its version to this process.
@@ -64,9 +70,18 @@ impl VersionGate {
 
     /// Records that the cluster has at least `version`. Blocks on disk.
     pub(crate) fn save_version(&self, disk: &dyn Disk, version: ClusterVersion) -> Result<(), NodeError> {
-        if Some(version) <= self.get_saved_version() {
-            return Ok(());
+        let _guard = self.save_lock.lock();
+        if Some(version) > self.get_saved_version() {
+            self.create_version_file(disk, version)?;
         }
+        // A node must run on a full disk. Its next start repeats the attempt.
+        if let Err(error) = Identity::raise_cluster_version(disk, self.get_cluster_version()) {
+            tracing::warn!(%error, "cannot copy the cluster version to the file `identity`");
+        }
+        Ok(())
+    }
+
+    fn create_version_file(&self, disk: &dyn Disk, version: ClusterVersion) -> Result<(), NodeError> {
         require_version(self.supported, version, "the cluster")?;
         (disk.create_directory(DIRECTORY))
             .and_then(|()| disk.create_file(&format!("{DIRECTORY}/{version}"))?.sync())

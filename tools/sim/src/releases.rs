@@ -31,7 +31,7 @@ impl Releases {
     /// `current_range` is that of this release.
     pub fn get_supported_versions(&self, node: NodeId, current_range: VersionRange) -> VersionRange {
         match self.is_upgraded(node) {
-            true => VersionRange { newest: get_next_version(current_range), ..current_range },
+            true => VersionRange { oldest: current_range.newest, newest: get_next_version(current_range) },
             false => current_range,
         }
     }

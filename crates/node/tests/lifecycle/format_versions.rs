@@ -40,11 +40,11 @@ fn refuse_unknown_version_of_identity() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
-        let format = FileFormat { magic: *b"TWID", version: 5, corruption_message: "" };
-        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 5"));
+        let format = FileFormat { magic: *b"TWID", version: 6, corruption_message: "" };
+        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 6"));
         ["identity", "identity.backup"].iter().for_each(|path| disk.replace_file(path, &content).unwrap());
         let message = launcher.start_node(1, &machines[0]).err().unwrap().to_string();
-        let expected_cause = "it has format version 5; this release supports version 4";
+        let expected_cause = "it has format version 6; this release supports version 5";
         assert!(message.contains("`identity`") && message.ends_with(expected_cause), "{message}");
         assert_eq!(disk.read_file("identity").unwrap(), Some(content));
     });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailwater_node::{InitError, MemberChange, NodeError, UpgradeError, VersionProbe};
+use tailwater_storage::Disk;
 use tailwater_types::{ClusterVersion, NodeId, VersionRange};
 use tokio::time::{Instant, sleep};
 
@@ -258,4 +259,35 @@ fn apply_nothing_of_new_version_on_node_that_is_rolled_back_during_finalization(
             check_streams(&processes[2], 10).await;
         });
     }
+}
+
+/// Neither release runs at the version of a directory from before the gate.
+#[test]
+fn rejoin_on_directory_that_has_only_its_identity() {
+    for is_finalized in [false, true] {
+        run_test(async |mut launcher| {
+            let (mut machines, mut processes) = create_upgraded_cluster(&mut launcher).await;
+            if is_finalized {
+                processes[0].node.finalize_upgrade().await.unwrap();
+                wait_for_activation(&processes, NEW_VERSION).await;
+            }
+            let content = machines[2].disk.read_file("identity").unwrap().unwrap();
+            machines[2] = Machine::default();
+            machines[2].disk.replace_file("identity", &content).unwrap();
+            let release = if is_finalized { LATER_RELEASE } else { NEW_RELEASE };
+            replace_release(&mut launcher, &machines, &mut processes, 2, release).await;
+            check_streams(&processes[2], 10).await;
+        });
+    }
+}
+
+/// A release that supports only the first gated version must be able to read the file after a rollback.
+#[test]
+fn keep_format_of_identity_at_first_gated_version() {
+    run_test(async |mut launcher| {
+        launcher.tuning.supported_versions.newest = ClusterVersion::FIRST_GATED;
+        let (machines, mut processes) = launcher.create_cluster().await;
+        replace_release(&mut launcher, &machines, &mut processes, 2, OLD_RELEASE).await;
+        assert!(machines[2].disk.read_file("identity").unwrap().unwrap().starts_with(b"TWID\x04\0\0\0"));
+    });
 }
