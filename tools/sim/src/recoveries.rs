@@ -1,12 +1,14 @@
 //! The forced recoveries that the operator has started in a run, and the exceptions that they justify.
 //!
 //! A recovery closes the streams that its groups have created in earlier epochs, and leaves each of those groups with
-//! one voter until others are added. It justifies nothing for other groups or later streams, and never a lost byte.
+//! one voter until others are added. It justifies nothing for other groups or later streams. Only the scenarios that take
+//! away a majority accept a lost byte, and only if a plan has announced it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tailwater_node::GroupRecovery;
 use tailwater_raft::get_epoch;
 use tailwater_types::{CloseReason, GroupId, Outcome, StreamError, StreamId, StreamInfo, StreamName};
 use tokio::time::Instant;
@@ -30,6 +32,8 @@ pub(crate) type RecoveredGroups = BTreeMap<GroupId, RecoveredGroup>;
 #[derive(Default)]
 pub(crate) struct Recoveries {
     groups: RefCell<RecoveredGroups>,
+    /// For each group, the last epoch whose plan said that it may lose data.
+    lossy_epochs: RefCell<BTreeMap<GroupId, u32>>,
     /// When the last command has ended. Absent while one runs, and before the first.
     end_time: Cell<Option<Instant>>,
     is_command_running: Cell<bool>,
@@ -67,6 +71,24 @@ impl Recoveries {
         }
     }
 
+    /// Records that the next command may lose data of `groups`. An interrupted command does not tell its epoch.
+    pub fn announce_loss(&self, groups: impl Iterator<Item = GroupId>) {
+        self.lossy_epochs.borrow_mut().extend(groups.map(|group| (group, u32::MAX)));
+    }
+
+    /// Limits the announced losses to the streams from before `epoch`, which a command has returned.
+    pub fn limit_announced_losses(&self, epoch: u32) {
+        self.lossy_epochs
+            .borrow_mut()
+            .values_mut()
+            .for_each(|lossy_epoch| *lossy_epoch = epoch.min(*lossy_epoch));
+    }
+
+    /// Returns whether a plan has announced a loss in the streams that `group` has created in `epoch`.
+    pub fn is_loss_announced(&self, group: GroupId, epoch: u32) -> bool {
+        self.lossy_epochs.borrow().get(&group).is_some_and(|&lossy_epoch| epoch < lossy_epoch)
+    }
+
     /// Ends the exception of each group whose leader in `sample` has `replica_count` committed voters.
     pub fn record_replication(&self, process: &Process, sample: &Sample, replica_count: usize) {
         if self.end_time.get().is_none_or(|end_time| sample.time <= end_time) {
@@ -101,6 +123,12 @@ impl Cluster {
             false => Ok(()),
         })
         .await;
+    }
+
+    /// A sole voter that `planned` reports as outdated may lose data only if its node has had another disk.
+    pub fn is_survivor_on_old_disk(&self, planned: &GroupRecovery) -> bool {
+        planned.missing_voters == [planned.survivor]
+            && self.find_machine(planned.survivor).is_some_and(|machine| machine.may_lack_data())
     }
 
     fn find_recovered_group(&self, name: &StreamName) -> Option<RecoveredGroup> {

@@ -83,6 +83,7 @@ async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
 }
 
 /// The copy has served no client, so the recovery may close streams but must lose nothing.
+/// Only an earlier recovery's sole voter can have lost data by itself.
 pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
     let node = process.get_node().clone();
     let Some(Ok(plan)) = process.run(async move { node.plan_recovery().await }).await else { return };
@@ -101,6 +102,8 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
         return;
     };
     update_stream_epochs(cluster);
+    let lossy_groups = plan.groups.iter().filter(|planned| cluster.is_survivor_on_old_disk(planned));
+    recoveries.announce_loss(lossy_groups.map(|planned| planned.group));
     let (node, plan_id) = (process.get_node().clone(), plan.plan_id.clone());
     let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
     tracing::info!(?result, ?plan, "cluster recover");
@@ -116,6 +119,9 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
     }
     recoveries.finish_command(is_refused.then_some(previous_groups));
     update_stream_epochs(cluster);
+    if let Some(Ok(epoch)) = result {
+        recoveries.limit_announced_losses(epoch);
+    }
     if let Some(Ok(epoch)) = result
         && recoveries.accepted_epoch.replace(epoch) != epoch
     {

@@ -12,8 +12,8 @@ use tailwater_raft::get_epoch;
 use tailwater_router::RouteError;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    Bytes, Expiry, GroupId, LogIndex, NodeId, OffsetToken, Outcome, ReadRequest, ReadStart, StreamId,
-    StreamInfo, StreamName,
+    Bytes, Expiry, LogIndex, NodeId, OffsetToken, Outcome, ReadRequest, ReadStart, StreamId, StreamInfo,
+    StreamName,
 };
 use tokio::time::{Instant, sleep};
 
@@ -57,8 +57,6 @@ struct Observed {
 #[derive(Default)]
 struct History {
     streams: RefCell<BTreeMap<StreamId, Observed>>,
-    /// For each group, the last epoch whose plan said that it may lose data.
-    lossy_epochs: RefCell<BTreeMap<GroupId, u32>>,
 }
 
 impl History {
@@ -135,7 +133,7 @@ async fn run_client(client: Client, history: Rc<History>) {
 }
 
 /// Repeats the command until it has nothing left to do. The operator knows which nodes are lost.
-async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId]) {
+async fn run_operator(cluster: &Cluster, lost_nodes: &[NodeId]) {
     let deadline = Instant::now() + 2 * RECOVERY_TIMEOUT;
     loop {
         sleep(RETRY_DELAY).await;
@@ -146,17 +144,13 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
-        // A sole voter that is reported as outdated may lose data only if its node has had another disk.
-        let has_second_disk =
-            |node| cluster.find_machine(node).is_some_and(|machine| machine.may_lack_data());
         let lossy_groups = plan.groups.iter().filter(|group| {
             group.committed_index.is_some()
                 || group.last_entry.index == LogIndex::ZERO
-                || (group.missing_voters == [group.survivor] && has_second_disk(group.survivor))
+                || cluster.is_survivor_on_old_disk(group)
         });
         let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
-        // An interrupted command does not tell its epoch.
-        history.lossy_epochs.borrow_mut().extend(lossy_groups.iter().map(|&group| (group, u32::MAX)));
+        cluster.recoveries.announce_loss(lossy_groups.iter().copied());
         let (node, plan_id) = (process.get_node().clone(), plan.plan_id);
         let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
         tracing::info!(?result, ?plan.groups, "cluster recover");
@@ -164,11 +158,7 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
             count_path("recovery interrupted");
             continue;
         };
-        history
-            .lossy_epochs
-            .borrow_mut()
-            .values_mut()
-            .for_each(|lossy_epoch| *lossy_epoch = epoch.min(*lossy_epoch));
+        cluster.recoveries.limit_announced_losses(epoch);
         if plan.groups.is_empty() {
             return;
         }
@@ -177,7 +167,7 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
 }
 
 /// Takes away a majority, or a minority while the others reboot. Then recovers, and lets them return.
-async fn lose_quorum(cluster: &Rc<Cluster>, history: &History, survivor_copy: SurvivorCopy) {
+async fn lose_quorum(cluster: &Rc<Cluster>, survivor_copy: SurvivorCopy) {
     let copies_survivor = survivor_copy != SurvivorCopy::Random;
     let survivor = Some(cluster.draw_leader()).filter(|leader| !leader.may_lack_data());
     // A node with a second disk is among the lost ones, so an older disk can return after the recovery.
@@ -210,7 +200,7 @@ async fn lose_quorum(cluster: &Rc<Cluster>, history: &History, survivor_copy: Su
     };
     tokio::select! {
         biased;
-        () = run_operator(cluster, history, &lost_nodes) => {}
+        () = run_operator(cluster, &lost_nodes) => {}
         () = end_faults_later => {}
     }
     if copies_survivor || draw_chance(0.5) {
@@ -252,7 +242,7 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
         verify!(CHECK, !is_open || epoch == epochs[&group], "{name} of epoch {epoch} is still open");
         let tail_offset = info.map(|info| info.tail_offset);
         if tail_offset.is_none_or(|offset| offset.0 < observed_end) {
-            let is_announced = history.lossy_epochs.borrow().get(&group).is_some_and(|&lossy| epoch < lossy);
+            let is_announced = cluster.recoveries.is_loss_announced(group, epoch);
             verify!(
                 DURABILITY,
                 is_announced && epoch < epochs[&group],
@@ -299,10 +289,10 @@ async fn run_recovery(survivor_copy: SurvivorCopy, has_feeds: bool) {
         cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
     }
     sleep(draw_duration(500, 5000)).await;
-    lose_quorum(&cluster, &history, survivor_copy).await;
+    lose_quorum(&cluster, survivor_copy).await;
     cluster.end_faults().await;
     // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
-    run_operator(&cluster, &history, &[]).await;
+    run_operator(&cluster, &[]).await;
     cluster.verify_recovery().await;
     verify_streams(&cluster, &history).await;
     if let Some(workload) = feed_workload {
