@@ -103,7 +103,7 @@ A second reading before the feature's second landing found these. Each has a tes
   No gap after a recovery failed `feeds-recovery` at seed 33.
 - The fault harness has a feed in every run. To know that no event is still on its way, it waits for the event of each stream's final state.
 - The simulator's `upgrade` first gave its next release the versions 4 to 5. Two of 40 seeds failed: a disk that has lost all but its identity looks like one of release 0.2, which
-  such a binary refuses. The next release now keeps version 3, as it did before feeds. A release that drops version 3 must tell the two directories apart.
+  such a binary refuses. The identity file [now has the version](bugs/identity-only-disk-refused.md).
 
 ## The chat example
 

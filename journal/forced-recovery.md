@@ -41,7 +41,7 @@ proposes such an entry.
 
 The plan ID first covered each survivor's last log position. The process test then failed to confirm its own plan: the
 ID changed between two requests, as it does when a leader that has just lost its quorum appends an entry. The ID now
-covers only the survivors and the missing nodes.
+covers only the cluster, the survivors and the missing nodes.
 
 ## Restore after a recovery
 

@@ -9,13 +9,13 @@ at 496 of 688 bytes, and a deleted stream returned. The cut entries were exporte
 **Cause.** The lost claim alone made node 3 count as outdated. The [keep rule](../kept-entries.md) therefore saw one current log of three, and kept only
 the saved commit. The first notes took the cluster for superseded, but that message was a second drill's. The seed's corrupt hot file was irrelevant.
 
-**Fix.** Only a position in the bucket or on a peer outdates an original directory. After a lost claim without one, the survivor keeps what is
+**Fix** (d8a10f53). Only a position in the bucket or on a peer outdates an original directory. After a lost claim without one, the survivor keeps what is
 required if the claimant has voted, and what is required if it has not. Copied files that lose a claim remain outdated.
 
 **Cost.** [One history](../kept-entries.md#a-lost-claim) has the same disks and bucket, and needs the cut. A majority of the disks is lost in it. Its test,
 `cut_overwritten_append_if_claimant_has_published_no_position`, would have passed before, and is expected to fail.
 
-**The same mistake elsewhere.** A superseded group kept its log beside a wiped voter, but cut it beside a dead one. Both now keep it.
+**The same mistake elsewhere.** A superseded group kept its log beside a wiped voter, but cut it beside a dead one. Both now keep it (b230bce2).
 
 **Tests.** Without the fix, the seed and 8 of 8 seeds of the scenario `lost-claim` fail, and so does
 `keep_acknowledged_append_beside_dead_voter_if_claimant_was_isolated`. `keep_acknowledged_append_of_superseded_original_beside_dead_voter` fails without the second change.
