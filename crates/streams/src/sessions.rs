@@ -17,6 +17,8 @@ const MAX_OUTCOMES_PER_SESSION: usize = 4096;
 const MAX_OUTCOME_BYTES_PER_SESSION: usize = 1 << 20;
 /// A new session evicts the sessions in its bucket that have been idle this long.
 const IDLE_TIMEOUT_MS: u64 = 3_600_000;
+/// A request usually drops one outcome, and reads the sequence number of the next.
+const PREFETCHED_OUTCOME_COUNT: usize = 2;
 
 /// Returns which of a group's 256 buckets holds `session_id`.
 pub(crate) fn get_bucket_index(session_id: u64) -> u8 {
@@ -77,10 +79,20 @@ impl ProducerSession {
         while let Some((_, outcome)) = self.outcomes.entries.pop_front_if(|entry| entry.0 < self.low_water) {
             self.outcomes.byte_count -= count_outcome_bytes(&outcome);
         }
+        if self.outcomes.entries.is_empty() {
+            // Restarts the ring buffer at its first slot, which is more likely to be in the CPU cache.
+            self.outcomes.entries.clear();
+        }
     }
 
+    #[inline]
     fn find_outcome_index(&self, sequence: u64) -> Result<usize, usize> {
-        self.outcomes.entries.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+        let entries = &self.outcomes.entries;
+        // Most requests are their session's newest, and a binary search would miss the CPU cache at each step.
+        if entries.back().is_none_or(|&(last_sequence, _)| last_sequence < sequence) {
+            return Err(entries.len());
+        }
+        entries.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
     }
 }
 
@@ -139,7 +151,7 @@ impl SessionBucket {
     pub fn prefetch_outcomes(&self, tag: &SessionTag) {
         if let Some(session_index) = self.find_session_index(tag) {
             let entries = &self.sessions[session_index].outcomes.entries;
-            entries.front().inspect(|entry| prefetch_value(*entry));
+            entries.iter().take(PREFETCHED_OUTCOME_COUNT).chain(entries.back()).for_each(prefetch_value);
             prefetch_back_slot(entries);
         }
     }
