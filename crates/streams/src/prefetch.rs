@@ -46,9 +46,15 @@ impl StateMachines {
 
     pub(crate) fn prefetch_appends(&self, group: GroupId, records: &[AppendRecord<'_>]) {
         let writes = records.iter().map(|record| (group, &record.name, record.append.data.len()));
-        // Most entries of a group have the same session.
-        let first_session = records.first().and_then(|record| Some((group, record.session.as_ref()?)));
-        self.prefetch_writes(writes, &self.locate_sessions(first_session.into_iter()), |_, _| {});
+        // Each worker that routes appends to the group has a session, so a batch has few distinct ones.
+        let mut sessions = Batch::<&SessionTag>::new();
+        for tag in records.iter().filter_map(|record| record.session.as_ref()) {
+            if sessions.iter().all(|other| other.session_id != tag.session_id) {
+                sessions.push(tag);
+            }
+        }
+        let sessions = self.locate_sessions(sessions.iter().map(|&tag| (group, tag)));
+        self.prefetch_writes(writes, &sessions, |_, _| {});
     }
 
     fn prefetch_writes<'a>(
