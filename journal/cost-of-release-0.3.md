@@ -60,3 +60,32 @@ replica therefore decodes the tag, finds a second row, and changes a queue of ou
 | `replication::apply` | 0.40 | 0.53 |
 
 The overloaded runs end with violations, which the script had only counted. In all nine they were `late_delivery`: a reader was still behind 3 s after the load ended.
+
+## Two changes
+
+The sessions stay, because they prevent a wrong answer. Two changes remove some of their cache misses. Five rotating rounds ran `routed-340000` under `perf`.
+The stored rate follows the host, and cannot resolve a percent, so the measure is the share of all samples in `streams`, in `replication`'s apply and prefetch, and in their containers.
+
+| Build | Share of the samples (%) | Gain by itself | Stored (thousands/s) |
+|---|---|---|---|
+| Their parent | 15.6, 15.7, 15.8, 15.6, 15.8 | | 262, 177, 200, 249, 236 |
+| `32ce1ee6`: the newest request needs no binary search, and an empty queue restarts at its first slot | 15.4, 15.6, 15.4, 15.4, 15.6 | 0.2% of all CPU time | 230, 179, 278, 264, 265 |
+| `03ce9fbb`: a follower prefetches all sessions of a batch, not only the first | 15.2, 15.3, 14.9, 14.8, 15.1 | 0.4% | 196, 172, 284, 258, 235 |
+
+Together they recover about a tenth of the cost. The second moved code between functions, so part of its gain may be attribution. Not built: a producer's row could
+keep the tags of its appends in flight, which would save the second row, but needs a new cluster version.
+
+## Beside the first version
+
+The [baseline](baseline.md), `5e9ff2e`, alternated with the build of the second change. The machine's CPUs waited 27, 66 and 9 s for the host in the three rounds.
+
+| Scenario | Version | p50 (ms) | p99 (ms) | CPU (µs) |
+|---|---|---|---|---|
+| `chat-30000` | First | 2.6, 1.9, 2.0 | 8.8, 6.8, 5.5 | 158, 160, 160 |
+| | 0.3 | 5.3, 7.3, 5.2 | 9.0, 16.4, 8.6 | 103, 98, 98 |
+| `chat-60000` | First | 4.7, 2.7, 5.2 | 69, 28, 61 | 90, 91, 89 |
+| | 0.3 | 6.3, 7.2, 5.8 | 12.4, 14.6, 10.9 | 67, 67, 62 |
+| `chat-100000` | First | 74, 14, 84 | 2,540, 196, 2,916 | 62, 58, 59 |
+| | 0.3 | 6.7, 7.7, 6.4 | 14.0, 16.8, 11.7 | 46, 47, 44 |
+
+The first version is faster at 30,000/s, because a busy worker now [waits to form batches](worker-pacing.md).
