@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Prints one JSON line a second with a node's metrics, its threads' CPU time and its machine's counters.
 
-Usage: monitor_node.py URL PID SECONDS, with TAILWATER_TOKEN and TAILWATER_CA_FILE for an https:// URL.
-A line has only the values that differ from the previous one's. peak_report.py reads them.
+Usage: monitor_node.py URL PID_FILE SECONDS, with TAILWATER_TOKEN and TAILWATER_CA_FILE for an https:// URL.
+A line has only the values that differ from the previous one's, or all after a restart.
+peak_report.py reads them.
 """
 
 import http.client
@@ -52,7 +53,7 @@ def fetch_metrics(connection: http.client.HTTPConnection) -> Sample:
 
 
 def main() -> None:
-    url, pid, seconds = sys.argv[1:]
+    url, pid_path, seconds = sys.argv[1:]
     scheme, _, authority = url.partition("://")
     connection = http.client.HTTPConnection(authority, timeout=2)
     if scheme == "https":
@@ -64,7 +65,10 @@ def main() -> None:
         time.sleep(1 - time.time() % 1)
         sample = {"time": round(time.time(), 3)} | read_machine_counters()
         try:
-            sample |= read_thread_times(pid) | fetch_metrics(connection)
+            pid = Path(pid_path).read_text().strip()
+            sample |= read_thread_times(pid) | fetch_metrics(connection) | {"pid": int(pid)}
+            if previous.get("pid") != sample["pid"]:
+                previous = {}
         except (OSError, http.client.HTTPException):
             connection.close()
         print(

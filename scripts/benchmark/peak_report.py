@@ -5,14 +5,23 @@ Reads the merged report of `tailwater bench`, and the output of monitor_node.py.
 """
 
 import argparse
+import bisect
 import json
+import math
+import re
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
+from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import Any
 
 # The upper bounds of an endpoint's counts in the report.
 LATENCY_BOUNDS_MS = [12, 25, 50, 100, 200, 400, 800]
+# The values of a sample that begin at zero in each process.
+PROCESS_COUNTER = re.compile(r"^(run|wait):|_(total|sum|count)($|\{)")
+# A second is degraded if its p99 exceeds that of the first phase's median second by this factor.
+DEGRADED_FACTOR = 3
 
 Sample = defaultdict[str, float]
 Column = Callable[[Sample, Sample], float]
@@ -58,10 +67,13 @@ COLUMNS: dict[str, Column] = {
 
 
 def load_samples(path: Path, start_time: int) -> dict[int, Sample]:
-    """Returns the samples by their second of the run."""
-    samples, sample = {}, Sample(float)
+    """Returns the samples by their second of the run. Counters continue across restarts."""
+    samples, sample, offsets = {}, Sample(float), {}
     for line in path.read_text().splitlines():
-        sample.update(json.loads(line))
+        changes = json.loads(line)
+        if "pid" in changes:
+            offsets = {name: value for name, value in sample.items() if PROCESS_COUNTER.search(name)}
+        sample.update({name: value + offsets.get(name, 0) for name, value in changes.items()})
         samples[int(sample["time"]) - start_time] = sample.copy()
     return samples
 
@@ -85,6 +97,45 @@ def print_row(label: str, slow_count: int, latency: dict[str, float], values: li
     )
 
 
+def compute_percentiles(rows: list[dict[str, Any]]) -> dict[str, float]:
+    """Returns the delivery latency over several rows of the report's timeline."""
+    counts: Counter[int] = Counter()
+    for row in rows:
+        counts.update(dict(row["delivery"]["buckets"]))
+    latencies = sorted(counts)
+    ranks = list(accumulate(counts[latency] for latency in latencies))
+    return {
+        name: latencies[bisect.bisect_left(ranks, fraction * ranks[-1])] / 1000 if ranks else 0
+        for name, fraction in (("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999))
+    }
+
+
+def load_phases(path: Path) -> dict[str, range]:
+    lines = [line.split() for line in path.read_text().splitlines()]
+    return {name: range(int(start), int(end)) for (start, name), (end, _) in pairwise(lines)}
+
+
+def print_phases(timeline: list[dict[str, Any]], phases: dict[str, range]) -> None:
+    """`recovered` is the time from the phase's start to the end of its last degraded second."""
+    p99s = [row["delivery"]["p99_ms"] or math.inf for row in timeline]
+    normal_seconds = next(iter(phases.values()))
+    limit = DEGRADED_FACTOR * statistics.median(p99s[normal_seconds.start : normal_seconds.stop])
+    names = ["acked/s", "p50", "p99", "p99.9", "worst p99", "errors", "degraded", "recovered"]
+    print(f"\n{f'degraded: over {limit:.0f} ms':24}" + "".join(f"{name:>10}" for name in names))
+    for name, seconds in phases.items():
+        rows, phase_p99s = (values[seconds.start : seconds.stop] for values in (timeline, p99s))
+        degraded = [index + 1 for index, p99 in enumerate(phase_p99s) if p99 > limit]
+        values = [
+            sum(row["acknowledgement"]["count"] for row in rows) / len(seconds),
+            *compute_percentiles(rows).values(),
+            max(phase_p99s, default=0),
+            sum(row["error_count"] for row in rows),
+            len(degraded),
+            max(degraded, default=0),
+        ]
+        print(f"{name:24}" + "".join(f"{value:10.0f}" for value in values))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
@@ -93,6 +144,7 @@ def main() -> None:
     parser.add_argument("--slow-ms", type=int, default=50, choices=LATENCY_BOUNDS_MS)
     parser.add_argument("--rows", type=int, default=10, help="rows of each table")
     parser.add_argument("--node", help="print every second of this HOST:PORT")
+    parser.add_argument("--phases", type=Path, help="print each phase of this file, such as peak-phases.txt")
     options = parser.parse_args()
     report = json.loads(options.report.read_text())
     paths = dict(monitor.split("=", 1) for monitor in options.monitors)
@@ -119,6 +171,14 @@ def main() -> None:
         for second in measured:
             print_node(str(second), options.node, range(second, second + 1), {})
         return
+    if options.phases:
+        phases = load_phases(options.phases)
+        print_phases(report["timeline"], phases)
+        print_header("phases (mean node)")
+        for name, seconds in phases.items():
+            print_cluster(
+                name, seconds, compute_percentiles(report["timeline"][seconds.start : seconds.stop])
+            )
     print_header("nodes")
     print_cluster("mean", measured, report["main"]["delivery"])
     ranking = sorted(nodes, key=lambda node: -count_slow(node, measured))
