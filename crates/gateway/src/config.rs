@@ -27,6 +27,9 @@ pub struct GatewayConfig {
     pub client_timeout: Duration,
     /// Time without a request after which a connection is closed.
     pub idle_timeout: Duration,
+    /// How long a new token waits for its connection's earlier ones, and then for other connections. A client whose own
+    /// timeout expires first gets no `Retry-After`, and returns at once. The Python client's is 2 s.
+    pub token_queue_timeout: Duration,
     /// Most open connections on this worker. Further ones get only health checks, metrics and 503.
     pub max_connection_count: usize,
     /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
@@ -64,6 +67,7 @@ impl Default for GatewayConfig {
             sse_heartbeat_interval: Duration::from_secs(15),
             client_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(300),
+            token_queue_timeout: Duration::from_millis(900),
             max_connection_count: 100_000,
             max_tail_count: 200_000,
             max_buffered_body_bytes: 128 << 20,

@@ -216,9 +216,11 @@ impl Scheduler {
             {
                 IDLE_BULK_FACTOR * slice_time
             }
-            // A cycle can be long for the sake of batching, which must not starve reads.
-            WorkClass::CatchUp => (other_time / 4).clamp(slice_time, MAX_SLICE_TIME),
-            _ => slice_time,
+            // A cycle can be long for the sake of batching, which must not starve reads and the readers that connect.
+            WorkClass::Read | WorkClass::CatchUp | WorkClass::Handshake | WorkClass::Signature => {
+                (other_time / 4).clamp(slice_time, MAX_SLICE_TIME)
+            }
+            WorkClass::Delivery | WorkClass::Bulk => slice_time,
         }
     }
 
@@ -331,6 +333,16 @@ mod tests {
         }
         for (turn_count, expected_count) in turn_counts.iter().zip([800, 400, 100, 100]) {
             assert!(turn_count.get().abs_diff(expected_count) <= 8, "{turn_counts:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_the_share_of_connecting_readers_in_long_cycles() {
+        let scheduler = Scheduler::new();
+        scheduler.record_live_work();
+        for class in [WorkClass::Read, WorkClass::CatchUp, WorkClass::Handshake, WorkClass::Signature] {
+            assert_eq!(scheduler.compute_slice_time(class, QUANTUM), class.get_min_slice_time());
+            assert_eq!(scheduler.compute_slice_time(class, 40 * QUANTUM), 10 * QUANTUM, "{class:?}");
         }
     }
 

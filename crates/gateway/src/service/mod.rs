@@ -99,7 +99,7 @@ impl StreamService {
             }),
             tail_connections: FairBudget::new(&metrics.budgets.tail_connections),
             tails: FairBudget::new(&metrics.budgets.tails),
-            token_queues: token_queue::TokenQueues::new(&metrics.budgets),
+            token_queues: token_queue::TokenQueues::new(&metrics.budgets, config.token_queue_timeout),
             listing_queues: listing::ListingQueues::new(),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
             compression_share: compression_share::CompressionShare::new(),

@@ -23,6 +23,8 @@ const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 struct SlotQueue {
     /// Since when a slot has been pending without interruption, and the last slot.
     backlog: Cell<Option<(Instant, Instant)>>,
+    /// The time from a client's slot until its next refusal, which is no interruption.
+    refusal_time: Duration,
 }
 
 impl SlotQueue {
@@ -30,20 +32,42 @@ impl SlotQueue {
     /// ignore it cannot delay others for longer than the outage would justify.
     fn reserve_slot(&self, now: Instant, interval: Duration, max_delay: Duration) -> u16 {
         let (start_time, last_slot) =
-            self.backlog.get().filter(|(_, slot)| *slot >= now).unwrap_or((now, now));
+            self.backlog.get().filter(|(_, slot)| *slot + self.refusal_time >= now).unwrap_or((now, now));
         let max_delay = ((now - start_time) / 2).clamp(Duration::from_millis(500), max_delay);
-        let slot = (last_slot + interval).min(now + max_delay);
+        let slot = (last_slot.max(now) + interval).min(now + max_delay);
         self.backlog.set(Some((start_time, slot)));
         (slot - now).as_secs() as u16
+    }
+}
+
+/// Slots at the rate at which a counter grows.
+#[derive(Default)]
+pub(super) struct MeteredSlotQueue {
+    slots: SlotQueue,
+    /// A time, the counter at that time, and its rate before it.
+    rate_sample: Cell<Option<(Instant, u64, u32)>>,
+}
+
+impl MeteredSlotQueue {
+    pub fn new(refusal_time: Duration) -> Self {
+        Self { slots: SlotQueue { refusal_time, ..Default::default() }, ..Default::default() }
+    }
+
+    /// Returns the whole seconds until the next slot. There are at least `min_rate` slots in a second.
+    pub fn reserve_slot(&self, now: Instant, counter: u64, min_rate: u32, max_delay: Duration) -> u16 {
+        let mut sample @ (time, count, _) = self.rate_sample.get().unwrap_or((now, counter, 0));
+        if now >= time + RATE_SAMPLE_INTERVAL {
+            sample = (now, counter, ((counter - count) as f64 / (now - time).as_secs_f64()) as u32);
+        }
+        self.rate_sample.set(Some(sample));
+        self.slots.reserve_slot(now, Duration::from_secs(1) / sample.2.max(min_rate), max_delay)
     }
 }
 
 #[derive(Default)]
 pub(super) struct RetrySchedule {
     reads: SlotQueue,
-    writes: SlotQueue,
-    /// A time, the worker's stored appends at that time, and their rate before it.
-    rate_sample: Cell<Option<(Instant, u64, u32)>>,
+    writes: MeteredSlotQueue,
 }
 
 impl RetrySchedule {
@@ -55,6 +79,7 @@ impl RetrySchedule {
     /// Returns the time until the last writer's slot. It is zero while fewer writes are refused than stored.
     pub fn get_write_backlog(&self, now: Instant) -> Duration {
         self.writes
+            .slots
             .backlog
             .get()
             .map_or(Duration::ZERO, |(_, last_slot)| last_slot.saturating_duration_since(now))
@@ -62,16 +87,7 @@ impl RetrySchedule {
 
     /// Returns the seconds that a writer must wait in an overload. Writers return as fast as `stored_count` grows.
     pub fn reserve_write_slot(&self, now: Instant, stored_count: u64) -> u16 {
-        let mut sample @ (time, count, _) = self.rate_sample.get().unwrap_or((now, stored_count, 0));
-        if now >= time + RATE_SAMPLE_INTERVAL {
-            sample = (now, stored_count, ((stored_count - count) as f64 / (now - time).as_secs_f64()) as u32);
-        }
-        self.rate_sample.set(Some(sample));
-        self.writes.reserve_slot(
-            now,
-            Duration::from_secs(1) / sample.2.max(MIN_WRITE_SLOT_RATE),
-            MAX_WRITE_DELAY,
-        )
+        self.writes.reserve_slot(now, stored_count, MIN_WRITE_SLOT_RATE, MAX_WRITE_DELAY)
     }
 }
 

@@ -55,7 +55,8 @@ fn keep_bodies_that_arrive_before_their_token_is_verified() {
 fn answer_a_write_and_another_connection_before_a_backlog_of_new_tokens() {
     const READER_COUNT: usize = 1500;
     let issuer = create_issuer();
-    run_test_with_config(build_config(&issuer), async |server| {
+    let config = GatewayConfig { token_queue_timeout: Duration::from_secs(5), ..build_config(&issuer) };
+    run_test_with_config(config, async |server| {
         let (proxy, other_client) = (server.create_http2_client().await, server.create_http2_client().await);
         proxy.create_stream(&build_target(&issuer, "a"), &[TEXT], "").await;
         let targets: Vec<_> = (0..READER_COUNT + 2).map(|_| build_target(&issuer, "a")).collect();
