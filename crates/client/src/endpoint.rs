@@ -43,6 +43,7 @@ struct Health {
     is_listed_as_unready: bool,
     /// Postponed by each response.
     next_probe_time: Option<Instant>,
+    last_response_time: Option<Instant>,
     /// An upper bound of the round trip.
     min_response_time: Option<Duration>,
     monitor: Option<JoinHandle<()>>,
@@ -75,7 +76,7 @@ impl Endpoint {
 
     pub fn record_response(&self, send_time: Instant) {
         let (mut health, now) = (self.health.lock(), Instant::now());
-        health.next_probe_time = Some(now + PROBE_INTERVAL);
+        (health.last_response_time, health.next_probe_time) = (Some(now), Some(now + PROBE_INTERVAL));
         health.min_response_time =
             Some(health.min_response_time.unwrap_or(Duration::MAX).min(now - send_time));
     }
@@ -144,15 +145,28 @@ impl Endpoint {
         MAX_PROBE_TIMEOUT
     }
 
+    /// Returns when no response has arrived for `duration` after `start_time`. A probe waits behind the other input of a
+    /// busy node, and a failover would only send that node the same requests again, through its peers.
+    async fn wait_for_silence(&self, start_time: Instant, duration: Duration) {
+        let get_deadline = || {
+            self.health.lock().last_response_time.map_or(start_time, |time| time.max(start_time)) + duration
+        };
+        while Instant::now() < get_deadline() {
+            sleep_until(get_deadline()).await;
+        }
+    }
+
     /// Updates `is_suspended`, and returns whether the probe has passed.
     async fn send_probe(self: &Arc<Self>, state: &Arc<ClientState>) -> bool {
         let start_time = Instant::now();
         let wait_for_timeout = async {
             let round_trip = self.estimate_round_trip(state).await;
             let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
-            let min_timeout =
-                if state.routes.is_routed_to(self) { MIN_LEADER_PROBE_TIMEOUT } else { Duration::ZERO };
-            sleep_until(start_time + probe_timeout.max(min_timeout)).await;
+            if state.routes.is_routed_to(self) {
+                self.wait_for_silence(start_time, probe_timeout.max(MIN_LEADER_PROBE_TIMEOUT)).await;
+            } else {
+                sleep_until(start_time + probe_timeout).await;
+            }
             probe_timeout
         };
         let is_ready = tokio::select! {

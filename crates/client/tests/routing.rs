@@ -21,6 +21,8 @@ enum Fault {
     Silent,
     /// Every response takes 300 ms longer.
     Slow,
+    /// It answers all requests but `/readyz` and deletions.
+    Busy,
     /// It fails `/readyz`, is unready in the route map, and answers no stream request.
     Unready,
 }
@@ -78,6 +80,9 @@ impl MockCluster {
         let mut faults = [Fault::None, *self.fault.lock()];
         if faults[index] == Fault::Slow {
             sleep(Duration::from_millis(300)).await;
+            faults[index] = Fault::None;
+        }
+        if faults[index] == Fault::Busy && path != "/readyz" && method != http::Method::DELETE {
             faults[index] = Fault::None;
         }
         let nodes = [0, 1].map(|index| {
@@ -165,6 +170,32 @@ async fn wait_for_slow_leader_that_no_election_would_replace() {
         }
     };
     timeout(TEST_TIMEOUT, wait_for_success).await.expect("the client has always left the slow leader");
+}
+
+/// One success suffices for the same reason. The deletion starts a probe, which outlasts its timeout.
+#[tokio::test]
+async fn stay_with_leader_that_answers_while_its_probe_waits() {
+    let has_stayed = async || {
+        let cluster = MockCluster::start().await;
+        let stream = get_stream_of_second_node(&create_client(&cluster.urls));
+        wait_until_routed_to_second_node(&stream).await;
+        *cluster.fault.lock() = Fault::Busy;
+        let read_repeatedly = async {
+            for _ in 0..10 {
+                sleep(Duration::from_millis(150)).await;
+                if append_and_tail(&stream).await != build_offsets(1) {
+                    return false;
+                }
+            }
+            true
+        };
+        tokio::select! {
+            _ = stream.delete() => false,
+            has_stayed = read_repeatedly => has_stayed,
+        }
+    };
+    let wait_for_success = async { while !has_stayed().await {} };
+    timeout(TEST_TIMEOUT, wait_for_success).await.expect("the client has always left the busy leader");
 }
 
 #[tokio::test]

@@ -88,6 +88,14 @@ impl Worker<'_> {
         }
     }
 
+    /// With a route map, only silence and the map show that a node has failed. The requests of a node that is merely
+    /// busy would return to it through its peers, as additional load.
+    pub(super) fn handle_request_timeout(&mut self, index: u16) {
+        if !self.routes.has_map() {
+            self.suspend_endpoint(index);
+        }
+    }
+
     pub(super) fn suspend_endpoint(&mut self, index: u16) {
         let state = &mut self.endpoints[usize::from(index)];
         if !std::mem::replace(&mut state.is_suspended, true) {
@@ -132,10 +140,12 @@ impl Worker<'_> {
         let polls_readiness = routing != Routing::Random && !self.routes.has_map();
         for index in 0..self.endpoints.len() {
             let state = self.endpoints[index];
-            let is_silent =
-                routing == Routing::Leader && to_micros(self.client.get_silence(index)) >= SILENCE_TIMEOUT;
+            let silence = to_micros(self.client.get_silence(index));
+            let is_silent = routing == Routing::Leader && silence >= SILENCE_TIMEOUT;
+            // A probe waits behind the other input of a busy node, whose responses prove as much.
+            let max_probe_age = if self.routes.has_map() { silence } else { u64::MAX };
             let is_due = (state.is_suspended || polls_readiness) && state.next_probe_time <= self.now;
-            match state.probe.map(|probe| self.now - probe.send_time) {
+            match state.probe.map(|probe| max_probe_age.min(self.now - probe.send_time)) {
                 None if is_due || is_silent && !state.is_suspended => self.send_probe(index),
                 Some(age) if age >= self.get_request_timeout() => self.client.disconnect_endpoint(index),
                 Some(age) if age >= if is_silent { probe_timeout } else { READINESS_INTERVAL } => {

@@ -416,7 +416,7 @@ impl Worker<'_> {
             if !is_waiting || reader.waiting_since == 0 {
                 self.readers[index].waiting_since = if is_waiting { self.now } else { 0 };
             } else if self.now - reader.waiting_since >= self.get_request_timeout() {
-                self.suspend_endpoint(reader.endpoint_index);
+                self.handle_request_timeout(reader.endpoint_index);
                 self.count_error("read", "timeout");
                 self.schedule_read_retry(index, None);
             }

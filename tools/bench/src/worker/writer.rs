@@ -288,7 +288,7 @@ impl Worker<'_> {
                 if deadline > self.now {
                     return;
                 }
-                self.suspend_endpoint(endpoint_index);
+                self.handle_request_timeout(endpoint_index);
                 self.cancel_and_retry_write(attempt.index as usize, "timeout");
             }
             self.write_deadlines.pop_front();

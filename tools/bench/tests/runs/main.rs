@@ -119,6 +119,17 @@ fn leave_silent_leader_before_request_timeout() {
     assert!(report.errors["append_failover"] > 0 && report.moved_tail_count > 0, "{report}");
 }
 
+/// A busy machine can silence the mock server for as long as a probe waits, so one success suffices.
+#[test]
+fn stay_with_busy_leader_after_request_timeouts() {
+    let has_stayed = |_| {
+        let arguments = "--routing leader --request-timeout 700ms --duration 2s";
+        let report = assert_all_delivered(Fault::BusyEndpoint, arguments);
+        report.errors.contains_key("append_timeout") && report.unrouted_write_count == 0
+    };
+    assert!((0..10).any(has_stayed));
+}
+
 #[test]
 fn leave_silent_leader_when_another_endpoint_returns() {
     assert_all_delivered(Fault::LateOutage, "--routing leader --request-timeout 1h");

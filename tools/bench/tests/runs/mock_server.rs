@@ -38,6 +38,8 @@ pub enum Fault {
     LateUnresponsiveEndpoint,
     /// Like `LateUnresponsiveEndpoint`, and the first endpoint pauses for 500 ms at that time.
     LateOutage,
+    /// The second endpoint answers neither `/readyz` nor the first attempt of its first append.
+    BusyEndpoint,
     /// `/v1/routes` answers 404.
     NoRouteMap,
     FlipByte,
@@ -59,6 +61,7 @@ struct State {
     fault: Fault,
     append_count: u64,
     pause_end_time: Option<Instant>,
+    has_ignored_append: bool,
     urls: Vec<String>,
     /// The receiving endpoint and the leader of each append and each tail.
     request_routes: Vec<(usize, usize)>,
@@ -126,6 +129,12 @@ async fn handle_request(
     wait_until_responsive(&state, endpoint_index).await;
     Ok(match (&head.method, fault, endpoint_index) {
         (_, Fault::UnreadyEndpoint, 1) if path == "/readyz" => build_response(503, 0, Vec::new()),
+        (_, Fault::BusyEndpoint, 1) if path == "/readyz" => std::future::pending().await,
+        (&Method::POST, Fault::BusyEndpoint, 1)
+            if !std::mem::replace(&mut state.lock().has_ignored_append, true) =>
+        {
+            std::future::pending().await
+        }
         _ if path == "/readyz" => build_response(200, 0, Vec::new()),
         _ if path == "/v1/routes" && fault != Fault::NoRouteMap => build_route_map(&state.lock()),
         _ if path == "/v1/batch" => append_batch(&mut state.lock(), endpoint_index, &body),
