@@ -30,6 +30,8 @@ const STARTUP_INTERVAL: Duration = Duration::from_millis(300);
 /// The time for each increase below and above the ceiling of a node that has been slow.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A commit waits for about this many of its leader's long cycles.
+const CYCLES_PER_COMMIT: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct WeightController {
@@ -67,8 +69,30 @@ fn list_peer_queue_delays(shards: &[ShardHealth]) -> Vec<Duration> {
 /// Returns whether a third of the peers have shed leaderships. The ceiling then does not apply: where each machine is slow
 /// now and then, all ceilings would keep falling, and the last nodes with a high weight would lead everything.
 fn is_shedding_common(shards: &[ShardHealth]) -> bool {
+    is_common_among_peers(shards, |shard| shard.shedding_peer_count)
+}
+
+fn is_common_among_peers(shards: &[ShardHealth], count_peers: fn(&ShardHealth) -> usize) -> bool {
     let sum = |select: fn(&ShardHealth) -> usize| shards.iter().map(select).sum::<usize>();
-    3 * sum(|shard| shard.shedding_peer_count) >= sum(|shard| shard.peer_count).max(1)
+    3 * sum(count_peers) >= sum(|shard| shard.peer_count).max(1)
+}
+
+/// While a third of the peers are out of service, replaces the commit delay by the part that this node's lack of CPU time causes.
+///
+/// Most commits then need both remaining replicas, and take longest when the faster one leads. It would shed its
+/// leaderships to the slower one, and overload it. See `journal/peak-with-faults.md`.
+pub(super) fn exclude_follower_delay(
+    window: CommitWindow,
+    shards: &[ShardHealth],
+    cycle_length: Duration,
+) -> CommitWindow {
+    let has_few_followers = is_common_among_peers(shards, |shard| shard.impaired_peer_count);
+    let estimate_delay =
+        |delay: CommitDelay| CommitDelay { mean: delay.min + CYCLES_PER_COMMIT * cycle_length, ..delay };
+    CommitWindow {
+        delay: if has_few_followers { window.delay.map(estimate_delay) } else { window.delay },
+        ..window
+    }
 }
 
 impl WeightController {
@@ -188,6 +212,30 @@ mod tests {
             run_windows(&mut create_started_controller(), 200, build_window).into_iter().min()
         };
         assert_eq!([get_min_weight(30), get_min_weight(5)], [Some(32), Some(MIN_WEIGHT)]);
+    }
+
+    #[test]
+    fn shed_leaderships_only_for_own_cpu_time_while_a_zone_is_down() {
+        let get_final_weight = |commit_ms, cycle_ms, peer_commit_ms, peer_cycle_ms| {
+            let mut shards = [ShardHealth { peer_count: 6, impaired_peer_count: 3, ..Default::default() }];
+            let build_window = |commit_ms, cycle_ms, shards: &[ShardHealth]| {
+                exclude_follower_delay(
+                    CommitWindow::create(commit_ms, 4),
+                    shards,
+                    Duration::from_millis(cycle_ms),
+                )
+            };
+            let peer_delay = build_window(peer_commit_ms, peer_cycle_ms, &shards).delay.unwrap();
+            shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
+            let mut controller = create_started_controller();
+            for _ in 0..200 {
+                controller.update_weight(build_window(commit_ms, cycle_ms, &shards), &shards, false);
+            }
+            controller.capacity.weight
+        };
+        // An idle leader with overloaded followers, and the reverse.
+        assert_eq!(get_final_weight(140.0, 2, 43.0, 20), LeaderCapacity::MAX_WEIGHT);
+        assert_eq!(get_final_weight(43.0, 20, 140.0, 2), MIN_WEIGHT);
     }
 
     #[test]

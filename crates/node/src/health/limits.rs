@@ -6,7 +6,7 @@ use tailwater_replica_store::SnapshotRates;
 use tailwater_replication::{LoadLimits, ShardHealth};
 
 use super::commit_meter::CommitMeter;
-use super::leader_weight::WeightController;
+use super::leader_weight::{WeightController, exclude_follower_delay};
 use super::pacer::{BackgroundLoad, BackgroundPacer, TrafficClasses};
 
 #[derive(Debug, Default)]
@@ -46,10 +46,11 @@ impl LoadController {
         shards: &[ShardHealth],
         background: BackgroundLoad,
         is_impaired: bool,
+        cycle_length: Duration,
         elapsed: Duration,
     ) {
         let Some(window) = self.meter.finish_window(shards, elapsed) else { return };
-        self.weight.update_weight(window, shards, is_impaired);
+        self.weight.update_weight(exclude_follower_delay(window, shards, cycle_length), shards, is_impaired);
         self.pacer.update_rates(window, shards, background);
     }
 }
