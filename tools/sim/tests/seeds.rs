@@ -312,6 +312,11 @@ fn restore_many_small_objects_from_a_slow_store() {
 }
 
 #[test]
+fn end_the_ownership_probe_of_a_coordinator_with_its_term() {
+    assert_seeds_pass("reelected-coordinator", 0..8);
+}
+
+#[test]
 fn drain_after_store_stall() {
     assert_seeds_pass("short-store-stall", 0..1);
 }

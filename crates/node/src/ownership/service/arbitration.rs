@@ -12,7 +12,7 @@ use tailwater_tiering::{
     WriteAccess, get_answer_delay, get_transfer_timeout,
 };
 use tailwater_types::Term;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::OwnershipService;
 use crate::cluster::{CheckResult, OwnershipMessage, get_interval};
@@ -175,7 +175,7 @@ impl Arbitration<'_> {
             };
             let result = result
                 .inspect_err(|error| tracing::debug!(%error, "cannot check the ownership of the bucket"));
-            sleep(match (result, self.arbiter.get_remaining_ownership_probe_time()) {
+            self.sleep_within_term(match (result, self.arbiter.get_remaining_ownership_probe_time()) {
                 (Err(_), _) => QUERY_TIMEOUT,
                 (Ok(()), Some(remaining_time)) => {
                     remaining_time.saturating_sub(QUERY_TIMEOUT).max(LEADERSHIP_POLL_INTERVAL)
@@ -184,6 +184,16 @@ impl Arbitration<'_> {
             })
             .await;
         }
+    }
+
+    /// Returns false before the end of `duration` if this node coordinates a later term, whose checks wait for this one's.
+    async fn sleep_within_term(&self, duration: Duration) -> bool {
+        let wait_for_later_term = async {
+            while self.service.cluster.get_coordinator_term() <= Some(self.term) {
+                sleep(LEADERSHIP_POLL_INTERVAL).await;
+            }
+        };
+        timeout(duration, wait_for_later_term).await.is_err()
     }
 
     async fn check_bucket(&mut self, mut heartbeat_chain: HeartbeatChain) -> Result<(), CheckError> {
@@ -266,9 +276,10 @@ impl Arbitration<'_> {
             OwnershipAction::Wait => {}
             OwnershipAction::OwnershipProbe(session_id) => {
                 self.records.put_ownership_probe(session_id).await?;
-                sleep(get_answer_delay(listing_duration)).await;
-                self.arbiter.record_ownership_probe();
-                self.listing_time = Instant::now();
+                if self.sleep_within_term(get_answer_delay(listing_duration)).await {
+                    self.arbiter.record_ownership_probe();
+                    self.listing_time = Instant::now();
+                }
             }
             OwnershipAction::Announce(ownership) => {
                 self.confirm_and_announce(build_result(ownership), &heartbeat_chain).await?;
