@@ -71,6 +71,23 @@ report in a later branch bounds what it took from its ancestors. Reports therefo
 The bucket cannot tell a move from a drill on a stopped cluster. During the takeover delay, a heartbeat thus also keeps the previous
 owner's progress, and the operator chooses. Catalog version 2, or any run record, shows that a heartbeat must exist.
 
+## Concurrent copies
+
+One object takes three round trips: its download, its upload and the check of the bucket. A group copied one at a time, so with over 200 small objects on a store of 300 to 500 ms it missed the
+simulator's limit of 120 s, in about one seed in 400 of `archive-restore`. Since fa0cb9d1 it copies a batch of up to 16 objects concurrently, and commits them in order. A batch has one
+reservation, and at most the size of a merged object. The scenario `small-object-restore` has 400 objects. It failed 3 of 3 seeds before, and passed 12 of 12 afterwards.
+
+| Option | Verdict |
+|---|---|
+| A sliding window with a reservation for each object | Not built. The archiver runs between objects, needs the same memory, and fences earlier uploads, so it would deadlock with the window |
+| Copy ahead, and download again for the index | Not built. It doubles the downloads |
+| Batches of a fixed size | Not built. The archiver could then bound the local rows only to a batch's |
+| **Batches that double from one object, and again after each pass of the archiver** | Built |
+
+Concurrency adds a hazard. If an object is corrupt, the later ones of its batch are already uploaded. An operator who gives that object up can end the plan there, and the group then reuses
+their segment IDs. A restore of the restored cluster took such a copy for the continuation of a stream. A resumed restore already published a reference list, and now fences its
+earlier uploads first, which makes them orphans. `ignore_copy_of_object_that_a_later_attempt_has_omitted` fails without that fence.
+
 ## What remains
 
 If the original erased bytes after the snapshot that a cluster was rolled back to, that cluster lacks objects. Until its sweep, a restore

@@ -145,6 +145,8 @@ The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the 
   each object, and 2 of 24 and 2 of 400 seeds timed out. A pass now follows new streams. Sparing the streams that were restored since the last pass had no
   effect on a real cluster, where every pass still evicted all of them, so I removed it.
 - A restore first needed delete access for its evictions. It has none for its first seconds, and none for a day after a reboot of all nodes.
+- Four more failing seeds had causes outside the archive: [a restore of one object at a time](restore.md#concurrent-copies) (`archive-feeds` 1054 and `archive-restore` 260),
+  [a late check of the unsaved changes](bugs/apply-exceeds-unsaved-budget.md) (`archive-restore` 609), and [the queue of decoding tasks](bugs/stored-reads-stay-refused.md) (swarm seed 9108154).
 
 ## What remains
 
@@ -152,11 +154,8 @@ The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the 
    Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load. No test shows how much the pacing of merges helps.
 2. The bytes of streams that were given up stay in the bucket, because erasure starts from tombstones. A scan of the group's objects could write those, or rebuild the streams as closed.
 3. Writes and queries carry no client ID, so one writer's lookups can delay another's. A creation looks its name up twice.
-4. A restore copies a group's objects one at a time, in three round trips each. About one seed in 400 of `archive-restore` has over 200 small objects on a store of 300 to 500 ms, and
-   misses the limit of 120 s without any pass of the archiver. Deleted and expiring streams stay local during a restore.
+4. Deleted and expiring streams stay local during a restore.
 5. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
-6. Three seeds failed just before b5b00d4f. `archive-feeds` 1054 and `archive-restore` 260 missed the limit of item 4. `archive-restore` 609 exceeded a shard's memory budget, because
-   apply checks the limit of unsaved changes only after a flush of up to 4,096 entries. See also [stored reads that stay refused](bugs/stored-reads-stay-refused.md).
 
 ## Rules in detail
 
