@@ -9,6 +9,6 @@ another, and those waits outlasted the term. The same node won a later term, who
 
 **Wrong guess.** A node was paused in that run, so I suspected the requests for its directory report. They cost only 2 s each.
 
-**Fix.** Both waits end once the node coordinates a later term. An interrupted wait does not count as a probe.
+**Fix** (214cf1fc). Both waits end once the node coordinates a later term. An interrupted wait does not count as a probe.
 
 **Test.** The scenario `reelected-coordinator` fails without the fix, and passes 100 of 100 seeds with it.
