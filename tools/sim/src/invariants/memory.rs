@@ -1,6 +1,7 @@
 //! The memory that each part of a node accounts for stays within its budget.
 
-use tailwater_types::{Message, NodeId, Payload, RaftBody};
+use tailwater_streams::LogRecord;
+use tailwater_types::{Message, NodeId, Operation, Payload, RaftBody};
 
 use super::Invariant;
 use crate::cluster::Cluster;
@@ -14,18 +15,32 @@ const RECORD_OVERHEAD_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Memory {
-    /// The largest command so far. A log accepts one of any size, and a batch of feed events can exceed all the slack.
-    max_command_bytes: usize,
+    /// The largest batch of feed events so far. A log accepts an entry of any size, and the slack covers only records.
+    max_feed_batch_bytes: usize,
+}
+
+/// Returns the greatest size of a client's record in a log or a request.
+fn get_max_entry_bytes(cluster: &Cluster) -> usize {
+    cluster.settings.max_record_bytes + RECORD_OVERHEAD_BYTES
+}
+
+fn is_feed_command(command: &[u8]) -> bool {
+    let record = LogRecord::decode(command).ok();
+    let write = record.as_ref().and_then(LogRecord::get_stream_command);
+    write.is_some_and(|write| matches!(write.operation, Operation::Feed(_)))
 }
 
 impl Invariant for Memory {
-    fn check_message(&mut self, _: &Cluster, _: &Process, _: NodeId, message: &Message) {
+    fn check_message(&mut self, cluster: &Cluster, _: &Process, _: NodeId, message: &Message) {
         if let Message::Raft { message, .. } = message
             && let RaftBody::Append { entries, .. } = &message.body
         {
             for entry in entries {
-                if let Payload::Command(command) = &entry.payload {
-                    self.max_command_bytes = self.max_command_bytes.max(command.len());
+                if let Payload::Command(command) = &entry.payload
+                    && command.len() > self.max_feed_batch_bytes.max(get_max_entry_bytes(cluster))
+                    && is_feed_command(command)
+                {
+                    self.max_feed_batch_bytes = command.len();
                 }
             }
         }
@@ -33,12 +48,11 @@ impl Invariant for Memory {
 
     fn check_sample(&mut self, cluster: &Cluster, process: &Process, sample: &Sample) {
         let (node, budgets) = (process.node_id, process.get_node().get_config().get_budgets());
-        let slack_bytes =
-            IN_FLIGHT_RECORD_COUNT * (cluster.settings.max_record_bytes + RECORD_OVERHEAD_BYTES);
+        let slack_bytes = IN_FLIGHT_RECORD_COUNT * get_max_entry_bytes(cluster);
         for shard in &sample.stats.shards {
             // Followers drop entries at five quarters of the budget, and then apply the log that they hold.
             let limit_bytes =
-                budgets.log_bytes + budgets.unsaved_bytes / 4 * 5 + slack_bytes + self.max_command_bytes;
+                budgets.log_bytes + budgets.unsaved_bytes / 4 * 5 + slack_bytes + self.max_feed_batch_bytes;
             verify!(
                 CHECK,
                 shard.log_bytes + shard.unsaved_bytes <= limit_bytes,
