@@ -126,8 +126,10 @@ impl Cluster {
     }
 
     /// A sole voter that `planned` reports as outdated may lose data only if its node has had another disk.
+    /// The plan of a superseded cluster also has groups with a quorum, which must lose nothing.
     pub fn is_survivor_on_old_disk(&self, planned: &GroupRecovery) -> bool {
-        planned.missing_voters == [planned.survivor]
+        !planned.has_quorum
+            && planned.missing_voters == [planned.survivor]
             && self.find_machine(planned.survivor).is_some_and(|machine| machine.may_lack_data())
     }
 
