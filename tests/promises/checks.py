@@ -356,16 +356,20 @@ class StreamChecker:
                 yield not operation.is_authorized and operation.status in (0, 401, 503), operation
 
     def check_documented_responses(self) -> Results:
-        for operation in self.operations:
+        for operation in self.operations + self.stream.ambiguous_operations:
             codes = (
                 {"", "timeout"} if operation.status < 300 else CODES_BY_STATUS.get(operation.status, set())
             )
             # Only a deletion makes a creation token stale, and only reused names have one.
             codes = codes if self.stream.is_name_reused else codes - {"stale_creation_token"}
+            # A writer timeout may close a stream before a repeated PUT.
+            is_late_creation = operation.kind == "create" and bool(self.stream.ambiguous_operations)
+            if is_late_creation and self.stream.writer_timeout_seconds and operation.status == 409:
+                codes = codes | {"configuration_mismatch"}
             yield operation.code in codes, operation
 
     def check_answer_time(self) -> Results:
-        for operation in self.operations:
+        for operation in self.operations + self.stream.ambiguous_operations:
             limit_seconds = MAX_ANSWER_SECONDS + LONG_POLL_SECONDS * (operation.kind == "tail")
             yield operation.code != "timeout" and operation.answer_seconds <= limit_seconds, operation
 

@@ -87,6 +87,8 @@ class Stream:
 
     name: str
     operations: list[Operation] = field(default_factory=list)
+    ambiguous_operations: list[Operation] = field(default_factory=list)
+    """Those whose incarnation is unknown. Only their status and their duration are checked."""
     is_json: bool = False
     incarnation: int | None = None
     """Known once a creation has succeeded."""

@@ -89,7 +89,7 @@ async def check_bursts(cluster: Cluster, report: Report, large_request_count: in
 
 
 def excuse_pauses(cluster: Cluster, streams: list[Stream]) -> None:
-    for operation in (operation for stream in streams for operation in stream.operations):
+    for operation in (o for stream in streams for o in stream.operations + stream.ambiguous_operations):
         for endpoint, start_time, end_time in cluster.pauses:
             if endpoint == operation.endpoint:
                 overlap = min(end_time, operation.end_time) - max(start_time, operation.start_time)

@@ -34,6 +34,7 @@ def forget_ambiguous_stream(stream: Stream) -> bool:
     """After an expiry, a creation with an unknown outcome may have produced another incarnation."""
     if is_ambiguous := any(o.kind == "create" and o.is_unknown for o in stream.operations):
         stream.is_name_reused = True
+        stream.ambiguous_operations += stream.operations
         stream.operations.clear()
     return is_ambiguous
 
