@@ -1,6 +1,6 @@
 # After fencing, the retry of a stored append got no offset
 
-**Found by** an independent tester (a model), who compared the brief with the documents.
+**Found by** an independent tester (a model), who compared the requirements with the documents.
 
 **Cause.** A new epoch replaced the producer's receipt index, although the receipts stayed in their segments.
 
