@@ -926,3 +926,40 @@ test's routes save no response. That is the case that the guard is for, and the 
 | The harness checks a feed and the state checksums, and CI has more jobs and fuzz targets (dae94ea6, 2804883a, b5b00d4f, 1073d238) | Only additions |
 | The harness's `upgrade` uses feeds and the archive, and restores after a merge. `upgrade-pauses` no longer restores (53ad2242, 2402ca86) | Stricter: CI runs both, and the restore meets more formats. Only a feed that is created after the first streams starts with an excused gap |
 | Two tests of corrupt rows wait for the node's own restart before they read (b2a92252) | The old tests were wrong: that restart may reset a connection. No read now precedes it, but the node must not have begun to serve, which it never had to show before. The awaited message comes from the new process, and reads still meet its repair |
+
+## Changes after c6ba2d10
+
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the simulator, the load generator and CI, through 06648d02.
+The method is reading, unless a row names a run. Nobody else has checked that tester's restorations.
+
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| The simulator's memory limit grows by the run's largest command (c1c9af16) | The old check was wrong for a feed's batch of 55 KB. But any oversized entry, such as one of a restore, now raised its own limit | Only a feed's batch that exceeds a client's record counts (f81d9ac3). The two seeds that had failed, 400 swarm seeds and 134 of the restore and feed scenarios pass |
+| `forced-recovery` and `survivor-copy` accept a sole voter's loss that a drill's recovery has announced (9eaffb8f) | The old oracle was wrong in seed 92. But a superseded cluster's plan also lists groups with a quorum, and one whose most complete replica was on a second disk passed for a sole voter | The group must lack a quorum (79d8f3ae), which is stricter than before. Seed 92 and 124 others of the recovery scenarios pass |
+| The promise check draws from one more fault of the store (daafa825) | Its seed drew other faults. In runs of both versions, CI's kill met a slow store instead of a stalled one, and its rollback no store errors | The short run has its earlier schedule, and passed five runs on a busy core (f6ba162e). Only the full run has the slow store |
+| The promise check drops a stream whose repeated creation met its writer timeout (daafa825) | The status and the 30 s limit of that stream's requests | Both are checked, now also for a TTL stream with an ambiguous creation (f6ba162e) |
+
+### Narrower
+
+| Change | Not required any more |
+|---|---|
+| `cut_overwritten_append_if_claimant_has_published_no_position` is a new expected failure (d8a10f53) | No test changed, but the product was right in this history before. It needs the loss of a majority, and its disks and bucket equal those of [a history within the fault model](kept-entries.md#a-lost-claim) in which acknowledged appends were cut. The test expects exactly its own assertion to fail, and two siblings require the cut whenever evidence exists |
+| With a route map, the generator leaves a node only after silence, not after a request's timeout (ea38c21c) | That a cluster survives clients which resend through a busy leader's peers. The first run of the peak with faults did not. The verification is the same, and the Rust client changed too. The Python and TypeScript clients still leave a node after one timeout, until its next success, and have not run at that load |
+| The test of a backlog of new tokens sets `token_queue_timeout` to 5 s (2cbd8c84) | That is its earlier value, and the assertions are the same. With the new default of 0.9 s, a backlog gets 503, which a new test covers |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The promise check's timeout of 40 s starts once a request is connected (daafa825) | The limit of 30 s always excluded that time, and the search for a node keeps 40 s. The client's own sleeps are excused: up to 2 s in a late attempt, and 1.5 s in a slow read. Both are new |
+| Its other changes (daafa825) | Stricter: an error needs a code, and a TTL stream's durability is checked until it is seen to expire. The new accepted codes each have a check of their cause. All earlier faults, lifecycles and mutations remain, and 40% of the streams are now JSON |
+| A coverage test of the simulator runs up to 240 further seeds (efceaf39) | Every fixed seed and required path remains, and the further seeds must pass. A path that becomes rarer is noticed later |
+| The next release of the scenario `upgrade` drops all earlier versions again (bef9389c) | Stricter. It restores what dae94ea6 had given up |
+| The identity's tests use format 6 as the unknown one, and format 4 by name (bef9389c) | Format 5 now exists. A new test requires format 4 at cluster version 3, which the baseline reads |
+| Test doubles handle `QueryPlan::Propose`, and the golden log has three more lines (b66a4d8a, dd47572d) | The archive's model requires the same command from its reference. No existing golden line changed |
+| Shared functions of the process tests became public, and an executor's test double records priorities (4fa549c5, 8a431550) | The same conditions and assertions |
+| Invariants in `raft`, `replication` and `streams` (1a7af800) | Only additions |
+| Three restored checks (501db701) | Stricter. Each keeps its earlier case and assertion, and adds the lost one |
+| The compression's round trip has a forwarded message (aed03a08) | The three earlier limits are unchanged. The test of damage draws from four kinds instead of three |
