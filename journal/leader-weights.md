@@ -63,3 +63,4 @@ The [manual](../docs/operations.md#readiness) leaves out these details.
 A node leads only `tailwater_leader_weight` of every 32 groups, if faster replicas can take the others. With three or
 more busy peers, its weight falls while its commits take 1.4 times as long as theirs, and over 8 ms. It rises in small
 steps below 1.2 times. After a restart under load, leaderships return over 10 s. After slowness, that takes up to 5 minutes, or 30 s while a third of its peers have a reduced weight too.
+While a third of its peers are out of service, it [compares only its lack of CPU time](bugs/weights-invert-without-a-zone.md).

@@ -149,4 +149,4 @@ on the leader, about 10 in the client's batch (estimate), and the rest in the ne
 3. A moved group's appends pass through its former leader, which is slow, until the client polls the route map. A batch's result could name the new leader.
 4. Count stolen time in the weight. The commit delay needs a second or two to show it, and also rises when both followers are slow.
 5. Compress an entry once for both followers, or keep only the templates under pressure.
-6. Not run: the peak with faults on these machines, and 1 million appends/s on 120.
+6. Not run: 1 million appends/s on 120 machines. [The peak with faults](peak-with-faults.md) ran later.
