@@ -63,9 +63,8 @@ clean stop, `trust-disk`, recovery and presence.
 Nothing could be deleted without weakening a promise. Published positions and observers are the only evidence against a snapshot below
 the file system, and against the source of a move, whose fingerprint is intact.
 
-Recording a clean stop although the bucket does not answer was considered, for containers that lose their marker. It was not built. Such a
-record must disable the marker, or a snapshot could claim the stop after the original has continued. A node cannot know whether its marker
-will survive, and a wrong guess makes a restart wait for the bucket that needs none today.
+Recording a clean stop although the bucket does not answer was rejected at first, because a node cannot know whether its marker will survive.
+It is [now done beside a dead voter](bugs/store-outage-loses-clean-stop.md).
 
 ## Rules in detail
 

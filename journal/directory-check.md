@@ -75,7 +75,7 @@ The [manual](../docs/recovery.md) leaves out these details.
 | The node starts | Result |
 |---|---|
 | After a crash, with its `/dev/shm` | It is verified. If it crashed while it recorded or claimed a clean stop, the next row applies |
-| After SIGTERM or SIGINT, on any machine | It is verified if it is the first to claim that stop, and lacks no published position, except those of a directory that it has replaced. The bucket must answer within 5 s if all other voters do. A stop without the bucket counts as a crash, and a start with another store address as an unclean reboot |
+| After SIGTERM or SIGINT, on any machine | It is verified if it is the first to claim that stop, and lacks no published position, except those of a directory that it has replaced. The bucket must answer within 5 s if all other voters do. A stop without the bucket counts as a crash if all other voters answer, and a start with another store address as an unclean reboot |
 | After an unclean reboot, or on an empty, copied or old directory | It first catches up from the other voters. In each group in which it has, its other directories stop counting |
 | On a machine that the directory has left, and that has not rebooted since | As on any other machine |
 | Beside a process with its `node.id` | It exits, and does not start until you remove `DUPLICATE` from its directory. If a partition lets both start, the one that its peers do not send to exits within about 10 s of its end |

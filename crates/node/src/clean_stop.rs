@@ -10,11 +10,12 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::select_ok;
+use futures::future::{Either, select, select_ok};
 use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
@@ -187,25 +188,45 @@ impl StopClaims {
         *self.is_cancelled.get_or_init(|| true)
     }
 
+    /// Returns whether the store would accept a claim. After a timeout, also returns whether every other voter answers.
+    async fn probe_store(&self) -> (Result<(), CleanStopClaimError>, bool) {
+        // The store refuses at least one of two concurrent PUTs, so even the first probe takes one round trip.
+        let probes = select_ok([(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, ""))));
+        let (probe, reports) = (pin!(timeout(STOP_TIMEOUT, probes)), pin!(self.collect_voter_reports()));
+        let (result, do_voters_answer) = match select(probe, reports).await {
+            Either::Left((result, _)) => (result, false),
+            Either::Right((reports, probe)) => (probe.await, reports.iter().all(Option::is_some)),
+        };
+        let result = result.unwrap_or_else(|_| Err(self.build_timeout_error(STOP_TIMEOUT)));
+        (result.map(drop), do_voters_answer)
+    }
+
     /// A sole voter verifies itself, but it inherits its serving permit only if it wins the claim.
     /// Returns whether the object store has answered.
     pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) -> bool {
-        // The store refuses at least one of two concurrent PUTs, so even the first probe takes one round trip.
-        let probes = select_ok([(); 2].map(|()| Box::pin(self.create_claim(PROBE_NAME, ""))));
-        let probe = timeout(STOP_TIMEOUT, probes);
         // Without either list, every position that the directory lacks counts as a successor's.
         let generations = timeout(STOP_TIMEOUT, self.position_records.list_own_generations());
         let positions = timeout(STOP_TIMEOUT, self.position_records.list_own_positions());
         let stop_object = timeout(STOP_TIMEOUT, self.fingerprints.create_stop_object(&self.binding));
-        let (result, generations, positions, stop_object) =
-            futures::join!(probe, generations, positions, stop_object);
+        let ((result, do_voters_answer), generations, positions, stop_object) =
+            futures::join!(self.probe_store(), generations, positions, stop_object);
         let predecessors = Predecessors {
             generations: generations.unwrap_or_default(),
             positions: positions.ok().and_then(Result::ok).unwrap_or_default(),
         };
-        if let Err(cause) = result.unwrap_or_else(|_| Err(self.build_timeout_error(STOP_TIMEOUT))) {
-            tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
-            return false;
+        match &result {
+            Ok(()) => {}
+            // The next run may lack the marker, and cannot rejoin beside a dead voter. It can wait for the store.
+            Err(CleanStopClaimError::Unavailable(cause)) if !do_voters_answer => {
+                tracing::warn!(
+                    cause,
+                    "another voter does not answer, so the next start needs the object store"
+                );
+            }
+            Err(cause) => {
+                tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
+                return false;
+            }
         }
         let (disk, queue) = (self.node.environment.disk.clone(), wal.queue.clone());
         let (run_id, store_address) = (self.node.environment.run_id, normalize_store_address(url, endpoint));
@@ -222,7 +243,7 @@ impl StopClaims {
         if timeout(STOP_TIMEOUT, receiver).await.is_err() {
             tracing::warn!("cannot record a clean stop: the WAL writer did not finish in {STOP_TIMEOUT:?}");
         }
-        true
+        result.is_ok()
     }
 
     pub(crate) async fn claim_clean_stop(
@@ -373,13 +394,18 @@ impl StopClaims {
     /// Giving up a claim is final, and a rejoin may need every other voter. A copy is then lost, so it needs voters
     /// that have finished their own start.
     async fn can_rejoin(&self, is_copy: bool) -> bool {
+        let reports = self.collect_voter_reports().await;
+        match is_copy {
+            true => !reports.is_empty() && reports.iter().all(|report| matches!(report, Some(Some(_)))),
+            false => reports.iter().all(Option::is_some) || self.is_resumed.get().is_some(),
+        }
+    }
+
+    /// Returns `None` for each other voter that does not answer, and `Some(None)` for one that is starting.
+    async fn collect_voter_reports(&self) -> Vec<Option<Option<DirectoryReport>>> {
         let addresses = self.cluster.list_replication_peers();
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes::<Option<DirectoryReport>>(&addresses, &request).await;
-        match is_copy {
-            true => !results.is_empty() && results.iter().all(|result| matches!(result, Ok(Some(_)))),
-            false => results.iter().all(Result::is_ok) || self.is_resumed.get().is_some(),
-        }
+        self.node.call_nodes(&addresses, &request).await.into_iter().map(Result::ok).collect()
     }
 
     /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.

@@ -168,8 +168,10 @@ impl Node {
         self.get_joined().is_none_or(|joined| joined.stop_claims.cancel_claim())
     }
 
-    /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
-    /// accept a claim now. The process must then exit.
+    /// Closes the WAL and records a clean stop. The process must then exit.
+    ///
+    /// Records none if the object store at `url` and `endpoint` ignores create-only PUTs, or if it fails while every
+    /// other voter answers.
     pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
         let deadline = Instant::now() + CLEAN_STOP_TIMEOUT;
         if let Some((joined, running)) = self.get_joined().zip(self.get_running())

@@ -1,16 +1,19 @@
 //! Processes that end while they record or claim a clean stop.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_storage::{Disk, DiskOperation};
+use tailwater_testkit::FaultyStore;
 use tailwater_tiering::Ownership;
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
-use crate::cluster::{Launcher, Machine, run_test, wait_until};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::forced_recovery::try_recovery;
 use crate::identity::{get_startup_trust, snapshot_to_new_machine};
 use crate::ownership::{snapshot_machines, wait_for_ownership};
+use crate::store_binding::connect_faulty_store;
 
 /// Returns the machine of node 2, which has stopped cleanly. The other nodes have crashed.
 async fn stop_node_2_cleanly(launcher: &mut Launcher) -> Machine {
@@ -123,13 +126,70 @@ fn win_claim_despite_corrupt_responses() {
 fn win_claim_with_slow_store() {
     run_test(async |mut launcher| {
         let machine = snapshot_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
-        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let store = connect_faulty_store(&mut launcher);
         store.state.lock().latency = Duration::from_millis(2600);
         let process = launcher.start_node(2, &machine).unwrap();
         wait_until(async || !process.node.list_group_statuses().await.is_empty()).await;
         store.state.lock().latency = Duration::ZERO;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(process.node.list_group_statuses().await[0].trust, Trust::Verified);
+    });
+}
+
+/// Stops node 2 while the store fails, and returns all machines, the remaining processes and the store.
+async fn stop_node_2_without_store(
+    launcher: &mut Launcher,
+    is_node_3_dead: bool,
+) -> ([Machine; 3], Vec<Process>, Arc<FaultyStore>) {
+    let store = connect_faulty_store(launcher);
+    let (machines, mut processes) = launcher.create_cluster().await;
+    crate::create_streams(&processes[0], 0..20).await;
+    sleep(Duration::from_secs(5)).await;
+    processes.truncate(if is_node_3_dead { 2 } else { 3 });
+    store.state.lock().is_down = true;
+    processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
+    (machines, processes, store)
+}
+
+#[test]
+fn serve_beside_dead_voter_after_stop_during_store_outage() {
+    for (is_marker_lost, is_started_in_outage) in [(true, false), (true, true), (false, true)] {
+        run_test(async |mut launcher| {
+            let (machines, processes, store) = stop_node_2_without_store(&mut launcher, true).await;
+            if is_marker_lost {
+                machines[1].marker.clear_position();
+            }
+            store.state.lock().is_down = is_started_in_outage;
+            let process = launcher.start_node(2, &machines[1]).unwrap();
+            sleep(Duration::from_secs(20)).await;
+            store.state.lock().is_down = false;
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(process.node.list_group_statuses().await[0].trust, Trust::Verified);
+            crate::check_streams(&processes[0], 20).await;
+            crate::create_streams(&processes[0], 20..40).await;
+        });
+    }
+}
+
+#[test]
+fn verify_only_first_successor_of_stop_during_store_outage() {
+    for is_snapshot_first in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, _, store) = stop_node_2_without_store(&mut launcher, true).await;
+            store.state.lock().is_down = false;
+            let mut successors = [machines[1].clone(), snapshot_to_new_machine(&machines[1])];
+            successors.rotate_left(is_snapshot_first.into());
+            assert_eq!(get_startup_trust(&mut launcher, &successors[0]).await, Trust::Verified);
+            assert_eq!(get_startup_trust(&mut launcher, &successors[1]).await, Trust::Lost);
+        });
+    }
+}
+
+#[test]
+fn verify_by_marker_after_stop_during_store_outage_beside_running_voters() {
+    run_test(async |mut launcher| {
+        let (machines, _, _) = stop_node_2_without_store(&mut launcher, false).await;
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Verified);
     });
 }
 
@@ -220,7 +280,7 @@ fn refuse_to_trust_copy_from_finished_rejoin() {
 #[test]
 fn end_clean_stop_in_time_with_slow_store_and_hung_disk() {
     run_test(async |mut launcher| {
-        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let store = connect_faulty_store(&mut launcher);
         let (_machines, processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(5)).await;
         store.state.lock().latency = Duration::from_millis(2900);
