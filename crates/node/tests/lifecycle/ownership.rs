@@ -308,9 +308,7 @@ fn serve_soon_after_power_loss_and_store_errors() {
     check_service_after_power_loss_and_store_fault(StoreState { is_down: true, ..StoreState::default() });
 }
 
-/// Expected to fail. See journal/bugs/stalled-listing-extends-challenge.md.
 #[test]
-#[should_panic(expected = "groups are unavailable 15 s after the store's return")]
 fn serve_soon_after_power_loss_and_store_stall() {
     check_service_after_power_loss_and_store_fault(StoreState { is_paused: true, ..StoreState::default() });
 }

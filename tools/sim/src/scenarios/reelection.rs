@@ -37,6 +37,8 @@ pub(super) async fn run_reelected_coordinator() {
         has_probe.then_some(()).ok_or_else(|| "no coordinator has written an ownership probe".to_owned())
     })
     .await;
+    // The listing that follows the probe determines the wait.
+    sleep(LIST_LATENCY).await;
     drop(slow_store);
     let partition = cluster.block_paths(cluster.list_paths(|_, _| true));
     sleep(PARTITION_DURATION).await;

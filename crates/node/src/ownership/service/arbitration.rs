@@ -276,7 +276,11 @@ impl Arbitration<'_> {
             OwnershipAction::Wait => {}
             OwnershipAction::OwnershipProbe(session_id) => {
                 self.records.put_ownership_probe(session_id).await?;
-                if self.sleep_within_term(get_answer_delay(listing_duration)).await {
+                // The earlier listing may have waited for the end of a stall, which delays no answer to this probe.
+                let probe_time = Instant::now();
+                let result = self.records.list_records_with_hedge().await;
+                let delay = get_answer_delay(result.map_or(listing_duration, |_| probe_time.elapsed()));
+                if self.sleep_within_term(delay.saturating_sub(probe_time.elapsed())).await {
                     self.arbiter.record_ownership_probe();
                     self.listing_time = Instant::now();
                 }
