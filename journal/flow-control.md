@@ -41,3 +41,16 @@ batches become too small. It was not confirmed. Stored thousands a second of 300
 | Credit | 271, 291, 251 |
 | A minimum credit of 512 instead of 16 | 276, 282, 243 |
 | A target queue delay of 40 ms instead of 10 ms | 273, 283, 259 |
+
+## What still polls
+
+A reader of a peer connection polled a full worker queue every millisecond. The worker now wakes it when it takes the queue. The reader resumes even if
+another has filled the queue again, because readers are woken in a fixed order, and the first could otherwise starve the rest. The effect on latency was not measured.
+
+These loops still sleep and retry:
+
+| Loop | Why it has no queue |
+|---|---|
+| A bulk write that the leader has deferred (`gateway/service/retry.rs`), every 4 to 50 ms for up to 10 s | The budget is the leader's. A queue there would hold the payload in the memory that is short, so a waiter needs a new message that reserves without a payload |
+| A step of a fork or removal (`router/procedures/overload.rs`), every 100 ms for up to 5 s | The same |
+| A delta snapshot that waits for half of its budget (`replica-store/snapshot/service.rs`) | It is no request. A waiter in the semaphore's queue would collect the permits that running deltas need to finish |

@@ -1,7 +1,5 @@
 //! Delivers messages to the workers that they are addressed to, in batches.
 
-use std::time::Duration;
-
 use tailwater_types::{ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
 
 use crate::mailbox::{Event, Mailboxes};
@@ -9,7 +7,6 @@ use crate::relay_payload::build_backlog_notice;
 
 /// A reader of a connection pauses while a worker that it feeds has more queued bytes than this.
 const MAX_MAILBOX_BYTES: usize = 4 << 20;
-const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The worker that connects the node-wide services to the transport.
 pub(crate) const SERVICE_WORKER: WorkerIndex = 0;
 
@@ -110,9 +107,7 @@ impl MessageDispatcher {
     /// Hands over all batches, and waits until their workers can accept more.
     pub async fn flush_and_wait_for_capacity(&mut self) {
         for worker in self.flush_batches().iter() {
-            while self.mailboxes.get_queued_byte_count(worker.into()) > MAX_MAILBOX_BYTES {
-                tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
-            }
+            self.mailboxes.wait_for_capacity(worker.into(), MAX_MAILBOX_BYTES).await;
         }
     }
 
@@ -184,5 +179,28 @@ mod tests {
             mailboxes.take_events(0, &mut events, Waker::noop());
         }
         assert!(events.capacity() < MESSAGE_COUNT / 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn resume_all_readers_without_timer_when_worker_takes_its_events() {
+        let (mailboxes, start_time) = (Mailboxes::new(1), tokio::time::Instant::now());
+        let is_taken = std::cell::Cell::new(false);
+        let fill_mailbox = async || {
+            let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), 0);
+            dispatcher.dispatch_message(NodeId(2), Message::Ping { worker: 0 }, MAX_MAILBOX_BYTES);
+            dispatcher.flush_and_wait_for_capacity().await;
+            assert!(is_taken.get());
+            // This must not extend the wait of the other reader.
+            dispatcher.dispatch_message(NodeId(2), Message::Ping { worker: 0 }, MAX_MAILBOX_BYTES);
+            dispatcher.flush_batches();
+        };
+        let take_events = async {
+            tokio::task::yield_now().await;
+            mailboxes.take_events(0, &mut Vec::new(), Waker::noop());
+            is_taken.set(true);
+        };
+        let tasks = futures::future::join3(fill_mailbox(), fill_mailbox(), take_events);
+        tokio::time::timeout(std::time::Duration::from_secs(1), tasks).await.unwrap();
+        assert_eq!(tokio::time::Instant::now(), start_time);
     }
 }

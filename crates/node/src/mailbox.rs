@@ -1,7 +1,8 @@
 //! The input queues of a node's workers.
 
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,6 +48,10 @@ struct Queue {
     first_event_time: Option<Instant>,
     /// Present while the worker waits for input.
     waker: Option<Waker>,
+    /// Those of the senders that wait until the worker has taken `events`.
+    sender_wakers: Vec<Waker>,
+    /// How often the worker has taken `events`.
+    take_count: u64,
 }
 
 /// Aligned so that two workers' queues never share a cache line.
@@ -102,8 +107,13 @@ impl Mailboxes {
         let mut queue = self.mailboxes[usize::from(worker)].0.lock();
         std::mem::swap(&mut queue.events, events);
         queue.byte_count = 0;
+        queue.take_count += 1;
         queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
-        queue.first_event_time.take()
+        let (first_event_time, sender_wakers) =
+            (queue.first_event_time.take(), std::mem::take(&mut queue.sender_wakers));
+        drop(queue);
+        sender_wakers.into_iter().for_each(Waker::wake);
+        first_event_time
     }
 
     /// Returns whether `worker` has input that it has not taken.
@@ -129,8 +139,21 @@ impl Mailboxes {
         })
     }
 
-    pub(crate) fn get_queued_byte_count(&self, worker: usize) -> usize {
-        self.mailboxes[worker].0.lock().byte_count
+    /// If `worker`'s queue exceeds `max_bytes`, waits until the worker has taken it. A sender that fills it again
+    /// does not extend the wait of the others.
+    pub(crate) async fn wait_for_capacity(&self, worker: usize, max_bytes: usize) {
+        let take_count = self.mailboxes[worker].0.lock().take_count;
+        poll_fn(|context| {
+            let mut queue = self.mailboxes[worker].0.lock();
+            if queue.byte_count <= max_bytes || queue.take_count != take_count {
+                return Poll::Ready(());
+            }
+            if !queue.sender_wakers.iter().any(|waker| waker.will_wake(context.waker())) {
+                queue.sender_wakers.push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await;
     }
 
     fn update_queue<T>(&self, worker: usize, update: impl FnOnce(&mut Queue) -> T) -> T {
