@@ -86,7 +86,7 @@ pub enum RequestError {
     #[error("the bucket lacks the cluster's last heartbeat")]
     RolledBack,
     /// The store or its client returned an error.
-    #[error(transparent)]
+    #[error("{}", describe_error(.0))]
     Store(#[from] object_store::Error),
 }
 
@@ -106,6 +106,16 @@ impl RequestError {
             }
             _ => matches!(error, object_store::Error::NotImplemented { .. }),
         }
+    }
+}
+
+/// Returns the message of `error` and its root cause, which the library omits for a failed connection.
+pub(crate) fn describe_error(error: &object_store::Error) -> String {
+    let message = error.to_string();
+    let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+    match causes.last().map(ToString::to_string) {
+        Some(root_cause) if !message.contains(&root_cause) => format!("{message}: {root_cause}"),
+        _ => message,
     }
 }
 

@@ -15,7 +15,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::bucket::find_http_response;
+use crate::bucket::{describe_error, find_http_response};
 use crate::throttle::Throttle;
 
 /// How long [`MonitoredStore::describe_last_error`] reports an error.
@@ -117,16 +117,6 @@ impl MonitoredStore {
     }
 }
 
-/// Returns the message of `error` and its root cause, which the library omits for a failed connection.
-fn describe_error(error: &Error) -> String {
-    let message = error.to_string();
-    let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
-    match causes.last().map(ToString::to_string) {
-        Some(root_cause) if !message.contains(&root_cause) => format!("{message}: {root_cause}"),
-        _ => message,
-    }
-}
-
 /// S3 answers 503 `SlowDown`, Azure 503 `ServerBusy`, and GCS 429.
 fn is_throttling(error: &Error) -> bool {
     find_http_response(error).is_some_and(|(status, body)| {
@@ -187,9 +177,10 @@ impl ObjectStore for MonitoredStore {
 #[cfg(test)]
 mod tests {
     use object_store::ObjectStoreExt;
+    use tailwater_types::ClusterId;
 
     use super::*;
-    use crate::{ObjectStoreConfig, build_object_store};
+    use crate::{ObjectStoreConfig, build_object_store, verify_store_features};
 
     /// The library's own message is the same for a refused connection and a timeout.
     #[tokio::test]
@@ -208,5 +199,7 @@ mod tests {
         store.head(&Path::from("object")).await.unwrap_err();
         let description = store.describe_last_error().unwrap();
         assert!(description.contains("Connection refused"), "{description}");
+        let error = verify_store_features(&store, ClusterId(1)).await.unwrap_err();
+        assert!(error.to_string().contains("Connection refused"), "{error}");
     }
 }
