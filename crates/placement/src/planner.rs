@@ -128,9 +128,11 @@ impl Planner {
         Some(self.pending_group_count? + map.groups.iter().filter(|placement| placement.is_moving()).count())
     }
 
-    /// Extrapolates the progress that this planner has seen.
-    pub fn estimate_remaining_seconds(&self) -> RemainingSeconds {
-        self.progress.estimate_remaining_seconds()
+    /// Extrapolates the progress that this planner has seen. The moves of `map` may have ended since its last sample.
+    pub fn estimate_remaining_seconds(&self, map: &ClusterMap) -> RemainingSeconds {
+        let estimate = self.progress.estimate_remaining_seconds();
+        let moves = estimate.moves.filter(|_| self.count_unsettled_groups(map) != Some(0));
+        RemainingSeconds { moves, ..estimate }
     }
 
     /// Returns the changes toward the next version of `map`, and the result of each of `requests`.

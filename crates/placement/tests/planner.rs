@@ -252,12 +252,12 @@ fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
 #[test]
 fn estimate_end_of_moves_and_of_rebuild_while_they_progress() {
     let mut model = Model::create_cluster("aaaa", 2000, 3);
-    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+    assert_eq!(model.planner.estimate_remaining_seconds(&model.map), RemainingSeconds::default());
     model.down_nodes.insert(3);
     model.run_for(8);
-    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+    assert_eq!(model.planner.estimate_remaining_seconds(&model.map), RemainingSeconds::default());
     model.run_for(20);
-    let estimate = model.planner.estimate_remaining_seconds();
+    let estimate = model.planner.estimate_remaining_seconds(&model.map);
     let mut second_count = 0;
     while model.count_replicas(3) > 0 {
         model.run_for(1);
@@ -267,7 +267,22 @@ fn estimate_end_of_moves_and_of_rebuild_while_they_progress() {
         assert!(seconds.abs_diff(second_count) <= second_count / 3, "{estimate:?}; took {second_count} s");
     }
     model.run_for(5);
-    assert_eq!(model.planner.estimate_remaining_seconds(), RemainingSeconds::default());
+    assert_eq!(model.planner.estimate_remaining_seconds(&model.map), RemainingSeconds::default());
+}
+
+#[test]
+fn estimate_no_time_for_moves_once_last_move_has_ended() {
+    let mut model = Model::create_cluster("aaa", 200, 3);
+    model.add_nodes("a");
+    let mut has_estimated = false;
+    for _ in 0..100 {
+        model.run_for(1);
+        let seconds = model.planner.estimate_remaining_seconds(&model.map).moves;
+        has_estimated |= seconds.is_some();
+        assert!(seconds.is_none() || model.planner.count_unsettled_groups(&model.map) != Some(0));
+    }
+    assert!(has_estimated);
+    assert_eq!(model.planner.count_unsettled_groups(&model.map), Some(0));
 }
 
 #[test]

@@ -204,6 +204,7 @@ impl ClusterView {
 
     /// Returns `None` unless this node is the coordinator.
     pub(crate) fn estimate_remaining_seconds(&self) -> Option<RemainingSeconds> {
-        Some(self.coordination.lock().as_ref()?.planner.estimate_remaining_seconds())
+        let map = self.get_map();
+        Some(self.coordination.lock().as_ref()?.planner.estimate_remaining_seconds(&map))
     }
 }
