@@ -225,6 +225,12 @@ impl Reporter {
         self.describe_unreadiness(&map, &summaries)
     }
 
+    /// Like [`Self::build_report`], but assesses the node's health first, as [`Self::find_unready_cause`] does.
+    pub(crate) async fn build_report_with_current_health(&self) -> NodeReport {
+        self.health.assess_health().await;
+        self.build_report().await
+    }
+
     pub(crate) async fn build_report(&self) -> NodeReport {
         let (zone, address) = (self.node.config.zone.clone(), self.node.config.address.clone());
         let shared = &self.shared;

@@ -49,7 +49,7 @@ impl StatusReport {
         Self {
             identity: cluster.map(|cluster| (cluster.descriptor.cluster_id, config.node_id)),
             report: match reporter {
-                Some(reporter) => reporter.build_report().await,
+                Some(reporter) => reporter.build_report_with_current_health().await,
                 None => NodeReport {
                     accepted_versions: node.versions.get_accepted_range(),
                     release: RELEASE.into(),

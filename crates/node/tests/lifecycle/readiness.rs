@@ -38,6 +38,21 @@ fn stay_unready_until_each_replica_has_caught_up() {
     });
 }
 
+#[test]
+fn report_single_node_as_ready_once_its_groups_are_available() {
+    run_test(async |mut launcher| {
+        launcher.seed_count = 1;
+        let process = launcher.start_node(1, &Machine::default()).unwrap();
+        process.node.initialize_cluster(8, None).await.unwrap();
+        for _ in 0..2000 {
+            let status = process.node.get_cluster_status().await;
+            assert!(status.groups_available < 8 || status.nodes[0].is_ready, "{status:?}");
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(process.node.get_cluster_status().await.groups_available, 8);
+    });
+}
+
 /// The backup and its map lack a replica that the node has received since.
 #[test]
 fn stay_unready_after_crash_between_rejoins_of_two_groups() {
