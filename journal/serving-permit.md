@@ -28,4 +28,22 @@ Three nodes with 3,072 groups, in a development build on a busy machine, three p
 ## What remains
 
 Old machines that were killed, have not rebooted, and get no listing for 2 s still serve. That equals a crash of all processes during an
-outage, which must not stop the service. A SIGTERM without the bucket counts as such a crash.
+outage, which must not stop the service. A SIGTERM without the bucket counts as such a crash, if the other voters still answer.
+
+## A dead voter of the metadata group
+
+After a power loss, one dead voter of the metadata group stops all groups, not only its own. That group's replicas are unverified, so it elects no
+coordinator without the dead one, and no other source of a permit applies. On six real nodes, 0 of 24 groups were available after 25 s,
+although 12 had leaders. `cluster resume` made those 12 available, and trusts no disk.
+
+No automatic rule follows from the existing ones. These were compared by reasoning:
+
+| Option | Why it is unsafe |
+|---|---|
+| A group that has won a unanimous election serves | The old machines of a moved cluster win one too, which is the problem above |
+| A node serves if the bucket's last heartbeat is the one that it has saved | Two copies both pass. Only writing a heartbeat, and then listing, excludes one |
+| Any node writes that heartbeat | A heartbeat is the cluster's own only because the metadata group has committed it. The returning group would take this one for a copy's, and declare itself superseded |
+| Two unverified voters elect the coordinator | One old disk could then roll back the map and the heartbeat chain |
+| Run `cluster resume` automatically | Its probe finds only a copy that still runs. That no copy has run and stopped is the operator's statement |
+
+A fix needs heartbeats that are exclusive without the metadata group, such as numbered create-only objects. That changes the bucket's format and the models.
