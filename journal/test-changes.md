@@ -929,7 +929,7 @@ test's routes save no response. That is the case that the guard is for, and the 
 
 ## Changes after c6ba2d10
 
-An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the simulator, the load generator and CI, through 06648d02.
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the simulator, the load generator and CI, through efecad7a.
 The method is reading, unless a row names a run. Nobody else has checked that tester's restorations.
 
 ### Weaker, and restored
@@ -947,6 +947,7 @@ The method is reading, unless a row names a run. Nobody else has checked that te
 |---|---|
 | `cut_overwritten_append_if_claimant_has_published_no_position` is a new expected failure (d8a10f53) | No test changed, but the product was right in this history before. It needs the loss of a majority, and its disks and bucket equal those of [a history within the fault model](kept-entries.md#a-lost-claim) in which acknowledged appends were cut. The test expects exactly its own assertion to fail, and two siblings require the cut whenever evidence exists |
 | With a route map, the generator leaves a node only after silence, not after a request's timeout (ea38c21c) | That a cluster survives clients which resend through a busy leader's peers. The first run of the peak with faults did not. The verification is the same, and the Rust client changed too. The Python and TypeScript clients still leave a node after one timeout, until its next success, and have not run at that load |
+| The peak with faults keeps 15 s between the restarts of four nodes (e80cf237) | That the cluster survives the restarts of two whole zones 12 s apart. The first run did that by a defect of its script, and collapsed. It is [not repeated](peak-with-faults.md), so the second run does not show that this collapse is fixed |
 | The test of a backlog of new tokens sets `token_queue_timeout` to 5 s (2cbd8c84) | That is its earlier value, and the assertions are the same. With the new default of 0.9 s, a backlog gets 503, which a new test covers |
 
 ### As strict, or stricter
@@ -963,3 +964,6 @@ The method is reading, unless a row names a run. Nobody else has checked that te
 | Invariants in `raft`, `replication` and `streams` (1a7af800) | Only additions |
 | Three restored checks (501db701) | Stricter. Each keeps its earlier case and assertion, and adds the lost one |
 | The compression's round trip has a forwarded message (aed03a08) | The three earlier limits are unchanged. The test of damage draws from four kinds instead of three |
+| `reelected-coordinator` keeps its slow store for one more listing (0e0d051f) | The wait that it must interrupt now follows from that listing. The limit of 12 s and the seeds are the same. Its author saw 8 of 8 seeds fail without the fix |
+| `serve_soon_after_power_loss_and_store_stall` is no longer expected to fail, and the planner's tests pass the map (0e0d051f, afa626f8) | Stricter, and the same assertions |
+| The tests of released data tell release 0.3 from earlier ones | Each earlier archive keeps its assertions, and one more header is compared. Only the new archive skips the refusal beside a peer of release 0.2, which concerns a directory without a cluster version |
