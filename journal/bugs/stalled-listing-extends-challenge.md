@@ -20,7 +20,7 @@ A listing times out after 30 s, which limits the sleep to a calculated 90 s.
 
 A stall of 20 s that began before the real nodes started gave 54.8 s in one run and 4.6 s in another.
 
-**Fix.** The coordinator times a listing that it sends after the challenge is stored. That is still one sample, so a store whose listings are all slow
+**Fix** (0e0d051f). The coordinator times a listing that it sends after the challenge is stored. That is still one sample, so a store whose listings are all slow
 gives a running original as much time as before. The smaller of two samples was rejected, because it would shorten that time if the latency varies.
 
 **Cost.** One LIST for each challenge. A stall that begins between the challenge's PUT and that listing's response still counts three times.

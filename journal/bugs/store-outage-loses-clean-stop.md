@@ -13,7 +13,7 @@ A new container has no marker, and a rejoin needs the dead voter.
 | Record the stop, and let either the marker or the claim verify it | Unsafe. A snapshot could claim the stop after the original has continued. The model fails in 13 steps |
 | Always record it | Each step of a rolling restart in an outage would wait 5 s and then rejoin |
 | Record it if this run started without a marker | A wrong guess both ways: every first run after a boot has none, and a pod keeps its marker through a crash, but not through its replacement |
-| **Record it if another voter does not answer** | Chosen. Otherwise the next run can rejoin, and needs neither marker nor record |
+| **Record it if another voter does not answer** | Chosen (04d3656e). Otherwise the next run can rejoin, and needs neither marker nor record |
 
 **Why it is safe.** The probe never verified anything: only the claim does, which tests create-only PUTs again. A store that fails just after
 answering the probe has always left the same files. They name no predecessors and no stop object, which only makes the claim stricter.
