@@ -59,10 +59,9 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    cluster, empty_cluster = (
-        Cluster(options, "full", options.port),
-        Cluster(options, "empty", options.port + 10),
-    )
+    cluster = Cluster(options, "full", options.port, options.archive_delay)
+    # With the same delay, it would archive the streams of its first run, and look all later names up.
+    empty_cluster = Cluster(options, "empty", options.port + 10, "1d")
 
     def for_both_clusters(action: Callable[[Cluster], None]) -> None:
         action(cluster)

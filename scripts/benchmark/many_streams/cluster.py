@@ -58,8 +58,8 @@ def wait_until(is_done: Callable[[], bool], interval_seconds: float = 0.02) -> N
 class Cluster:
     """The cluster `name` in `options.directory`, which uses ten ports from `port`."""
 
-    def __init__(self, options: argparse.Namespace, name: str, port: int) -> None:
-        self.options, self.name = options, name
+    def __init__(self, options: argparse.Namespace, name: str, port: int, archive_delay: str) -> None:
+        self.options, self.name, self.archive_delay = options, name, archive_delay
         self.directory: Path = options.directory / name
         self.store_directory: Path = options.store_directory / name
         self.ports = [port + index for index in NODE_INDEXES]
@@ -138,7 +138,7 @@ class Cluster:
             "object_store.access_key_id=bench",
             "object_store.secret_access_key=bench",
             "storage.archive_cache=0B",
-            f"tiering.archive_delay={self.options.archive_delay}",
+            f"tiering.archive_delay={self.archive_delay}",
             *self.options.set,
         ]
         arguments = ["server", *(f"--set={setting}" for setting in settings)]

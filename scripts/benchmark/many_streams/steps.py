@@ -204,6 +204,8 @@ def verify_streams(cluster: Cluster) -> None:
         map_concurrently(lambda stream: stream.check_all(cluster), streams)
     finally:
         save_sample(cluster, streams)
-    reports = [cluster.run_bench("verify", str(path)) for path in cluster.directory.glob("*.record")]
+    # An interrupted round leaves an empty record.
+    record_paths = [path for path in cluster.directory.glob("*.record") if path.stat().st_size > 0]
+    reports = [cluster.run_bench("verify", str(path)) for path in record_paths]
     read_count = sum(report["read_back_stream_count"] for report in reports)
     print_result("verify", sample_streams=len(streams), recorded_streams=read_count)
