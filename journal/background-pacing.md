@@ -83,3 +83,26 @@ do so is the next thing to try. The first two seconds after a stall are always s
 `tailwater-harness latency FAULT --nodes 3 --groups 192 --rate 60000 --during 15s --after 20s -- --routing leader` ran once for each of its nine faults, at 88560346, with no violation and no failed write. After seven of them, no second
 exceeded 50 ms or three times the normal p99. After `wipe`, the fifth second had 73 ms. After `slow-sync-all`, the cluster stored up to its capacity for 14 s, and was normal as soon as that backlog was gone. After a burst of 200,000 more
 appends/s for 15 s, the p99 of a chat of 60,000/s was still 30 s half a minute later, and was 10 ms in the median second of 40-60 s.
+
+## Rules in detail
+
+The [manual](../docs/capacity.md#background-traffic) leaves out these details.
+
+Each node measures how much background traffic it can carry before its commits take longer, and divides that rate equally among
+the kinds that are active. The rate lies between 1.5 and 100 MiB/s for each worker. While a node sends or receives a replica's rows, it lets commits take
+twice as long plus 2 ms, and allows up to 200 MiB/s for each worker. Each kind also has a minimum, which applies even if it
+delays appends:
+
+| Traffic | Minimum rate |
+|---|---|
+| Replica copies | Enough to copy the waiting replicas in 40 minutes if they have the mean size, four times the appends to the busiest lagging group, and 1.5 MiB/s for each worker. A copy that a quorum waits for gets the full rate |
+| Uploads of a backlog | 1.5 times the compressed size of the bytes that the node's groups now receive. That doubles when half of `storage.hot_budget` is used, and has no limit when the budget or the disk is full |
+| Merges | The compressed size of the bytes that the node's groups now receive, except while a backlog drains |
+| Cold reads of 256 KiB or more | 64 MiB/s for each worker. Their share is added to that |
+| Erasure | It never yields, because of its deadline |
+
+Uploads that are on time do not count as background traffic. The body of a late upload or a merged object leaves at its kind's rate, but within 8 s. It leaves at
+the link's speed if the provider's variables, such as `AWS_PROXY_URL`, set a proxy, require HTTP/2 or accept invalid certificates. `HTTPS_PROXY` has no such effect.
+
+A group commits in order, so its small appends wait for a large one: for 8 MiB, 1 to 2 s at 100 Mbit/s and 2.5 to 4 s at 50 Mbit/s. Those of other groups take up to 0.4 s.
+Writes above 64 KiB wait while their group's unfinished writes exceed 3% of a worker's part of `node.memory_budget`, or 4 MiB if that is more.

@@ -203,3 +203,17 @@ These ran on a 32-core virtual machine whose cores were saturated by other work.
 | 4 MiB appends to 200 streams, overloaded | 732 MiB |
 | 20,000 producers on one stream | 460 MiB |
 | 350,000 appends to 10 streams, overloaded | 132 MiB |
+
+## Rules in detail
+
+The [manual](../docs/capacity.md#memory) leaves out these details.
+
+Each cache and queue has a [share](../crates/node/src/config.rs) of `node.memory_budget`. A full cache evicts, and
+requests wait at a full queue. Above 70% of the budget, a node returns free pages to the system, which costs latency.
+Above 80%, it shrinks its queues and sets `tailwater_memory_low`. Above 88%, it refuses most new tails and busy clients'
+writes.
+
+With 512 MiB and two workers, the scenarios of `scripts/heavy-clients/run.mjs` peak at
+[92% or less](memory-budget.md), and an overload of 300,000 streams with names of 1 KB at [83-90%](bugs/long-names-exceed-memory.md).
+After an overload, such a node returns to 70%. With 256 MiB, one worker and too little CPU time, that overload reaches the whole budget, so leave a
+margin of a third below a hard limit. A node with less than 256 MiB per worker uses no huge pages, and still exceeds its budget in an overload.

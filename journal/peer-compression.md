@@ -114,3 +114,23 @@ Links between zones are compressed by default, and one link carries the streams 
 whether its bytes resemble those of the last 128 KiB on that link, even with TLS. Somebody who can both append to any stream and
 observe the traffic between your nodes can test guesses at other tenants' data, stream names and producer IDs. Tokens do not travel on those links.
 If that network is not trusted, set `peer.compression=false`.
+
+### Traffic between zones
+
+Where it is charged, this traffic can cost more than everything else together. At 400,000 appends/s and $0.02 a GB, each byte
+of an append that crosses a zone costs $20.70 a month. These are the bytes for a chat append of 300 B on three nodes in three zones, without
+the headers of TCP and TLS:
+
+| Traffic | Bytes | Each month | With `peer.compression=false` |
+|---|---|---|---|
+| Between nodes, with routed clients | 255 | $5,300 | 860 B, $17,800 |
+| Between nodes, with clients that use any node | 480 | $9,900 | 1,370 B, $28,400 |
+| From routed producers in your zones, of which two thirds have their leader in another zone | 355 | $7,300 | The same |
+
+Readers behind a proxy in your zones add about as much as the producers. Larger clusters and lighter loads have fewer appends in each
+packet, and need up to 360 B with routed clients. The figures hold for text: data that is already compressed or encrypted crosses twice at its full size. Messages above
+32 KiB, which include replica copies, are not compressed.
+
+Compression takes about 5 µs of CPU time for each append, and up to 2.5 MiB at each end of a busy link. A worker that is busy for 92% of the time stops compressing
+until that has fallen to 70%, and so does a node while most of its cycles are [long](../docs/architecture.md#long-cycles), unless `peer.compression` is `true`. A cluster without spare CPU time therefore pays the higher price. Divide `tailwater_peer_sent_bytes_total` by
+`tailwater_appends_total` to get your own figure.

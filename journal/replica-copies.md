@@ -91,3 +91,15 @@ replica has arrived, but each page would have to carry the size of what remains.
 - An absence beyond `storage.catch_up_window` still copies every row.
 - With groups of a gigabyte, 32 queued moves take about as long as the first `cluster.move_timeout`.
 - The simulator runs the pages, the staging and the installation on the in-memory row store. The table files have their own model, power-loss and full-disk tests.
+
+## Rules in detail
+
+The [manual](../docs/capacity.md#background-traffic) leaves out these details.
+
+A lagging replica receives entries from the leader's memory if possible. Otherwise it copies the untiered bytes and its
+group's rows, or only the changed rows within `storage.catch_up_window`. In an outage of the store, it then also keeps the sealed
+segments that it has. A node copies from all leaders at once, writes the rows straight into sorted files, and
+does not need the bucket. Catch-up is [background traffic](background-pacing.md#rules-in-detail), and `tailwater_catch_up_bytes_per_second` shows its limit for each worker.
+
+If a group's appends outdate two transfers in a row, its writes can get 503 during the next, for at most 10 s and a
+fifth of the time. A replica whose transfers take over 4.5 s instead waits until they get shorter.

@@ -107,6 +107,67 @@ Archiving them took 52 s. All 2 million then read back without a violation, and 
 A restore of 400,000 streams in one group (dev profile, three nodes on four busy cores, no table cache, a pass for each 32,768 new streams) had at most 135,066 local streams, because single objects
 held about 70,000. All of them read back without a violation.
 
+## Two hundred million streams
+
+`python3 scripts/benchmark/many_streams PROGRAM DIRECTORY` has the steps. Three nodes in three zones had three cores each of an AMD EPYC virtual machine, the default memory budget of 2 GiB,
+and an ext4 file system of 4.4 GB on a loop device, with fsync. The rows would have needed 32 GB on each. The only other settings were `tiering.archive_delay=60s` and
+`storage.archive_cache=0B`. The store was in memory, with a p50 of 20 ms and a p99 of 100 ms. Other work kept the machine's remaining cores and its one disk busy.
+
+There were 36 groups, so that each was as large as one of 3,072 after ninety days, and a pass added about as many records. Names were random UUIDs, and half of the streams had a TTL of 30 days.
+One in a thousand had bytes. The build was c6ba2d10, with 44582b2c from 50 million on. It is one run, and loading took 86 minutes.
+
+| | 200 million |
+|---|---|
+| `rows/` of a rebuilt node, which has only live rows | 876 MB, **4.4 B** for each stream |
+| `rows/` when the last stream was archived, 75 s after the load | 1,436-1,494 MB, 7.2-7.5 B |
+| Highest use of a disk during the load | 3.0 GB |
+| Resident memory at the end of the load | 800-844 MB, and at most 987 MB before |
+| Ready after `kill -9`, without page cache | 0.19-0.26 s |
+| Rebuild of an emptied node, without load | 3.1 s for 916 MB |
+| Bucket | 14.7 GB, or 74 B for each stream; 17.2 GB with the replaced tables |
+| Requests until then | 13,254 PUTs, 47,404 GETs, 35,975 HEADs, 6,738 LISTs and 10,642 deletions |
+
+**Evicted rows leave the disk within 30 s** of the last eviction of the load. What exceeds the live rows is the change log, which has at most 512 MiB and
+lasts for `storage.catch_up_window`. It does not grow with the streams.
+
+### Latency
+
+Chat at 20,000 appends/s, with about 75 creations a second, alternated with an empty cluster on the same cores. The archiver kept archiving and merging the chat's streams. A *cold* run began
+without page cache, as on a node whose index exceeds its memory; the host may still have cached the disk. A cell has the median run and the range, in milliseconds.
+
+| Runs | Cluster | Create p50 | Create p99 | Chat p99 |
+|---|---|---|---|---|
+| Nine of 6 s | Empty | 2.6 | 10.0 (7.1-47) | 10.3 (7.8-68) |
+| | Full | 3.1 | 10.0 (6.5-46) | 10.5 (7.1-47) |
+| | Full, cold | 3.1 | 10.1 (5.9-28) | 10.4 (7.2-23) |
+| Three of 20 s | Empty | 2.6 | 9.6 (7.4-15) | 10.6 (9.0-23) |
+| | Full | 3.3 | **18.4** (7.0-61) | **21.1** (9.5-101) |
+| | Full, cold | 3.3 | 9.0 (8.3-14) | 11.1 (8.7-14) |
+
+The goal is 1.5 times the empty cluster's p99. The bold series, which ran first, misses it. The cold runs between its runs met it, and the empty cluster has similar outliers, so I attribute
+it to the shared disk. The nine shorter runs were added for that reason. A quiet disk would have a lower p99, of which the lookup's 0.5 ms would be a larger part.
+
+### Answers
+
+| Check | Result |
+|---|---|
+| 10,200 streams with two producers, from every part of the load. In random order: a read, a retry of every old append, a new append, and a creation with another content type | Exact bytes, original offsets and 409, in two rounds |
+| 204,000 other streams with bytes | All read back |
+| A store that answers 503 for 40 s. `HEAD`, `GET`, `PUT` and `POST` for 64 archived streams | All 256 got 503, and the streams were intact afterwards |
+| Chat and 21,289 creations during that outage | No failed attempt, and a p99 of 8 ms |
+| Round trips of 40 first reads, on a store with a constant latency | 2.35 on average and at most 3; with local rows 1.28 and at most 2 |
+
+### What the run found
+
+- **Every creation was committed twice** once its group had an archive. The leader consulted only the row cache, which never has a new name, so the first entry got `NeedsArchive`.
+  Since 44582b2c it loads the row first, unless that would block. The create p50 beside chat fell from 4.6-5.4 ms to 3.3-3.7, and the saturated rate rose from 30,000 to 43,000/s. That gain includes
+  a higher concurrency and one more core. The direct measure is the count of commits for each creation, which fell from 2.0 to 1.0.
+- **A lookup is expensive for the CPU.** Nine cores created 140,000 streams/s before the first eviction. Finding a run's index page is a range scan, which no filter helps, so it reads a block from every sorted
+  run of the row store: 32 reads and 240 KB of page cache for each name. The peak needs 2,000 a second, so I left it.
+- **Saturation feeds itself.** It starves the row store's compaction, which adds sorted runs, which makes lookups slower. The script raises the priority of the background threads while it loads, and restores it afterwards.
+- **Evictions follow the commit latency,** because a node has one entry of 256 in flight for every two workers. With 8,192 creations in flight they fell to 22,000/s, and the local rows grew.
+- My first empty cluster had the same archive delay. From its second run on it therefore paid for lookups too, and was slower than the full one. Those runs are not in the table.
+
 ## Checks
 
 | Check | Result |
@@ -150,10 +211,9 @@ The process tests are in `crates/cli/tests/cluster/archive.rs`, and CI runs the 
 
 ## What remains
 
-1. **The goal at full size:** 200 million streams, with memory, restart time and rebuild time, and the p99 of creations and chats beside the archiver.
-   Evicted rows leave the disk only with a compaction of the row store, so measure that lag under load. No test shows how much the pacing of merges helps.
+1. The largest run had a sixth of the streams that each of 36 nodes holds after ninety days, and nearly all were empty. No test shows how much the pacing of merges helps.
 2. The bytes of streams that were given up stay in the bucket, because erasure starts from tombstones. A scan of the group's objects could write those, or rebuild the streams as closed.
-3. Writes and queries carry no client ID, so one writer's lookups can delay another's. A creation looks its name up twice.
+3. Writes and queries carry no client ID, so one writer's lookups can delay another's. A creation whose row cannot be read without blocking is committed twice.
 4. Deleted and expiring streams stay local during a restore.
 5. A stream stays local if its record exceeds 64 KiB, and a fork's pin row always stays. Shorter block separators would save up to 0.6 B.
 
