@@ -1,0 +1,8 @@
+# A backlog of erasure outlasts the simulator's final check
+
+**Status: open,** a delay only. Seed 6122 of `archive-feeds` fails at 4552461b with 214cf1fc applied. It was the only failure in 200 seeds.
+
+The run creates and deletes streams at about 250 writes a second for 90 s. Its budget for rewrites is 197 bytes, and its store takes up to 346 ms, so a group uploads about three
+objects a second. The rewrites continue for about 133 s after the last write, and the check allows 120 s. Removed bytes outlast `streams.erasure_deadline` meanwhile, which the leader logs.
+
+With a longer limit, the same run passes every check, including its restore. The restored cluster also uploads objects for about 200 s; I did not examine why. There is no directed scenario.
