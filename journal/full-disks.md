@@ -49,6 +49,13 @@ Deletions write rows too. Purging all 310,000 streams of a smaller cluster first
 tombstones. So a leader refuses deletions and closures below a quarter of the reserve, unless the free space exceeds its rows. That exception keeps deletions
 working on a disk that a local bucket has filled.
 
+## Copies that do not fit
+
+A node that rebuilt on too small a disk fetched each missing replica until the disk was full, discarded it, and started again at the leader's next heartbeat. Sixteen copies shared the free space, so all could fail although each would fit.
+
+A copy that has filled the disk is now repeated alone. If it fails again, it waits until the usable space has grown by a sixteenth, or for a minute plus 30 times its duration. Sending each replica's size first would avoid even
+the first two attempts, but the source does not know the size of one group's rows. Snapshots of existing replicas are exempt, because they can free space.
+
 ## Placement
 
 Nodes report the size of their rows, and the size at which the rows alone would fill the disk. Untiered bytes do not count, so an outage of the store moves nothing.

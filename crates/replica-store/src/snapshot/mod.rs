@@ -13,6 +13,7 @@ mod page;
 mod protocol;
 mod server;
 mod service;
+mod space_retry;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -17,6 +17,7 @@ use super::pacer::Pacer;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::server::IncomingRequest;
+use super::space_retry::SpaceRetries;
 use super::{
     FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotRates, SnapshotServer, SnapshotStats,
 };
@@ -39,6 +40,7 @@ pub(super) struct Context {
     run_id: RunId,
     next_sequence: AtomicU64,
     fetches: FetchQueue,
+    space_retries: SpaceRetries,
     /// One permit for each free byte of `delta_budget_bytes`.
     delta_permits: Arc<Semaphore>,
     stats: Mutex<SnapshotStats>,
@@ -117,6 +119,7 @@ impl SnapshotService {
             store,
             executor,
             fetches: FetchQueue::new(config.max_fetch_count),
+            space_retries: SpaceRetries::default(),
             delta_permits: Arc::new(Semaphore::new(config.delta_budget_bytes)),
             stats: Mutex::default(),
             config,
@@ -203,11 +206,31 @@ impl SnapshotService {
         &self,
         source: NodeId,
         group: GroupId,
-        mut accepts_delta: bool,
+        accepts_delta: bool,
         may_use_reserve: bool,
     ) -> Result<StagedSnapshot, FetchError> {
         let context = &*self.context;
         let cancellation_count = context.get_cancellation_count(source);
+        let fetch = self.run_transfers(source, cancellation_count, group, accepts_delta, may_use_reserve);
+        // The snapshot of an existing replica can free space.
+        if may_use_reserve || context.store.open_view(group).get_machine().is_some() {
+            return fetch.await;
+        }
+        let store = context.store.clone();
+        let measure_space =
+            async || context.executor.run(Priority::Background, move || store.measure_usable_bytes()).await;
+        context.space_retries.run_fetch(group, measure_space(), fetch).await
+    }
+
+    async fn run_transfers(
+        &self,
+        source: NodeId,
+        cancellation_count: u64,
+        group: GroupId,
+        mut accepts_delta: bool,
+        may_use_reserve: bool,
+    ) -> Result<StagedSnapshot, FetchError> {
+        let context = &*self.context;
         let _permit = context.fetches.acquire_permit(source).await;
         let deadline = Instant::now() + context.config.request_timeout;
         loop {

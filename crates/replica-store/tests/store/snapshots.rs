@@ -348,6 +348,48 @@ async fn refuse_snapshot_on_a_nearly_full_disk() {
     scenario.assert_receiver_is_empty();
 }
 
+/// Returns a source with two groups of 1 MB, and a receiver with `free_bytes` beyond its reserve.
+fn connect_to_small_disk(free_bytes: u64) -> (Network, Storage, Arc<ReplicaStore>) {
+    let (source, storage) = (Storage::default().open(build_config()), Storage::default());
+    for group in [GroupId(0), GroupId(1)] {
+        let mut model = GroupModel::default();
+        while source.get_stats().live_bytes < 1_000_000 * (u64::from(group.0) + 1) {
+            model.append(1, 10_000);
+            write_groups(&source, vec![model.take_checkpoint(group)], 0);
+        }
+    }
+    let receiver = storage.open(StoreConfig { min_available_bytes: 2_000_000, ..build_config() });
+    storage.disk.set_capacity(1_000_000 + free_bytes);
+    let network = Network::connect([&source, &receiver], build_snapshot_config(), |_, payload| Some(payload));
+    (network, storage, receiver)
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_no_copy_that_fills_the_disk_until_space_is_free() {
+    let (network, storage, receiver) = connect_to_small_disk(600_000);
+    for _ in 0..20 {
+        let result = network.receiver.fetch_snapshot(SOURCE, GROUP).await;
+        assert!(matches!(result, Err(FetchError::Store(StoreError::DiskFull { .. }))), "{result:?}");
+        finish_maintenance(&receiver, 0);
+    }
+    let received_bytes = network.receiver.get_stats().received_bytes;
+    assert!(received_bytes < 1_500_000, "received {received_bytes} bytes");
+    storage.disk.set_capacity(3_000_000);
+    network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn finish_one_of_two_copies_that_do_not_fit_together() {
+    let (network, _storage, receiver) = connect_to_small_disk(1_600_000);
+    let fetch_both = async || {
+        let fetches = [0, 1].map(|group| network.receiver.fetch_snapshot(SOURCE, GroupId(group)));
+        futures::future::join_all(fetches).await.iter().filter(|result| result.is_ok()).count()
+    };
+    assert_eq!(fetch_both().await, 0);
+    finish_maintenance(&receiver, 0);
+    assert_eq!(fetch_both().await, 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn accept_snapshot_while_the_disk_is_low_but_not_full() {
     let mut scenario = Scenario::new();
