@@ -17,6 +17,7 @@ const NORMAL_POLICY: RatePolicy = RatePolicy {
     tolerated_factor: 1.2,
     tolerated_delay: Duration::from_millis(1),
     delayed_window_count: 1,
+    initial_increase_factor: INCREASE_FACTOR,
     use_time_constant: Duration::ZERO,
     max_rate_factor: 1.0,
 };
@@ -26,6 +27,7 @@ const SNAPSHOT_POLICY: RatePolicy = RatePolicy {
     tolerated_factor: 2.0,
     tolerated_delay: Duration::from_millis(2),
     delayed_window_count: 3,
+    initial_increase_factor: 1.3,
     use_time_constant: Duration::from_secs(1),
     max_rate_factor: 2.0,
 };
@@ -49,14 +51,20 @@ struct RatePolicy {
     tolerated_delay: Duration,
     /// The rate falls from this many consecutive delayed windows on, and stays the same after fewer.
     delayed_window_count: u32,
+    /// Replaces [`INCREASE_FACTOR`] until the copies have first caused congestion.
+    initial_increase_factor: f64,
     /// How slowly the pacer forgets that a rate was used.
     use_time_constant: Duration,
     /// Multiplies the upper end of [`RATE_RANGE`].
     max_rate_factor: f64,
 }
 
+fn has_snapshots(shards: &[ShardHealth]) -> bool {
+    shards.iter().any(|shard| shard.snapshot_group_count > 0)
+}
+
 fn select_policy(shards: &[ShardHealth]) -> RatePolicy {
-    if shards.iter().any(|shard| shard.snapshot_group_count > 0) { SNAPSHOT_POLICY } else { NORMAL_POLICY }
+    if has_snapshots(shards) { SNAPSHOT_POLICY } else { NORMAL_POLICY }
 }
 
 /// One value for each class of background traffic.
@@ -97,6 +105,8 @@ pub(super) struct BackgroundPacer {
     baseline: Option<f64>,
     /// The number of consecutive windows that were delayed.
     delayed_window_count: u32,
+    /// Whether the rate has fallen from above twice its minimum since the current copies began.
+    has_found_congestion: bool,
     /// The highest recent rate of all background traffic.
     peak_used_rate: f64,
     ingest_rate: f64,
@@ -115,6 +125,7 @@ impl Default for BackgroundPacer {
             rates,
             baseline: None,
             delayed_window_count: 0,
+            has_found_congestion: false,
             peak_used_rate: 0.0,
             ingest_rate: 0.0,
             pending_copy_bytes: 0.0,
@@ -190,10 +201,14 @@ impl BackgroundPacer {
                     let delay = delay.min(2.0 * *baseline + NORMAL_POLICY.tolerated_delay.as_secs_f64());
                     *baseline = window.update_average(*baseline, delay, TIME_CONSTANT);
                 }
+                // Near the minimum, the delay is that of the failure which the copies repair.
+                self.has_found_congestion = has_snapshots(shards)
+                    && (self.has_found_congestion || (is_congested && self.spare_rate > 2.0 * min_rate));
                 let factor = match (is_congested, is_delayed) {
                     (true, _) => DECREASE_FACTOR,
                     (false, true) => 1.0,
-                    (false, false) => INCREASE_FACTOR,
+                    (false, false) if self.has_found_congestion => INCREASE_FACTOR,
+                    (false, false) => policy.initial_increase_factor,
                 };
                 // A rate that was not used is not known to be harmless.
                 (self.spare_rate * factor).min(2.0 * self.peak_used_rate)
@@ -361,6 +376,14 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn raise_rate_of_snapshots_quickly_only_until_it_delays_commits() {
+        let shard = ShardHealth { snapshot_group_count: 1, ..Default::default() };
+        let rates = list_rates(shard, |rate| CommitWindow::create(if rate >= 100 { 30.0 } else { 8.0 }, 2));
+        assert!(rates[..20].iter().any(|&rate| (100..130).contains(&rate)), "{rates:?}");
+        assert!(rates[30..].iter().all(|rate| (60..=105).contains(rate)), "{rates:?}");
     }
 
     #[test]
