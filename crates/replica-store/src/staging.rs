@@ -3,7 +3,7 @@
 //! Fragments join the writer's open transaction, so that the next checkpoint's sync covers them. The keyspace's
 //! [`Table::Detached`](crate::layout::Table) row is committed no later than any of its data, and is deleted by the
 //! checkpoint that installs it. The rows of a full snapshot go into tables of their own, which that checkpoint
-//! commits. If they are few, they are not worth a file, and join the transaction too.
+//! commits. If they fit in one page, they are not worth a file, and join the transaction too.
 //!
 //! The rows of a delta stay in memory until that checkpoint, which applies them atomically. If nothing was
 //! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's keyspace.
@@ -24,9 +24,6 @@ use crate::missing_objects::MissingObjects;
 use crate::snapshot::Page;
 use crate::staged_rows::{StagedRows, decode_rows};
 use crate::{FetchError, ReplicaStore, StoreError};
-
-/// From this size on, merging the rows of a one-page snapshot would cost more than the syncs of a table.
-const MIN_TABLE_BYTES: usize = 64 << 10;
 
 /// The data of dropped snapshots, which the next checkpoint frees. The thread that drops one must not block.
 #[derive(Debug, Default)]
@@ -98,7 +95,7 @@ pub struct StagedSnapshot {
     pub(crate) missing_objects: MissingObjects,
     pub(crate) machine: Option<Box<MachineRecord>>,
     pub(crate) delta: Option<StagedDelta>,
-    /// Present in a full snapshot whose rows have their own tables.
+    /// Present in a full snapshot whose rows exceed one page.
     pub(crate) rows: Option<StagedRows>,
     /// Whether the group has no quorum without this replica.
     pub(crate) may_use_reserve: bool,
@@ -179,8 +176,7 @@ impl ReplicaStore {
         if snapshot.missing_objects.needs_rows() {
             snapshot.missing_objects.find_in_rows(&decode_rows(&page.encoded_rows)?)?;
         }
-        let min_table_bytes = if page.is_last() { MIN_TABLE_BYTES } else { 1 };
-        let has_table = snapshot.rows.is_some() || page.encoded_rows.len() >= min_table_bytes;
+        let has_table = snapshot.rows.is_some() || (!page.is_last() && !page.encoded_rows.is_empty());
         let rows = if has_table { Vec::new() } else { decode_rows(&page.encoded_rows)? };
         if snapshot.machine.is_none() || !page.fragments.is_empty() || !rows.is_empty() {
             self.extend_transaction(snapshot, &page.fragments, rows)?;

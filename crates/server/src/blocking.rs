@@ -108,11 +108,6 @@ fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<
             }
             loop {
                 queue.wait_for_task(index)();
-                // However low its priority, Linux lets a running thread finish its time slice before a worker that
-                // has woken up. See `journal/replica-copies.md`.
-                if niceness > 0 {
-                    std::thread::yield_now();
-                }
             }
         })?;
     }

@@ -43,7 +43,6 @@ pub struct Storage {
     pub rows: Arc<MemoryRowStore>,
     /// The rows that the store's scans have returned.
     pub scanned_row_count: Arc<AtomicUsize>,
-    pub import_count: Arc<AtomicUsize>,
 }
 
 struct CountingSnapshot(Arc<dyn RowSnapshot>, Arc<AtomicUsize>);
@@ -75,7 +74,6 @@ impl RowStore for Storage {
     }
 
     fn start_import(&self) -> Box<dyn RowImport> {
-        self.import_count.fetch_add(1, Ordering::Relaxed);
         self.rows.start_import()
     }
 

@@ -324,22 +324,6 @@ async fn release_both_sides_after_a_partition() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn import_rows_of_one_page_only_if_they_are_many() {
-    for (row_count, expected_import_count) in [(10, 0), (100, 1)] {
-        let (storage, mut model) = (Storage::default(), GroupModel::default());
-        let (source, receiver) = (Storage::default().open(build_config()), storage.open(build_config()));
-        (0..row_count).for_each(|index| model.change_row(vec![index], Some(vec![index; 1000].into())));
-        write_groups(&source, vec![model.take_checkpoint(GROUP)], 0);
-        let network =
-            Network::connect([&source, &receiver], SnapshotConfig::default(), |_, payload| Some(payload));
-        let snapshot = network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap();
-        write_groups(&receiver, vec![build_install(snapshot)], 0);
-        model.assert_matches(&receiver.open_view(GROUP));
-        assert_eq!(storage.import_count.load(std::sync::atomic::Ordering::Relaxed), expected_import_count);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn report_unusable_sources() {
     let scenario = Scenario::new();
     let network = scenario.connect(|_, payload| Some(payload));
