@@ -9,4 +9,4 @@
 **Test.** In `pause_apply_within_a_flush_and_resume_it_after_a_checkpoint` in `crates/replication`, a follower with a budget of 64 KiB held 569 KB without the fix.
 
 **A similar failure was the check's mistake.** In swarm seeds 10000312 and 10009427 at c6ba2d10, one batch of feed events was several times larger than the budget of the log, which must accept an entry
-of any size. Since c1c9af16, the check's limit includes the largest command of the run.
+of any size. Since c1c9af16 and f81d9ac3, the check's limit allows for one such batch.
