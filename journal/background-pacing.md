@@ -78,6 +78,23 @@ The first two rows also had 3,279 and 867 violations, whose kind was not recorde
 The readers that the stall has refused return within half of its length, which multiplies the cold reads by 2.5. With the uploads, that takes the remaining CPU time. Small cold reads do not follow the spare rate, and making them
 do so is the next thing to try. The first two seconds after a stall are always slow, and were not examined.
 
+## Yielding
+
+In eeb45f97, threads of low priority yield after each task. It is [reverted](replica-copies.md#closing-that-gap), because it starves them on a contended core. Three one-core nodes served 60,000 routed, batched appends/s with readers, and 625 cold reads/s of 30 KB. They were 78-92% busy before a stall of 40 s,
+which is above the aim's 70%. The data was in memory, and the links had no limit. Two clusters alternated a switch in one build, on an otherwise idle 32-core AMD EPYC virtual machine. A cell has the worst second's p99 in the 28 s after each stall.
+
+| Version | 60,000 appends/s | 80,000 appends/s, saturated before the stall |
+|---|---|---|
+| Before | 8.7, 0.7, 3.0, 4.5 s | 18, 16 s |
+| Yielding | 1.6, 0.5, 1.2, 0.3 s | 15, 2.6 s |
+| Yielding only after 250 µs of work | 1.1, 8.2, 12, 3.0 s | 22, 17 s |
+
+**It also misses the aim of 50 ms.** A first, single run with yielding had 36 ms, which was luck. `SCHED_IDLE` had 28 ms in its only run. A time slice of 100 ms for those threads made the drain far worse, at 15 s.
+
+The core is fully used during the drain. The threads of stored and cold reads take about 17% of it, and cold reads still do not follow the spare rate.
+Yielding has a cost on a saturated node: in the run with 2.6 s, the backlog grew from 3,400 to 4,700 segments instead of shrinking. Only the hot budget then slows the appends.
+Two saturated runs without full yielding had 10 and 20 violations, whose kind was not recorded.
+
 ## Recovery from other faults
 
 `tailwater-harness latency FAULT --nodes 3 --groups 192 --rate 60000 --during 15s --after 20s -- --routing leader` ran once for each of its nine faults, at 88560346, with no violation and no failed write. After seven of them, no second

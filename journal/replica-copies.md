@@ -74,6 +74,45 @@ The three clusters of each run shared the same idle machine at the same time. Ev
 The gap to the previous table was not examined. Here most replicas fit in one page, the load generator has four threads, and the background threads do not yield.
 So yielding may matter after all once the rate is high.
 
+## Closing that gap
+
+The load is that of the previous table: 5 million streams, 3,072 groups, 690 MB to copy, 27,000 appends/s and three one-core nodes. One build had a switch for each change, and one cluster was rebuilt again and again, for at most
+18 s, with the switches alternating. Five clusters shared an otherwise idle 32-core AMD EPYC virtual machine with Linux 6.18. Each row adds to the one above. A second's p99 was 9-15 ms before the failure, and no byte was wrong.
+
+| In memory | Sustained MB/s | Copied in 18 s (MB) | p99 during (ms) |
+|---|---|---|---|
+| Before | 43, 18, 14 | 489, 239, 242 | 26, 24, 21 |
+| Threads of low priority yield after each task (eeb45f97) | 38, 50, 52 | 367, 658, 608 | 21, 20, 19 |
+| A one-page snapshot with 64 KiB of rows gets its own table (671aa0af) | 32, 81, 72 | 322, 687, 690 | 24, 19, 18 |
+| The rate grows by 30% in each window until it first delays commits (0120a91a) | 80, 106, 106 | All, in 12.8, 10.4 and 10.4 s | 26, 21, 21 |
+
+| On a disk | Sustained MB/s | Copied in 18 s (MB) | p99 during (ms) |
+|---|---|---|---|
+| Before | 47, 43, 44 | 559, 577, 449 | 29, 25, 22 |
+| Yielding and the faster growth | 19, 47, 39 | 333, 688, 613 | 28, 19, 21 |
+| All three | 21, 40, 64 | 362, 657, 695 | 46, 24, 23 |
+
+With all three, the aim of 100 MB/s is met in two of three runs in memory, and missed on a disk, where no gain is shown. There all three nodes and their syncs share one virtual disk, and its limit was not examined.
+The first run of each changed row was the worst. It followed the creation of the streams, and overlapped the setup of the other clusters.
+
+An earlier session on such a machine tried each change alone, in memory:
+
+| Change | Sustained MB/s | p99 during (ms) | Verdict |
+|---|---|---|---|
+| None | 17, 33, 11, 41 | 21-24 | |
+| Yielding | 46, 64 | 20, 21 | Reverted; see below |
+| `SCHED_IDLE` for the background threads | 53, 60 | 15, 14 | A saturated worker would leave them 0.3% of its core, also while they hold the store's lock |
+| A time slice of 100 ms for them, so that a worker with a shorter one preempts them | 10, 17 | 40, 24 | A wrong guess |
+| Tables for one-page snapshots | 24 | 24 | Reverted with it. The receiver's compaction falls from up to 31% of its core to under 2%, so without a pacer the rate rises from 93 to 173 MB/s |
+| The faster growth | 63, 40 | 22, 23 | Chosen |
+
+Yielding only after 250 µs of work reached 127 MB/s in one run, but did nothing for the [drain after a stall](background-pacing.md#yielding).
+
+**Only the faster growth is kept, so the aim is still missed.** It has two runs by itself, and none on a narrow link. 5791d5c8 reverts the other two changes. A thread that yields loses the rest of its time slice, so on a contended
+core it finishes few short tasks. With ten busy loops on five cores, the process test of merges took 127 s instead of 31 s, and that of a restore 45 s instead of 23 s, in one run each. Uploads, merges and erasure have deadlines.
+
+Next, yield only after the pages of snapshots, and only while the copies are above their minimum rate.
+
 ## The minimum rate
 
 The minimum followed from the copies that were running. A repair after a node's death starts only 64 moves at a time, so it now counts all led groups with a voter that is down.
@@ -86,7 +125,7 @@ replica has arrived, but each page would have to carry the size of what remains.
 
 ## What remains
 
-- The rate needs about 8 s to rise from its minimum, which dominates a rebuild of under a gigabyte.
+- The rate stays at about half of the aim.
 - A rebuilding node takes leaderships before it has all replicas. Its baseline is then from a lighter load, and it yields too early.
 - An absence beyond `storage.catch_up_window` still copies every row.
 - With groups of a gigabyte, 32 queued moves take about as long as the first `cluster.move_timeout`.
