@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use tailwater_testkit::ClusterOptions;
 use tailwater_types::VersionRange;
 
-use crate::released_data::{extract_archive, list_archives};
+use crate::released_data::{extract_archive, is_ungated, list_archives};
 use crate::support::{run_tailwater, start_cluster};
 
 /// Answers each handshake at `address` with the preamble of release 0.2. Returns the bound address.
@@ -58,7 +58,7 @@ fn assert_refused_unchanged(directory: &Path, seed: &str, expected_texts: &[&str
 #[test]
 fn exit_with_unchanged_directory_beside_peer_of_release_0_2() {
     let seed = start_ungated_peer("127.0.0.1:0");
-    for path in list_archives() {
+    for path in list_archives().into_iter().filter(|path| is_ungated(path)) {
         let archive = extract_archive(&path);
         assert_refused_unchanged(
             &archive.path().join("node-1"),

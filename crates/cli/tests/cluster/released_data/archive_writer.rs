@@ -1,4 +1,5 @@
-//! Writes the archive of the current version, with each kind of stream in the bucket, in hot files and in the WAL.
+//! Writes the archive of the current version, with each kind of stream in archive tables, in the bucket, in hot files
+//! and in the WAL.
 
 use std::fs;
 use std::process::Command;
@@ -7,15 +8,20 @@ use tailwater_testkit::{TestCluster, wait_until};
 
 use super::transcript::{Request, Transcript};
 use super::{BUCKET_TRANSCRIPT, CLUSTER_TRANSCRIPT, RELEASES_DIRECTORY, build_archive_options};
-use crate::support::{start_cluster, sum_metric, wait_until_tiered};
+use crate::support::{send_with_retries, start_cluster, sum_metric, wait_until_tiered};
 
 const TEXT_TYPE: (&str, &str) = ("content-type", "text/plain");
 const JSON_TYPE: (&str, &str) = ("content-type", "application/json");
+const PATCH_TYPE: (&str, &str) = ("content-type", "application/merge-patch+json");
+/// A name with a partition key.
+const KEYED_NAME: &str = "~/conversation";
 const CENTURY_SECONDS: &str = "3000000000";
 /// More producers than a stream's row holds.
 const PRODUCER_COUNT: usize = 6;
 /// More segments than a stream's row holds extents and receipts for.
 const SEGMENT_COUNT: usize = 40;
+/// The streams of `write_streams` that have neither a timer nor a fork.
+const IDLE_STREAM_COUNT: f64 = 10.0;
 
 #[track_caller]
 fn send_write(cluster: &TestCluster, method: &str, target: &str, headers: &[(&str, &str)], body: &str) {
@@ -44,7 +50,7 @@ fn write_streams(cluster: &TestCluster, prefix: &str) {
         let append = build_append(&format!("{prefix}/producers"), producer, "2", 0);
         assert_eq!(append.send_to_node(cluster, 0).status, 200);
     }
-    write("PUT", "closed", &[TEXT_TYPE], "partial ");
+    write("PUT", "closed", &[TEXT_TYPE, ("stream-writer-timeout", CENTURY_SECONDS)], "partial ");
     write(
         "POST",
         "closed",
@@ -64,6 +70,15 @@ fn write_streams(cluster: &TestCluster, prefix: &str) {
     ["deleted", "recreated", "soft-deleted"].into_iter().for_each(|name| write("DELETE", name, &[], ""));
     write("PUT", "recreated", &[TEXT_TYPE], "second incarnation");
     send_write(cluster, "POST", &format!("trim/{prefix}/trimmed?offset=6"), &[], "");
+
+    write("PUT", KEYED_NAME, &[TEXT_TYPE], "keyed");
+    let patch = format!(r#"{{"attributes":{{"title":"Grüße"}},"ttl_seconds":{CENTURY_SECONDS}}}"#);
+    send_write(cluster, "PATCH", &format!("stream/{prefix}/{KEYED_NAME}"), &[PATCH_TYPE], &patch);
+    let url = cluster.get_stream_url(0, &format!("{prefix}/{KEYED_NAME}?incarnation=true"));
+    let lookup = send_with_retries("HEAD", &url, &[], &[]);
+    let barrier =
+        [("stream-incarnation", lookup.get_header("stream-incarnation").unwrap()), ("stream-barrier", "1")];
+    send_write(cluster, "POST", &format!("stream/{prefix}/{KEYED_NAME}"), &barrier, "");
 }
 
 fn record_streams(transcript: &mut Transcript, cluster: &TestCluster, prefix: &str) {
@@ -80,6 +95,7 @@ fn record_streams(transcript: &mut Transcript, cluster: &TestCluster, prefix: &s
         ("orphan-fork", "first fork"),
         ("recreated", "second incarnation"),
         ("trimmed", "bytes. "),
+        (KEYED_NAME, "keyed"),
     ] {
         assert_eq!(record(build_read(name), 200), content);
         record(Request::new("HEAD", &format!("stream/{prefix}/{name}"), &[], ""), 200);
@@ -89,6 +105,9 @@ fn record_streams(transcript: &mut Transcript, cluster: &TestCluster, prefix: &s
     {
         record(build_read(target), status);
     }
+    record(Request::new("HEAD", &format!("stream/{prefix}/{KEYED_NAME}?incarnation=true"), &[], ""), 204);
+    let listing = Request::new("GET", &format!("streams?prefix={prefix}/~/&order=-updated"), &[], "");
+    assert!(record(listing, 200).contains("Grüße"));
     for producer in 0..PRODUCER_COUNT {
         record(build_append(&format!("{prefix}/producers"), producer, "2", 0), 204);
         record(build_append(&format!("{prefix}/producers"), producer, "1", 0), 403);
@@ -97,6 +116,23 @@ fn record_streams(transcript: &mut Transcript, cluster: &TestCluster, prefix: &s
         Request::new("POST", &format!("stream/{prefix}/json"), &[JSON_TYPE, ("stream-seq", "4")], "4"),
         409,
     );
+}
+
+/// Moves the rows of each kind of idle stream into tables. Later streams keep their local rows.
+fn write_archived_streams(transcript: &mut Transcript, cluster: &mut TestCluster) {
+    write_streams(cluster, "archived");
+    record_streams(transcript, cluster, "archived");
+    for archive_delay in ["1s", "1d"] {
+        cluster.kill_all_nodes();
+        for index in 0..3 {
+            cluster.add_node_setting(index, "tiering.archive_delay", archive_delay);
+            cluster.restart_node(index);
+        }
+        cluster.wait_until_ready();
+        wait_until("the idle streams are archived", || {
+            (0..3).all(|index| cluster.get_metric(index, "tailwater_archived_streams") >= IDLE_STREAM_COUNT)
+        });
+    }
 }
 
 /// Writes a stream that spans many segments, of which some are merged.
@@ -129,14 +165,20 @@ fn write_release_archive() {
     let directory = cluster.get_directory().to_owned();
     let (mut cluster_transcript, mut bucket_transcript) = (Transcript::default(), Transcript::default());
 
+    send_write(&cluster, "PUT", "feeds/all", &[JSON_TYPE], r#"{"destination":"feed"}"#);
+    // The feed's events expire, so only its definition is recorded.
+    for transcript in [&mut cluster_transcript, &mut bucket_transcript] {
+        transcript.record_exchange(&cluster, Request::new("GET", "feeds/all", &[], ""), 200);
+    }
+    write_archived_streams(&mut cluster_transcript, &mut cluster);
     write_long_stream(&cluster);
     write_streams(&cluster, "bucket");
     wait_until_tiered(&cluster, &[0, 1, 2]);
     record_long_stream(&mut bucket_transcript, &cluster);
-    for (name, status) in [("closed", 200), ("deleted", 404)] {
+    for (method, name, status) in [("GET", "closed", 200), ("HEAD", "closed", 200), ("GET", "deleted", 404)] {
         bucket_transcript.record_exchange(
             &cluster,
-            Request::new("GET", &format!("stream/bucket/{name}"), &[], ""),
+            Request::new(method, &format!("stream/bucket/{name}"), &[], ""),
             status,
         );
     }

@@ -10,6 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use serde_json::Value;
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 use tempfile::TempDir;
 
@@ -35,6 +36,17 @@ pub fn list_archives() -> Vec<PathBuf> {
         fs::read_dir(RELEASES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty(), "{RELEASES_DIRECTORY} has no archive");
     paths
+}
+
+/// Returns whether the archive at `path` is from a release without cluster versions and partition keys.
+pub fn is_ungated(path: &Path) -> bool {
+    ["0.1.0.tar.gz", "de4f570.tar.gz", "0.2.0.tar.gz"].iter().any(|name| path.ends_with(name))
+}
+
+#[track_caller]
+fn assert_same_delimiter(cluster: &TestCluster, path: &Path) {
+    let expected_delimiter = if is_ungated(path) { Value::Null } else { "/~/".into() };
+    assert_eq!(fetch_json(cluster, 0, "/v1/routes")["partition_delimiter"], expected_delimiter);
 }
 
 pub fn extract_archive(path: &Path) -> TempDir {
@@ -77,8 +89,8 @@ fn open_the_data_of_every_release_again_after_a_crash() {
         cluster.wait_until_ready();
         Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
             .assert_same_responses(&cluster, 0);
-        assert_eq!(cluster.get_cluster_status(0)["cluster_version"], 3);
-        assert!(fetch_json(&cluster, 0, "/v1/routes")["partition_delimiter"].is_null());
+        assert_eq!(cluster.get_cluster_status(0)["cluster_version"], if is_ungated(&path) { 3 } else { 6 });
+        assert_same_delimiter(&cluster, &path);
     }
 }
 
@@ -92,7 +104,7 @@ fn answer_alike_after_archiving_the_rows_of_every_release() {
         wait_until("the cluster owns its bucket", || run_command("claim-bucket").is_success());
         wait_until_tiered(&cluster, &[0, 1, 2]);
         let count_archived_streams = || cluster.get_metric(0, "tailwater_archived_streams");
-        assert_eq!(count_archived_streams(), 0.0);
+        assert_eq!(count_archived_streams() == 0.0, is_ungated(&path));
         wait_until("the upgrade is finalized", || run_command("finalize-upgrade").is_success());
         // Streams with timers or a near expiry stay.
         wait_until("most streams are archived", || {
@@ -113,6 +125,6 @@ fn restore_from_the_bucket_of_every_release() {
         let mut cluster = TestCluster::start_in_directory(PROGRAM, build_archive_options(), directory);
         lose_and_restore_cluster(&mut cluster, Some(&source_id));
         Transcript::load(&cluster.get_directory().join(BUCKET_TRANSCRIPT)).assert_same_responses(&cluster, 0);
-        assert!(fetch_json(&cluster, 0, "/v1/routes")["partition_delimiter"].is_null());
+        assert_same_delimiter(&cluster, &path);
     }
 }

@@ -10,10 +10,11 @@ use tailwater_testkit::TestCluster;
 use crate::support::send_with_retries;
 
 /// The response headers that stored state determines.
-const COMPARED_HEADERS: [&str; 10] = [
+const COMPARED_HEADERS: [&str; 11] = [
     "content-type",
     "producer-epoch",
     "producer-seq",
+    "stream-barrier-index",
     "stream-close-reason",
     "stream-closed",
     "stream-expires-at",
