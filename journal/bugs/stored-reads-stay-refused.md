@@ -20,3 +20,6 @@ waiting in a queue two mean hold times before its deadline, because it would oth
 **What remains.** A router cannot cancel a read, which would need a new message. An overloaded leader therefore spends a part of its time on refused reads. The refused reads of one client
 also keep no order, so one of them can be refused for as long as that client's others exceed the capacity. With 100 streams instead of 64, `slow-decoding` still answers one to three pages
 a second, but 5 of 12 seeds leave a stream unanswered for 120 s. So did `archive-barriers` 5242 at c6ba2d10, whose budget admits one cold read at a time.
+
+**Status: open** for that remainder. Swarm seed 11004580 at 06648d02 shows how large the wasted part can be. Its routers have 83 KB each, and its leader runs one cold read at a time. In one minute
+the leader sent 1,242 pages, and clients received 49. The admitted reads wait behind those that the routers have refused, so a message that cancels a read is the next fix.
