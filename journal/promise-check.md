@@ -1,5 +1,7 @@
 # A second check of the promises
 
+The latest results are under [Release 0.3](#release-03). The sections before it describe the first check.
+
 ## Problem
 
 The fault harness was extended by the models that changed the server, and its workload has no overload, pipelining,
@@ -80,6 +82,117 @@ The search for erased bytes must find live ones. Five defects were also put into
   No test damaged a table during a pending merge; one does now, and passes.
 - The first version never saw `no_leader` or `hot_budget_exhausted`, because its faults were too short. A run now fails without them.
 - The search for live bytes missed them in two runs, probably because they moved between files meanwhile. It now pauses the processes.
+
+## Release 0.3
+
+Another independent tester (a model) listed the promises of release 0.3, and extended the check in daafa825. **No run lost an acknowledged byte or returned a wrong
+answer.** The limit of 30 s for an answer was exceeded in bursts of large appends. All runs used four cores of a shared 32-core machine whose load average was
+between 60 and 250, so the durations below are not benchmarks. The client is written on sockets, and never retries by itself.
+
+### What the earlier check lacked
+
+It had only ASCII text streams, none of the new features, and neither TLS, tokens nor zones. It also accepted any 4xx without an error code. Now 40% of the streams are JSON, payloads
+have multi-byte characters, and some requests withhold their last byte for up to 2 s. Readers are at times slow, and some appends have 8 MiB.
+
+The comparisons are the sums over the finished runs. The 16 earlier checks of the history ran too, with 700,601 comparisons of `durability` and 718,499 of `exact_reads`.
+
+| Promise | Check | Comparisons |
+|---|---|---|
+| After a barrier, no attempt with an earlier index is stored. The index never falls, and only a barrier causes a 409 | `barriers` | 170,816 |
+| `tail_bytes`, `tail_messages`, `before` and `max_bytes` select exactly the documented range | `selected_ranges` | 61,287 |
+| Each item of a response with many tails is exact, and reaches its closure. 719 messages were resumed with `partial_bytes` | `exact_reads`, `closure` and others | Included above |
+| A partition key's listing is complete, and `order=-updated` follows the writes | `lifetime`, `update_order` | 13,628 of the latter |
+| A patch is visible once acknowledged, loses no other's keys, and has no effect if refused | `attributes` | 220,496 |
+| At most one patch with a version takes effect, and none after another patch | `conditional_patches` | 228,073 |
+| A stream never expires by a replaced setting, or early by the new one | `changed_expiry` | 27,312 |
+| A feed has every creation, closure, deletion and expiry | `feed_completeness` | 22,798 |
+| Each event has a cause and the right end, and no `gap` appears | `feed_causes` | 54,954 |
+| Events occur once, in order for each name, and in their key's partition. None is trimmed early | `feed_order`, `feed_retention` | 39,466 |
+| An archived stream answers like any other, and is never created again | All checks, and `incarnations` | 1,801,989 |
+| A token without the scope gets 401, and stores nothing | `authorization` | 2,530 |
+| A rolling upgrade can be rolled back, and cannot be finalized early. The old binary is refused afterwards | All checks, and `upgrade` | 20 |
+| No state checksum differs without a defect | `state_checksums` | 101 logs |
+
+Not checked: `Stream-Seq`, ETags, HTTP/2, the client libraries' promises in [producers](../docs/producers.md), five replicas, lost unsynced writes, clock jumps and
+`cluster restore`. A changed expiry that fires late is noticed only after 120 s.
+
+### Runs
+
+Every run sets `tiering.archive_delay=1s`. *Uncached* adds `storage.archive_cache=0B`. *Secure* is `--nodes 6 --zones --secure`. *Upgrade* adds `--previous-program` with the
+baseline b857c2cf, and `--short`: it upgrades all nodes, rolls all back, upgrades again and finalizes, with faults between the steps. *Grid* is `--nodes 16 --groups 16 --zones`
+with `peer.max_mesh_nodes=0`, where 26 of the 120 pairs of nodes had no direct connection. *Cuts* isolate one or two nodes or a zone for 1 to 24 s, through routing rules of a network
+namespace. That wrapper needs root, and is not in the repository.
+
+| Commit | Seed | Setup | Operations | Faults | Result |
+|---|---|---|---|---|---|
+| c6ba2d10 | 1 | Uncached | 141,781 | 19 | The history passed. **1,444 requests of the burst failed.** The three that were printed had needed 26 s to connect, and then timed out; daafa825 starts that timeout later. One mutation needed tokens |
+| c6ba2d10 | 2 | Secure | 91,187 | 17 | The history passed. One mutation changed the wrong event, and was corrected |
+| c6ba2d10 | 5 | Secure, upgrade, uncached | 178,014 | 33 | The history passed. The bursts did not run: the client could not complete 3,000 TLS handshakes. `--secure` now skips them |
+| c6ba2d10 | 6 | Secure, cuts | 184,941 | 24 | The history passed, but no request got `overloaded` |
+| 44089b42 | 7 | Secure, upgrade, unoptimized build | 109,930 | 33 | Passed |
+| 4552461b | 11 | Uncached | 127,301 | 19 | The history passed. **122 requests of the burst exceeded 30 s** |
+| 4552461b | 12 | Secure, cuts | 112,447 | 24 | The history passed, but no request got `no_leader` |
+| 4552461b | 13 | Grid, cuts | 252,047 | 24 | Passed |
+| 4552461b | 14 | Secure, upgrade, uncached | 131,878 | 33 | Passed |
+| 9f2676ca | 21 | Uncached | 169,231 | 18 | Passed |
+| 9f2676ca | 22 | Secure, cuts | 127,651 | 24 | Passed |
+| 9f2676ca | 23 | Grid, cuts | 229,370 | 24 | The history passed, but no request got `no_leader` |
+| 9f2676ca | 24 | Secure, upgrade, uncached | 170,088 | 33 | Passed |
+
+The finished runs had **2,025,866 operations and 325 faults**: 30 kills, 31 pauses, 35 cuts, 10 losses of a zone, 9 losses of two nodes for 22 s, 19 reboots of all nodes,
+13 shutdowns, 19 wiped and 21 rolled-back disks, 9 replaced nodes, 9 kills of the store, 9 floods of cold reads, 10 loads in a stall of the store, 18 overloads,
+11 changes of settings, and 48 upgrades and 24 rollbacks of a binary.
+Nearly every fault came with a slow, failing, stalled or healthy store, drawn at random. An overload offers 100,000 appends/s to nodes that share one core, and kills or pauses some of them.
+
+**The violations of the time limit.** In seed 11, 122 of 3,000 simultaneous appends of 8 MiB exceeded it. The three that were printed got 204 after 36 to 38 s. The count includes the upload, which the [limit](../docs/http-api.md#limits) excludes, and the stalls of the
+Python client. The record cannot separate those from the node's share, so [the bug](bugs/burst-of-large-appends-exceeds-limits.md) stays open.
+
+| Excluded run, at c6ba2d10 | Reason |
+|---|---|
+| Seed 3 (secure, upgrade; 152,211 operations) and seed 4 (grid; 158,098) | A defect of the test. It restarted a partial message of 8 MiB at every fifth reconnection, so one reader never finished, and the final reads did not run. Only the checks that need those reads failed |
+
+Outside the table, the earlier check passed at c6ba2d10 with 209,503 operations, and so did a first short run of the new one. CI's job passed 20 of 20 runs of a development build, in two minutes each.
+
+### Can the new checks fail?
+
+A full run now falsifies its history in 44 ways, of which 27 are new, and fails unless the check notices each. Five defects were also put into a scratch build, one for each short run:
+
+| Defect | Checks that failed |
+|---|---|
+| Appends ignore the barrier index | `barriers`, 2,546 times |
+| Patches ignore the version | `attributes`, `conditional_patches` |
+| A patch cannot replace an existing expiry | `changed_expiry`, `feed_causes`, `durability` and two others |
+| Later appends keep the old update time | `update_order`, 54 times |
+| A tenth of the closures emit no event | `feed_completeness`, 14 times |
+
+### Single experiments
+
+These used `tailwater bench`, which verifies every byte, and three nodes. Each row is one run unless it says otherwise.
+
+| Subject | Commit | Result |
+|---|---|---|
+| Overload, with all nodes on one core that stored about 34,000 chat appends/s | 4552461b | With 170,000/s offered and a node killed for 6 s: 13,000-44,000 stored in each second, a million 503s, and a longest pause of 8.5 s. All 3.4 million appends read back. No node exceeded 308 MiB |
+| A node paused for 6 s at three times that capacity | 4552461b | Routed to leaders, at least 20,000/s meanwhile, and a longest pause of 1.8 s. **Sent to random nodes, almost nothing for 4 s**, probably because each conversation soon waits for the paused node until its 5 s timeout. No violation in either |
+| Routed batches of 150,000/s, beside a full CI run | c6ba2d10 | 22,000/s and no violation. The generator gave up 716,989 queued appends after 120 s |
+| 1,500 cold reads/s beside 3,000 appends/s. The store had a median of 1 s, stalled or failed | 4552461b | No append failed, and their p99 stayed below 36 ms. Reads of local bytes took at most 193 ms. Cold reads were exact, aborted or got 503. A live item beside four cold ones waited at most 85 ms |
+| 20,000 tails with their own ES256 tokens resume at once, over TLS | c6ba2d10 | All within 4.7 s, and exact. When a node with 8,500 of 25,000 tails was killed, the slowest delivery took 3 s |
+| 4,000 readers resume on new TLS connections to one node | c6ba2d10 | 10 s, without a refusal. Chat's p99 was 319 ms meanwhile |
+| `cluster top`, three times | 4552461b | It ranked the hot stream and the greedy token first, in 1.0-1.1 s, and took 2.1 s beside a paused node. Run continuously, its own functions had 0.4% of a profile's samples. Total CPU use was too noisy to resolve 1% |
+| `cluster set` | c6ba2d10 | Changes applied within 1 s, also on nodes that had been down, rebooted, wiped or had joined later. An invalid value changed nothing |
+| A partition key's listing while other groups have no quorum | c6ba2d10 | 200, while a listing of all groups got 503 |
+| One node's apply closes streams or inverts a bit, in five runs of a scratch build | c6ba2d10 | All its replicas were rebuilt within 14 s, and no other stream was affected. Until then its leaders gave wrong answers. **In two runs the wrong bytes stayed**, in 10 and 4 of 10 streams. With uploads turned off none did, so an upload before the comparison is the likely cause, as [designed](state-checksums.md#what-it-detects) |
+
+### The two fixed losses
+
+Both reproduced on real processes at c6ba2d10.
+
+| Loss | Before | After |
+|---|---|---|
+| [`cluster recover` after a drill and a wiped disk](bugs/recovery-after-copy-and-wipe-cuts-appends.md) | In seven of seven runs, 1 to 11 of 16 streams were short | At c725c51f, six of six variants kept every append. The variants copy one or all nodes, run the drill for 0.4 to 8 s, wipe either node, and add uploads or a second power loss |
+| [A corrupt row store on the last node](row-salvage.md) | All 1,000 streams and the quarantine were gone | With the change of 4fa549c5, 19 runs corrupted a block, a trailer, the manifest or the WAL, or deleted a table, some with kills during the start. None returned a wrong byte, and no last node deleted its quarantine |
+
+One inverted bit still often empties every group of the last node, which that design lists as a limit, and the plan announces. After the loss of a majority, some runs lacked the survivor's
+last operations, also two of five without any corruption. Wherever the export was read, it had all of them. One run is excluded: it stopped a second node while a corrupt block was still undetected, and its groups waited.
 
 ## Rules in detail
 

@@ -25,7 +25,7 @@ The full run then passed at its first attempt, with a peak of 398 MiB. In one of
 **Failed attempt.** Sending a refusal before discarding the rest of its body did not reduce the client's uploads of 17 to 20 GB, or its stalls.
 
 **Remaining failures.** In two of the twelve runs, 70 and 71 requests had no answer. In the one that was examined, they ended 14 to 16 s after their connections opened. That fits the client's
-timeout of 40 s, which includes its wait for a connection: its event loop stalled for 25 of the first 26 s. The test is unchanged.
+timeout of 40 s, which includes its wait for a connection: its event loop stalled for 25 of the first 26 s. Since daafa825 that timeout starts with the connection. [Later runs](../promise-check.md#release-03) still had late answers.
 
 **Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After a counted upload of 18 to 27 s, a write waits
 for only 2 s in queues, and has 9 s in all. Such an upload can still be answered after 30 s, which the [limits](../../docs/http-api.md#limits) allow.
