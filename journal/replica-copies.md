@@ -95,7 +95,7 @@ The load is that of the previous table: 5 million streams, 3,072 groups, 690 MB 
 With all three, the aim of 100 MB/s is met in two of three runs in memory, and missed on a disk, where no gain is shown. There all three nodes and their syncs share one virtual disk, and its limit was not examined.
 The first run of each changed row was the worst. It followed the creation of the streams, and overlapped the setup of the other clusters.
 
-An earlier session on such a machine tried each change alone, in memory:
+An earlier series of runs on such a machine tried each change alone, in memory:
 
 | Change | Sustained MB/s | p99 during (ms) | Verdict |
 |---|---|---|---|

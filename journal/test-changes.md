@@ -929,7 +929,7 @@ test's routes save no response. That is the case that the guard is for, and the 
 
 ## Changes after c6ba2d10
 
-An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the simulator, the load generator and CI, through efecad7a.
+An independent tester (a model) that wrote none of them read the changed and removed lines of the tests, the simulator, the load generator and CI, through 95280056.
 The method is reading, unless a row names a run. Nobody else has checked that tester's restorations.
 
 ### Weaker, and restored
@@ -966,4 +966,5 @@ The method is reading, unless a row names a run. Nobody else has checked that te
 | The compression's round trip has a forwarded message (aed03a08) | The three earlier limits are unchanged. The test of damage draws from four kinds instead of three |
 | `reelected-coordinator` keeps its slow store for one more listing (0e0d051f) | The wait that it must interrupt now follows from that listing. The limit of 12 s and the seeds are the same. Its author saw 8 of 8 seeds fail without the fix |
 | `serve_soon_after_power_loss_and_store_stall` is no longer expected to fail, and the planner's tests pass the map (0e0d051f, afa626f8) | Stricter, and the same assertions |
-| The tests of released data tell release 0.3 from earlier ones | Each earlier archive keeps its assertions, and one more header is compared. Only the new archive skips the refusal beside a peer of release 0.2, which concerns a directory without a cluster version |
+| The tests of released data tell release 0.3 from earlier ones (3726fb31) | Each earlier archive keeps its assertions, and one more header is compared. Only the new archive skips the refusal beside a peer of release 0.2, which concerns a directory without a cluster version |
+| The benchmark of many streams compares with a cluster that archives nothing, and skips empty records (8925ff24) | Stricter: the baseline no longer pays for lookups. An empty record names no stream |
