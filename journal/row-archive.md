@@ -114,21 +114,39 @@ and an ext4 file system of 4.4 GB on a loop device, with fsync. The rows would h
 `storage.archive_cache=0B`. The store was in memory, with a p50 of 20 ms and a p99 of 100 ms. Other work kept the machine's remaining cores and its one disk busy.
 
 There were 36 groups, so that each was as large as one of 3,072 after ninety days, and a pass added about as many records. Names were random UUIDs, and half of the streams had a TTL of 30 days.
-One in a thousand had bytes. The build was c6ba2d10, with 44582b2c from 50 million on. It is one run, and loading took 86 minutes.
+One in a thousand had bytes. The build was c6ba2d10, with 44582b2c from 50 million on. It is one run, and loading took 86 minutes. The column for 20 million is from a second cluster, which ran later, with that fix from its start.
 
-| | 200 million |
-|---|---|
-| `rows/` of a rebuilt node, which has only live rows | 876 MB, **4.4 B** for each stream |
-| `rows/` when the last stream was archived, 75 s after the load | 1,436-1,494 MB, 7.2-7.5 B |
-| Highest use of a disk during the load | 3.0 GB |
-| Resident memory at the end of the load | 800-844 MB, and at most 987 MB before |
-| Ready after `kill -9`, without page cache | 0.19-0.26 s |
-| Rebuild of an emptied node, without load | 3.1 s for 916 MB |
-| Bucket | 14.7 GB, or 74 B for each stream; 17.2 GB with the replaced tables |
-| Requests until then | 13,254 PUTs, 47,404 GETs, 35,975 HEADs, 6,738 LISTs and 10,642 deletions |
+| | 20 million | 200 million |
+|---|---|---|
+| `rows/` of a rebuilt node, which has only live rows | 86 MB, **4.3 B** for each stream | 876 MB, **4.4 B** |
+| `rows/` of the other nodes, once all streams were archived | 629 MB, 31 B | 1,420 MB, 7.1 B |
+| From the last creation to the last eviction | 86 s | 86 s |
+| Highest use of a disk during the load | 2.3 GB | 3.0 GB |
+| Resident memory at the end of the load | 811-846 MB | 800-844 MB, and at most 987 MB before |
+| Ready after `kill -9`, without page cache | 0.31-0.42 s | 0.19-0.26 s |
+| Rebuild of an emptied node, without load | 1.9 s for 86 MB | 3.1 s for 916 MB |
+| Bucket at that time, with the replaced tables | 2.8 GB | 16.9 GB, and 14.7 GB without them |
+| PUTs, GETs and HEADs until then | 1,140, 2,709 and 2,746 | 13,254, 47,404 and 35,975 |
+| LISTs and deletions | 617 and 188 | 6,738 and 10,642 |
 
-**Evicted rows leave the disk within 30 s** of the last eviction of the load. What exceeds the live rows is the change log, which has at most 512 MiB and
-lasts for `storage.catch_up_window`. It does not grow with the streams.
+A scan read about 10 GB, so the tables have about 50 B for each of these streams. The other 24 B are probably their creations, in the streams' objects.
+
+**Evicted rows left the disk within 30 s** of the last eviction. At both sizes, 540 MB more than the live rows remained. That matches the change log, which has at most 512 MiB and does not grow with the streams.
+I expected that space back after `storage.catch_up_window`, but an idle node keeps it until the next full merge of its row store. After one, the nodes had 924-949 MB, or 4.6-4.7 B.
+
+### Expiry and erasure
+
+Both read all 200 million records, and so grow with the streams. Neither was measured beside chat.
+
+| Work | Time | CPU time of all nodes | Bucket | Disk |
+|---|---|---|---|---|
+| The scan for 500 archived streams with a TTL of 300 s | 50 s, which is `tiering.compaction_rate` | 190 s, or 1 µs a record | 9,600 GETs | No change |
+| The merge of all runs, after a restart with `streams.erasure_deadline=8m` | 190 s | 700 s, or 3.5 µs a record | 11,000 GETs, 1,200 PUTs, and a second copy of the tables | `rows/` rose from 880 to 1,440 MB |
+
+The last of those streams was removed 90 s after its TTL, of which the expiry job's interval explains up to 60 s. The merge was counted as overdue, because the streams had expired almost seven minutes before that restart.
+
+After ninety days, each of 36 nodes leads 433 million streams and has 1.3 billion in its index. That is 5.7 GB, or 9.3 GB while all groups merge at once. By calculation, a scan takes 7 minutes of one core in
+every 5.25 hours, and a full merge 25 minutes in 3.5 days. Records with producers are up to seven times as large, and a scan then takes up to 40 minutes at the default rate. None of this is a limit.
 
 ### Latency
 
@@ -137,17 +155,22 @@ without page cache, as on a node whose index exceeds its memory; the host may st
 
 | Runs | Cluster | Create p50 | Create p99 | Chat p99 |
 |---|---|---|---|---|
-| Nine of 6 s | Empty | 2.6 | 10.0 (7.1-47) | 10.3 (7.8-68) |
+| 200 million, nine of 6 s | Empty | 2.6 | 10.0 (7.1-47) | 10.3 (7.8-68) |
 | | Full | 3.1 | 10.0 (6.5-46) | 10.5 (7.1-47) |
 | | Full, cold | 3.1 | 10.1 (5.9-28) | 10.4 (7.2-23) |
-| Three of 20 s | Empty | 2.6 | 9.6 (7.4-15) | 10.6 (9.0-23) |
+| 200 million, three of 20 s | Empty | 2.6 | 9.6 (7.4-15) | 10.6 (9.0-23) |
 | | Full | 3.3 | **18.4** (7.0-61) | **21.1** (9.5-101) |
 | | Full, cold | 3.3 | 9.0 (8.3-14) | 11.1 (8.7-14) |
+| 20 million, nine of 6 s, on a busier machine | Empty | 4.3 | 15.9 (10-32) | 17.7 (12-35) |
+| | Full | 5.3 | 15.8 (12-22) | 16.2 (12-21) |
+| | Full, cold | 5.6 | 17.8 (11-36) | 17.5 (11-33) |
 
-The goal is 1.5 times the empty cluster's p99. The bold series, which ran first, misses it. The cold runs between its runs met it, and the empty cluster has similar outliers, so I attribute
+The goal is 1.5 times the empty cluster's p99. The bold series, which ran before the others, misses it. The cold runs between its runs met it, and the empty cluster has similar outliers, so I attribute
 it to the shared disk. The nine shorter runs were added for that reason. A quiet disk would have a lower p99, of which the lookup's 0.5 ms would be a larger part.
 
 ### Answers
+
+These are from 200 million streams. At 20 million, the same checks passed with a tenth of the sample, and round trips were not counted.
 
 | Check | Result |
 |---|---|
