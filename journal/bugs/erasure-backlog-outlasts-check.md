@@ -6,3 +6,5 @@ The run creates and deletes streams at about 250 writes a second for 90 s. Its b
 objects a second. The rewrites continue for about 133 s after the last write, and the check allows 120 s. Removed bytes outlast `streams.erasure_deadline` meanwhile, which the leader logs.
 
 With a longer limit, the same run passes every check, including its restore. The restored cluster also uploads objects for about 200 s; I did not examine why. There is no directed scenario.
+
+Swarm seed 12025324 at 3726fb31 looks alike: its node still uploads several objects a second when the check ends. It was not run with a longer limit.

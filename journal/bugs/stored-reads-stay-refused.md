@@ -23,3 +23,4 @@ a second, but 5 of 12 seeds leave a stream unanswered for 120 s. So did `archive
 
 **Status: open** for that remainder. Swarm seed 11004580 at 06648d02 shows how large the wasted part can be. Its routers have 83 KB each, and its leader runs one cold read at a time. In one minute
 the leader sent 1,242 pages, and clients received 49. The admitted reads wait behind those that the routers have refused, so a message that cancels a read is the next fix.
+Swarm seed 12010993 at 3726fb31 has similar budgets and the same symptom.
