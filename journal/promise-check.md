@@ -85,7 +85,7 @@ The search for erased bytes must find live ones. Five defects were also put into
 
 ## Release 0.3
 
-Another independent tester (a model) listed the promises of release 0.3, and extended the check in daafa825. **No run lost an acknowledged byte or returned a wrong
+Another independent tester (a model) listed the promises of release 0.3, and extended the check in daafa825. **No run of that check lost an acknowledged byte or returned a wrong
 answer.** The limit of 30 s for an answer was exceeded in bursts of large appends. All runs used four cores of a shared 32-core machine whose load average was
 between 60 and 250, so the durations below are not benchmarks. The client is written on sockets, and never retries by itself.
 
@@ -94,24 +94,24 @@ between 60 and 250, so the durations below are not benchmarks. The client is wri
 It had only ASCII text streams, none of the new features, and neither TLS, tokens nor zones. It also accepted any 4xx without an error code. Now 40% of the streams are JSON, payloads
 have multi-byte characters, and some requests withhold their last byte for up to 2 s. Readers are at times slow, and some appends have 8 MiB.
 
-The comparisons are the sums over the finished runs. The 16 earlier checks of the history ran too, with 700,601 comparisons of `durability` and 718,499 of `exact_reads`.
+The comparisons are the sums over the finished runs. The 16 earlier checks of the history ran too, with 978,470 comparisons of `durability` and 1,006,905 of `exact_reads`.
 
 | Promise | Check | Comparisons |
 |---|---|---|
-| After a barrier, no attempt with an earlier index is stored. The index never falls, and only a barrier causes a 409 | `barriers` | 170,816 |
-| `tail_bytes`, `tail_messages`, `before` and `max_bytes` select exactly the documented range | `selected_ranges` | 61,287 |
-| Each item of a response with many tails is exact, and reaches its closure. 719 messages were resumed with `partial_bytes` | `exact_reads`, `closure` and others | Included above |
-| A partition key's listing is complete, and `order=-updated` follows the writes | `lifetime`, `update_order` | 13,628 of the latter |
-| A patch is visible once acknowledged, loses no other's keys, and has no effect if refused | `attributes` | 220,496 |
-| At most one patch with a version takes effect, and none after another patch | `conditional_patches` | 228,073 |
-| A stream never expires by a replaced setting, or early by the new one | `changed_expiry` | 27,312 |
-| A feed has every creation, closure, deletion and expiry | `feed_completeness` | 22,798 |
-| Each event has a cause and the right end, and no `gap` appears | `feed_causes` | 54,954 |
-| Events occur once, in order for each name, and in their key's partition. None is trimmed early | `feed_order`, `feed_retention` | 39,466 |
-| An archived stream answers like any other, and is never created again | All checks, and `incarnations` | 1,801,989 |
-| A token without the scope gets 401, and stores nothing | `authorization` | 2,530 |
-| A rolling upgrade can be rolled back, and cannot be finalized early. The old binary is refused afterwards | All checks, and `upgrade` | 20 |
-| No state checksum differs without a defect | `state_checksums` | 101 logs |
+| After a barrier, no attempt with an earlier index is stored. The index never falls, and only a barrier causes a 409 | `barriers` | 237,158 |
+| `tail_bytes`, `tail_messages`, `before` and `max_bytes` select exactly the documented range | `selected_ranges` | 84,216 |
+| Each item of a response with many tails is exact, and reaches its closure. 990 messages were resumed with `partial_bytes` | `exact_reads`, `closure` and others | Included above |
+| A partition key's listing is complete, and `order=-updated` follows the writes | `lifetime`, `update_order` | 18,566 of the latter |
+| A patch is visible once acknowledged, loses no other's keys, and has no effect if refused | `attributes` | 301,277 |
+| At most one patch with a version takes effect, and none after another patch | `conditional_patches` | 311,880 |
+| A stream never expires by a replaced setting, or early by the new one | `changed_expiry` | 35,486 |
+| A feed has every creation, closure, deletion and expiry | `feed_completeness` | 31,920 |
+| Each event has a cause and the right end, and no `gap` appears | `feed_causes` | 76,922 |
+| Events occur once, in order for each name, and in their key's partition. None is trimmed early | `feed_order`, `feed_retention` | 55,194 |
+| An archived stream answers like any other, and is never created again | All checks, and `incarnations` | 2,507,173 |
+| A token without the scope gets 401, and stores nothing | `authorization` | 3,302 |
+| A rolling upgrade can be rolled back, and cannot be finalized early. The old binary is refused afterwards | All checks, and `upgrade` | 25 |
+| No state checksum differs without a defect | `state_checksums` | 136 logs |
 
 Not checked: `Stream-Seq`, ETags, HTTP/2, the client libraries' promises in [producers](../docs/producers.md), five replicas, lost unsynced writes, clock jumps and
 `cluster restore`. A changed expiry that fires late is noticed only after 120 s.
@@ -138,18 +138,23 @@ namespace. That wrapper needs root, and is not in the repository.
 | 9f2676ca | 22 | Secure, cuts | 127,651 | 24 | Passed |
 | 9f2676ca | 23 | Grid, cuts | 229,370 | 24 | The history passed, but no request got `no_leader` |
 | 9f2676ca | 24 | Secure, upgrade, uncached | 170,088 | 33 | Passed |
+| 3726fb31 | 31 | Uncached | 181,900 | 19 | Passed |
+| 3726fb31 | 32 | Secure, cuts | 168,782 | 24 | Passed |
+| 3726fb31 | 33 | Grid, cuts | 265,679 | 24 | The history passed, but no request got `overloaded` |
+| 3726fb31 | 34 | Secure, upgrade, uncached | 170,836 | 33 | Passed |
 
-The finished runs had **2,025,866 operations and 325 faults**: 30 kills, 31 pauses, 35 cuts, 10 losses of a zone, 9 losses of two nodes for 22 s, 19 reboots of all nodes,
-13 shutdowns, 19 wiped and 21 rolled-back disks, 9 replaced nodes, 9 kills of the store, 9 floods of cold reads, 10 loads in a stall of the store, 18 overloads,
-11 changes of settings, and 48 upgrades and 24 rollbacks of a binary.
-Nearly every fault came with a slow, failing, stalled or healthy store, drawn at random. An overload offers 100,000 appends/s to nodes that share one core, and kills or pauses some of them.
+The finished runs had **2,813,063 operations and 425 faults**: 41 kills, 39 pauses, 49 cuts, 13 losses of a zone, 13 losses of two nodes for 22 s, 24 reboots of all nodes,
+17 shutdowns, 26 wiped and 25 rolled-back disks, 12 replaced nodes, 13 kills of the store, 12 floods of cold reads, 13 loads in a stall of the store, 24 overloads,
+14 changes of settings, and 60 upgrades and 30 rollbacks of a binary.
+During about two thirds of the faults of nodes, the store was also slow, failing or stalled. An overload offers 100,000 appends/s to nodes that share one core, and kills or pauses some of them.
 
-**The violations of the time limit.** In seed 11, 122 of 3,000 simultaneous appends of 8 MiB exceeded it. The three that were printed got 204 after 36 to 38 s. The count includes the upload, which the [limit](../docs/http-api.md#limits) excludes, and the stalls of the
+**The violations of the time limit.** In seed 11, 122 of 3,000 simultaneous appends of 8 MiB exceeded it. The three that were printed got 204 after 36 to 38 s. The same burst passed in seeds 21 and 31.
+The count includes the upload, which the [limit](../docs/http-api.md#limits) excludes, and the stalls of the
 Python client. The record cannot separate those from the node's share, so [the bug](bugs/burst-of-large-appends-exceeds-limits.md) stays open.
 
 | Excluded run, at c6ba2d10 | Reason |
 |---|---|
-| Seed 3 (secure, upgrade; 152,211 operations) and seed 4 (grid; 158,098) | A defect of the test. It restarted a partial message of 8 MiB at every fifth reconnection, so one reader never finished, and the final reads did not run. Only the checks that need those reads failed |
+| Seed 3 (secure, upgrade; 152,211 operations) and seed 4 (grid; 158,098) | A defect of the test. It restarted a partial message of 8 MiB at every fifth reconnection, so one reader never finished, and the final reads did not run. Only the checks that need those reads failed, and seed 4 provoked neither `overloaded` nor `no_leader` |
 
 Outside the table, the earlier check passed at c6ba2d10 with 209,503 operations, and so did a first short run of the new one. CI's job passed 20 of 20 runs of a development build, in two minutes each.
 
@@ -188,11 +193,14 @@ Both reproduced on real processes at c6ba2d10.
 
 | Loss | Before | After |
 |---|---|---|
-| [`cluster recover` after a drill and a wiped disk](bugs/recovery-after-copy-and-wipe-cuts-appends.md) | In seven of seven runs, 1 to 11 of 16 streams were short | At c725c51f, six of six variants kept every append. The variants copy one or all nodes, run the drill for 0.4 to 8 s, wipe either node, and add uploads or a second power loss |
-| [A corrupt row store on the last node](row-salvage.md) | All 1,000 streams and the quarantine were gone | With the change of 4fa549c5, 19 runs corrupted a block, a trailer, the manifest or the WAL, or deleted a table, some with kills during the start. None returned a wrong byte, and no last node deleted its quarantine |
+| [`cluster recover` after a drill and a wiped disk](bugs/recovery-after-copy-and-wipe-cuts-appends.md) | In seven of seven runs, 1 to 11 of 16 streams were short | Six runs at c725c51f and 62 at 3726fb31 kept every append. The variants copy one or all nodes, run the drill for 0.4 to 8 s, wipe either node, and add uploads or a second power loss |
+| [A corrupt row store on the last node](row-salvage.md) | All 1,000 streams and the quarantine were gone | With the change of 4fa549c5, 19 runs corrupted a block, a trailer, the manifest or the WAL, or deleted a table, some with kills during the start. Three more ran at 3726fb31. None returned a wrong byte, and no last node deleted its quarantine |
 
 One inverted bit still often empties every group of the last node, which that design lists as a limit, and the plan announces. After the loss of a majority, some runs lacked the survivor's
-last operations, also two of five without any corruption. Wherever the export was read, it had all of them. One run is excluded: it stopped a second node while a corrupt block was still undetected, and its groups waited.
+last operations, also two of five without any corruption. Wherever the export was read, it had all of them.
+
+Six of these runs are excluded. One stopped a second node while a corrupt block was still undetected, so its groups waited. In five, the tester's own time limit sent SIGTERM to the processes.
+No variant moved a node's directory or ran several drills, so these runs do not contradict the loss in `cluster recover` that the simulator's seed 12024039 shows at 3726fb31.
 
 ## Rules in detail
 
