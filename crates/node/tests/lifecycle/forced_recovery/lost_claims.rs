@@ -102,6 +102,29 @@ fn keep_append_that_claimant_has_acknowledged() {
     });
 }
 
+/// Both followers lose their claims, but only one's claimant has acknowledged anything.
+#[test]
+fn keep_append_beside_one_current_and_one_outdated_loser_of_a_claim() {
+    run_test(async |mut launcher| {
+        let ([mut leader, mut follower, mut stopped], store) = stop_follower(&mut launcher).await;
+        let claimant = stopped.start_claimant(&mut launcher).await;
+        store.state.lock().is_down = true;
+        wait_until(async || claimant.is_ready().await).await;
+        store.state.lock().is_down = false;
+        follower.process.take().unwrap().node.record_clean_stop(launcher.store_url, None).await;
+        let network = launcher.switch_to_new_network();
+        follower.start_claimant(&mut launcher).await;
+        launcher.network = network;
+        store.state.lock().is_down = true;
+        let end = append_text(leader.get_process(), "last").await.unwrap();
+        drop((leader.process.take(), claimant));
+        store.state.lock().is_down = false;
+        let length =
+            recover_first_stream(&mut launcher, &mut [&mut leader, &mut follower, &mut stopped]).await;
+        assert_eq!(length, end.offset.0, "an acknowledged append is cut");
+    });
+}
+
 /// The claimant and the follower replace the crashed leader's last append, and then both their disks are lost.
 fn assert_overwritten_append_is_cut(is_store_down: bool, is_copy: bool) {
     run_test(async |mut launcher| {
