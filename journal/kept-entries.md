@@ -57,7 +57,8 @@ node 3 starts on its original directory. Two histories end with these disks and 
 | The loser of a claim is outdated | It [cuts acknowledged entries](bugs/recovery-after-copy-and-wipe-cuts-appends.md) in the first history |
 | The loser is current | It cuts an entry that the claimant has acknowledged, beside two current copies: `keep_append_that_claimant_has_acknowledged` |
 | A claimant votes only after it has published a position | Not built. Each clean restart would wait for a permit and another PUT. A node that moves during an outage rejoins without a claim, and still leaves no evidence |
-| Keep what the rule keeps under either assumption | Chosen (d8a10f53). It fails in the second history |
+| Keep what the rule keeps under either assumption, for all losers at once | d8a10f53. It [cuts an acknowledged entry](bugs/recovery-cuts-append-beside-two-lost-claims.md) if one loser is current and another outdated |
+| The same for each combination of losers | Chosen (b9321307). It fails in the second history |
 
 The first history is within the fault model, and the second is not. The second was also the remaining case already if the outage began before the
 claim. Now it is that case until the claimant's first publication, about a second later. The model checker has no claims in its recoveries, so tests of
