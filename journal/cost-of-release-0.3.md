@@ -89,3 +89,43 @@ The [baseline](baseline.md), `5e9ff2e`, alternated with the build of the second 
 | | 0.3 | 6.7, 7.7, 6.4 | 14.0, 16.8, 11.7 | 46, 47, 44 |
 
 The first version is faster at 30,000/s, because a busy worker now [waits to form batches](worker-pacing.md).
+
+## The final comparison
+
+Plain release builds. `idle` and `idle-tails` ran beside other scenarios, on other cores. The CPUs waited 3, 1 and 3 s for the host in release 0.2's rounds, and 3, 17 and 21 s in
+the others, of which the last includes the five minutes below. The only violations were `late_delivery` in the overload.
+
+| Scenario | Figure | Release 0.2 | `7b7ebbd6` | Median within 10% |
+|---|---|---|---|---|
+| `chat-2000` | p99 (ms) | 1.9, 1.8, 1.9 | 1.7, 2.0, 1.8 | Yes |
+| `http1-30000` | p99 (ms) | 10.8, 7.7, 8.4 | 9.2, 8.8, 8.9 | Yes |
+| `chat-100000` | p99 (ms) | 13.2, 11.0, 11.2 | 11.1, 13.1, 17.0 | **No**, but the ranges overlap |
+| | CPU (µs) | 41.7, 40.0, 40.7 | 41.7, 43.2, 45.8 | Yes |
+| `routed-340000` | Stored (thousands/s) | 221, 255, 234 | 262, 260, 223 | Yes |
+| | Peak resident MiB | 579, 564, 539 | 541, 529, 533 | Yes |
+| `viral-20000` | The viral stream's p99 (ms) | 27.3, 27.5, 26.1 | 28.3, 30.7, 31.0 | **No** |
+| `kill-30000` | Longest write pause (ms) | 45, 52, 50 | 65, 70, 62 | **No** |
+| `pause-30000` | Longest write pause (ms) | 780, 774, 779 | 771, 775, 772 | Yes |
+| `idle` | Cores | 0.050, 0.052, 0.047 | 0.067, 0.081, 0.059 | **No** |
+| | Resident MiB | 102-115 | 110-122 | Yes |
+| `idle-tails-200000` | B for a stream and its tail | 4,734, 4,761, 4,871 | 4,603, 4,671, 4,745 | Yes |
+
+The causes of the longer pause, the idle time and the viral stream's tail were not found. The store's bill was not measured. The overload's gain is within the noise, and not due to the two changes.
+
+| Five minutes | Commit | p50, p99, p99.9 (ms) | p99 of the median and the worst second (ms) | CPU (µs) | Peak resident MiB |
+|---|---|---|---|---|---|
+| `routed-100000` | `7b7ebbd6` | 5.2, 13.1, 21.2 | 11, 45 | 43.1 | 400 |
+| `routed-150000`, on the busy host below | `9f2676ca` | 16.6, 1,073, 3,523 | 377, 4,391 | 37.8 | 513 |
+
+## On a busy host
+
+This machine's CPUs waited 104-291 s for the host in each round. The two clients ran at once, on 16 cores each, for 15 s after their warm-up, each with the server of its own release.
+Their producers were saturated, so these runs cannot show a difference of 10%.
+
+| Load | Figure | Release 0.2 | `9f2676ca` |
+|---|---|---|---|
+| TypeScript, 5,000 conversations | p99 (ms) | 697, 306, 557 | 555, 618, 258 |
+| Python, 2,000 conversations | p99 (ms) | 449, 342, 544 | 516, 597, 433 |
+| `idle-tails-400000` | | Tails got 503, so the setup failed | The same |
+
+A profile-guided build of `9f2676ca` stored 234,000, 281,000 and 282,000/s in `routed-appends-360000`. NATS, alternating with it, stored 120,000, 113,000 and 114,000/s.
