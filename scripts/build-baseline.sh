@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # This build must run in one cluster with that commit's, and roll back to it. See docs/upgrades.md.
-BASELINE_COMMIT=b857c2cf120849a602bf3f93049353249b692ace
+BASELINE_COMMIT=61ca79eabf546717372562c07042fe88d95748b2
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 program=$target_directory/baseline/tailwater-$BASELINE_COMMIT

@@ -21,6 +21,8 @@ impl ClusterVersion {
     pub const ROW_ARCHIVE: Self = Self(5);
     /// Segments record each stream's writer timeout, so that a restore keeps it.
     pub const STORED_WRITER_TIMEOUT: Self = Self(6);
+    /// The commands, rules of apply and formats of release 0.4. `docs/upgrades.md` lists them.
+    pub const RELEASE_0_4: Self = Self(7);
 }
 
 impl Default for ClusterVersion {
@@ -47,7 +49,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// The range of this build.
     pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::STORED_WRITER_TIMEOUT };
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4 };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {

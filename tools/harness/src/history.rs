@@ -120,8 +120,6 @@ pub struct FeedGap {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GapCause {
-    /// The feed was created after the first streams.
-    CreatedLate,
     /// The partition has a `gap` event.
     Reported,
     /// The partition has a new incarnation.

@@ -21,7 +21,6 @@ pub struct FeedFacts {
 pub fn check_gaps(facts: &RunFacts, feed: &FeedFacts, report: &mut Report) {
     for gap in &feed.gaps {
         let is_explained = match gap.cause {
-            GapCause::CreatedLate => true,
             GapCause::Trimmed { read_us } => gap.time_us + MAX_CLOCK_SKEW_US >= read_us + feed.retention_us,
             GapCause::Reported | GapCause::Replaced => {
                 facts.recoveries.iter().any(|recovery| recovery.start_us <= gap.time_us)

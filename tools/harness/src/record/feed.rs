@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -105,9 +104,6 @@ impl Feed {
             last_stages: Mutex::default(),
             last_gap_us: Mutex::default(),
         });
-        if recorder.next_stream.load(Ordering::Relaxed) > 0 {
-            (0..PARTITION_COUNT).for_each(|partition| feed.record_gap(partition, GapCause::CreatedLate));
-        }
         let consumers = (0..PARTITION_COUNT).map(|partition| feed.clone().run_consumer(partition)).collect();
         *recorder.feed.lock() = Some((feed, consumers));
         Ok(true)

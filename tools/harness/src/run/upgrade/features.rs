@@ -1,47 +1,29 @@
-//! The features of the cluster versions that the baseline lacks: feeds and the row archive.
+//! Feeds and the row archive, which must work both among mixed releases and after the finalization.
 
 use anyhow::{Context, ensure};
 use serde_json::Value;
 use tailwater_testkit::{HttpResponse, send_request};
 
-use super::samples::{SampleStreams, repeat_request};
-use crate::record::Feed;
+use super::samples::{STREAMS_PER_STEP, SampleStreams, repeat_request};
 use crate::run::cluster::Cluster;
-use crate::run::scenarios::ScenarioRun;
 
 const FEED_PATH: &str = "/v1/feeds/samples";
 const FEED_CONFIG: &[u8] = br#"{"prefix": "samples/", "destination": "sample-events"}"#;
 const PARTITION_PATH: &str = "/v1/stream/sample-events/0";
-const ROW_ARCHIVE_VERSION: u64 = 5;
 const DELETION_COUNT: usize = 8;
 
-/// `node` runs the current release, and the upgrade is not finalized.
-pub fn check_features_are_refused(cluster: &mut Cluster, node: usize) -> anyhow::Result<()> {
-    let response = repeat_request(cluster, node, ("PUT", FEED_PATH), FEED_CONFIG)?;
-    let (status, text) = (response.status, response.get_text());
-    ensure!(
-        status == 409 && text.contains("upgrade_not_finalized") && text.contains("finalize-upgrade"),
-        "before the finalization, PUT {FEED_PATH} on node {node} gives {status}: {text}"
-    );
-    let archived_count = cluster.get_metric(node, "tiering_archived_streams_total").unwrap_or(0);
-    ensure!(archived_count == 0, "node {node} has archived {archived_count} streams before the finalization");
-    Ok(())
-}
-
-/// Archives the streams that both releases have written, reads them, and reports their deletions in a feed.
-pub fn use_features(run: &mut ScenarioRun, samples: &mut SampleStreams, version: u64) -> anyhow::Result<()> {
-    let has_feed = run.runtime.block_on(Feed::start(run.recorder))?;
-    ensure!(has_feed, "feeds are refused after the finalization");
-    let cluster = &mut *run.injector.cluster;
-    if version >= ROW_ARCHIVE_VERSION {
-        cluster.wait_until("the idle streams are archived", |cluster| {
-            cluster.sum_metric("tiering_archived_streams_total") >= Some(samples.count as u64)
-        })?;
-        samples.check_contents(cluster)?;
-        cluster.wait_until("a read uses the archive", |cluster| {
-            cluster.sum_metric("tiering_archive_gets_total") > Some(0)
-        })?;
-    }
+/// Archives new streams, reads those that both releases have written, and reports their deletions in a feed.
+pub fn use_features(cluster: &mut Cluster, samples: &mut SampleStreams) -> anyhow::Result<()> {
+    let get_archived_count = |cluster: &Cluster| cluster.sum_metric("tiering_archived_streams_total");
+    let expected_count = get_archived_count(cluster).unwrap_or(0) + STREAMS_PER_STEP as u64;
+    samples.add_streams(cluster)?;
+    cluster.wait_until("the idle streams are archived", |cluster| {
+        get_archived_count(cluster) >= Some(expected_count)
+    })?;
+    samples.check_contents(cluster)?;
+    cluster.wait_until("a read uses the archive", |cluster| {
+        cluster.sum_metric("tiering_archive_gets_total") > Some(0)
+    })?;
     let response = repeat_request(cluster, 0, ("PUT", FEED_PATH), FEED_CONFIG)?;
     ensure!(matches!(response.status, 200 | 201), "PUT {FEED_PATH} gives {response:?}");
     let mut event_count = 0;

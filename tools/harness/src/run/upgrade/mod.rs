@@ -57,7 +57,9 @@ pub fn run_upgrade(run: ScenarioRun) -> anyhow::Result<()> {
         upgrade.check_restore_by_previous_release()?;
     }
     (0..node_count).rev().try_for_each(|node| upgrade.switch_node(node, Release::Previous))?;
-    (0..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
+    upgrade.switch_node(0, Release::Current)?;
+    features::use_features(upgrade.run.injector.cluster, &mut upgrade.samples)?;
+    (1..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
     upgrade.finalize_upgrade()?;
     upgrade.restart_node(0, Release::Current)?;
     upgrade.restart_node(1, Release::Current)?;
@@ -126,9 +128,6 @@ impl UpgradeRun<'_> {
         self.restart_node(node, release)?;
         self.add_samples()?;
         self.check_finalization_is_refused()?;
-        for node in self.list_nodes(Release::Current) {
-            features::check_features_are_refused(self.run.injector.cluster, node)?;
-        }
         let version = get_cluster_version(self.run.injector.cluster)?;
         ensure!(
             version == self.previous_version,
@@ -227,7 +226,7 @@ impl UpgradeRun<'_> {
             let version = get_cluster_version(run.injector.cluster)?;
             ensure!(version > previous_version, "--program has no newer cluster version than {version}");
             run.recorder.history.write_note(format!("cluster version {previous_version} is now {version}"));
-            features::use_features(run, &mut samples, version)
+            features::use_features(run.injector.cluster, &mut samples)
         })?;
         self.samples = samples;
         Ok(())

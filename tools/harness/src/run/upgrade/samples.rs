@@ -6,7 +6,7 @@ use tailwater_testkit::{HttpResponse, fetch_json, send_request};
 
 use crate::run::cluster::Cluster;
 
-const STREAMS_PER_STEP: usize = 16;
+pub const STREAMS_PER_STEP: usize = 16;
 
 /// The streams `samples/0` and so on. The content of each follows from its index.
 #[derive(Clone, Default)]
