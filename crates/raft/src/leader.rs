@@ -47,6 +47,8 @@ pub struct FollowerStatus {
     pub is_replicating: bool,
     /// Whether the follower's last response asked to rejoin.
     pub is_rejoining: bool,
+    /// Whether the last [`Replica::replicate_entries`] has left entries unsent that the follower would accept.
+    pub has_unsent_entries: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -338,14 +340,18 @@ impl Replica {
 
     /// Iterates over the other members, if this replica leads.
     pub fn iter_followers(&self) -> impl Iterator<Item = FollowerStatus> {
-        let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
-        followers.iter().map(|follower| FollowerStatus {
+        let (followers, offered_index) = match &self.role {
+            Role::Leader(leader) => (&leader.followers[..], leader.offered_index),
+            _ => (&[][..], LogIndex::ZERO),
+        };
+        followers.iter().map(move |follower| FollowerStatus {
             node: follower.node,
             match_index: follower.match_index,
             is_replicating: !follower.is_probing
                 && follower.verification.is_none()
                 && follower.verified_index > LogIndex::ZERO,
             is_rejoining: follower.verification.is_some(),
+            has_unsent_entries: !follower.is_probing && follower.next_index <= offered_index,
         })
     }
 

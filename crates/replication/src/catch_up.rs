@@ -40,20 +40,6 @@ pub(crate) struct CatchUp {
     followers: SmallVec<[LaggingFollower; 1]>,
     /// Offers of a snapshot wait until a checkpoint includes this index.
     awaited_index: Option<LogIndex>,
-    /// When the first of `followers` was found, and the size of the writes since.
-    start_time: Duration,
-    written_bytes: u64,
-}
-
-impl CatchUp {
-    pub(crate) fn record_write(&mut self, byte_count: usize) {
-        self.written_bytes += byte_count as u64;
-    }
-
-    /// Returns the bytes a second by which the followers fall further behind.
-    pub(crate) fn get_write_rate(&self, now: Duration) -> u64 {
-        self.written_bytes / (now - self.start_time).as_secs().max(1)
-    }
 }
 
 /// The log that a shard keeps for one follower.
@@ -123,9 +109,6 @@ impl Group {
     /// Handles the rejection of an append at or before the log's base, by a follower whose log ends at `index`.
     pub(crate) fn note_lagging_follower(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
         let (catch_up, now) = (self.leader.catch_up.get_or_insert_default(), context.now);
-        if catch_up.followers.is_empty() {
-            (catch_up.start_time, catch_up.written_bytes) = (now, 0);
-        }
         let followers = &mut catch_up.followers;
         let Some(follower) = followers.iter_mut().find(|follower| follower.node == node) else {
             return followers.push(LaggingFollower { node, index, reported_at: now, overtaken_count: 0 });

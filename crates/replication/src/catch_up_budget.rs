@@ -2,6 +2,8 @@
 //!
 //! The limit applies on top of the new entries of the lagging groups, so a follower catches up at any rate.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use tailwater_raft::{has_quorum, is_voter};
 use tailwater_types::NodeId;
@@ -14,18 +16,20 @@ const MAX_BYTES_PER_SECOND: u64 = 50 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpBudget {
-    bytes_per_tick: usize,
-    /// What each node has received in this tick, and beyond the limit in earlier ones.
-    sent_bytes: FxHashMap<NodeId, usize>,
-    total_bytes: u64,
+    bytes_per_tick: i64,
+    /// What each node has received in this tick, and beyond the limit in earlier ones, less the new entries of its
+    /// lagging groups. It is negative while those exceed the rest, at most until the next tick.
+    sent_bytes: FxHashMap<NodeId, i64>,
+    used_bytes: u64,
 }
 
 impl CatchUpBudget {
     pub(crate) fn handle_tick(&mut self, bytes_per_second: u64) {
         self.bytes_per_tick =
-            (bytes_per_second.min(MAX_BYTES_PER_SECOND) as f64 * TICK_INTERVAL.as_secs_f64()) as usize;
+            (bytes_per_second.min(MAX_BYTES_PER_SECOND) as f64 * TICK_INTERVAL.as_secs_f64()) as i64;
         self.sent_bytes.retain(|_, byte_count| {
-            *byte_count = byte_count.saturating_sub(self.bytes_per_tick);
+            self.used_bytes += (*byte_count).clamp(0, self.bytes_per_tick) as u64;
+            *byte_count -= self.bytes_per_tick;
             *byte_count > 0
         });
     }
@@ -34,8 +38,7 @@ impl CatchUpBudget {
         let sent_bytes = self.sent_bytes.entry(node).or_default();
         let is_allowed = *sent_bytes <= self.bytes_per_tick;
         if is_allowed {
-            *sent_bytes += byte_count;
-            self.total_bytes += byte_count as u64;
+            *sent_bytes += byte_count as i64;
         }
         is_allowed
     }
@@ -44,21 +47,44 @@ impl CatchUpBudget {
         self.sent_bytes.contains_key(&node)
     }
 
-    pub(crate) fn get_total_bytes(&self) -> u64 {
-        self.total_bytes
+    /// Returns how much of the limit was used since the start. A large entry counts in each tick that pays for it.
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+}
+
+/// The writes to a group since one of its live followers began to lag.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct LaggingWrites {
+    start_time: Duration,
+    byte_count: u64,
+}
+
+impl LaggingWrites {
+    pub(crate) fn record_write(&mut self, byte_count: usize) {
+        self.byte_count += byte_count as u64;
+    }
+
+    pub(crate) fn get_bytes_per_second(self, now: Duration) -> u64 {
+        self.byte_count / (now - self.start_time).as_secs().max(1)
     }
 }
 
 impl Group {
-    /// Adds the entries since the last flush to the budgets of the followers that lag.
-    pub(crate) fn refund_new_entries(&self, budget: &mut CatchUpBudget) {
+    /// Adds the entries since the last flush to the budgets of the followers that lag, and starts or ends [`LaggingWrites`].
+    #[inline]
+    pub(crate) fn refund_new_entries(&mut self, context: &mut Context) {
+        let mut has_lagging_follower = self.leader.catch_up.is_some();
         for follower in self.replica.iter_followers() {
-            if follower.match_index < self.replica.get_commit_index()
-                && let Some(sent_bytes) = budget.sent_bytes.get_mut(&follower.node)
-            {
-                *sent_bytes = sent_bytes.saturating_sub(self.get_unaccounted_log_bytes());
+            if follower.has_unsent_entries && context.health.is_up(follower.node) {
+                has_lagging_follower = true;
+                *context.catch_up_budget.sent_bytes.entry(follower.node).or_default() -=
+                    self.get_unaccounted_log_bytes() as i64;
             }
         }
+        let new_writes = LaggingWrites { start_time: context.now, byte_count: 0 };
+        self.leader.lagging_writes =
+            has_lagging_follower.then(|| self.leader.lagging_writes.unwrap_or(new_writes));
     }
 
     /// Returns whether the group cannot commit until a copy to or from this replica has finished.

@@ -3,6 +3,7 @@
 use tailwater_types::{ClusterVersion, LogIndex, Term};
 
 use crate::catch_up::CatchUp;
+use crate::catch_up_budget::LaggingWrites;
 use crate::group::{Context, Group};
 use crate::leader_clock::LeaderClock;
 use crate::parking::ParkedWrites;
@@ -27,6 +28,7 @@ pub(crate) struct LeaderState {
     pub(crate) last_eviction: (Option<Term>, LogIndex),
     pub(crate) clock: LeaderClock,
     pub(crate) catch_up: Option<Box<CatchUp>>,
+    pub(crate) lagging_writes: Option<LaggingWrites>,
     pub(crate) comparison: Option<Box<Comparison>>,
 }
 

@@ -254,9 +254,7 @@ impl Shard {
     fn replicate_group(&mut self, id: GroupId, outbox: &mut impl Outbox) {
         let context = &mut self.context;
         let group = self.groups.get_mut(id).expect("groups are never dropped");
-        if group.flush.has_unsent_entries {
-            group.refund_new_entries(&mut context.catch_up_budget);
-        }
+        group.refund_new_entries(context);
         group.flush.has_unsent_entries = group.replica.is_leader() && {
             let is_held_back = group.send_appends(context, outbox);
             let is_lagging = |follower: tailwater_raft::FollowerStatus| {

@@ -35,8 +35,8 @@ impl Target {
 
 impl Group {
     pub(crate) fn add_load(&mut self, request: &Request) {
-        if let (Some(catch_up), Request::Write(command)) = (&mut self.leader.catch_up, request) {
-            catch_up.record_write(command.operation.get_byte_count());
+        if let (Some(writes), Request::Write(command)) = (&mut self.leader.lagging_writes, request) {
+            writes.record_write(command.operation.get_byte_count());
         }
         self.target.load_count += match request {
             Request::Write(command) => 1 + (command.operation.get_byte_count() / BYTES_PER_LOAD_UNIT) as u64,

@@ -33,8 +33,8 @@ const SNAPSHOT_POLICY: RatePolicy = RatePolicy {
 };
 /// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
 const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
-/// Copies get at least this multiple of the writes to one lagging group, so that each of its snapshots is much smaller
-/// than the one before.
+/// Copies get at least this multiple of the writes to one lagging group, so that its follower catches up in a fraction
+/// of the time for which it was absent, and each snapshot is much smaller than the one before.
 const MIN_WRITE_RATE_FACTOR: f64 = 4.0;
 /// Lost redundancy must return within an hour. The rest is for replicas above the mean size, and for retries.
 const COPY_DEADLINE: Duration = Duration::from_mins(40);

@@ -19,13 +19,13 @@ pub struct ShardHealth {
     pub peer_commit_delays: Vec<(NodeId, CommitDelay)>,
     /// The live peers that accept only a part of their groups.
     pub shedding_peer_count: usize,
-    /// Size of the entries that the shard has sent to lagging followers since the start.
+    /// Size of the entries that the shard has sent to lagging followers since the start, beyond their groups' writes.
     pub catch_up_bytes: u64,
     /// The longest acknowledgement delay among the followers that now receive such entries.
     pub catch_up_delay: Duration,
     /// Whether a group cannot commit until a replica has caught up.
     pub is_catch_up_urgent: bool,
-    /// The bytes a second that are written to the busiest led group with a follower that needs a snapshot.
+    /// The bytes a second that are written to the busiest led group with a live follower that lags.
     pub lagging_write_rate: u64,
     /// The groups for which this shard fetches a snapshot, or leads a follower that needs one.
     pub snapshot_group_count: usize,
@@ -72,7 +72,7 @@ impl Shard {
             commits: context.proposals.get_totals(),
             peer_commit_delays: context.health.list_commit_delays(),
             shedding_peer_count: context.health.count_shedding_peers(),
-            catch_up_bytes: context.catch_up_budget.get_total_bytes(),
+            catch_up_bytes: context.catch_up_budget.get_used_bytes(),
             catch_up_delay: context
                 .health
                 .iter_delays()
@@ -93,7 +93,7 @@ impl Shard {
             let membership = group.replica.get_log().get_membership();
             health.is_catch_up_urgent |= group.is_catch_up_urgent(context);
             let write_rate =
-                group.leader.catch_up.as_ref().map_or(0, |catch_up| catch_up.get_write_rate(context.now));
+                group.leader.lagging_writes.map_or(0, |writes| writes.get_bytes_per_second(context.now));
             health.lagging_write_rate = health.lagging_write_rate.max(write_rate);
             health.snapshot_group_count +=
                 usize::from(group.snapshot_fetch.is_running() || group.leader.catch_up.is_some());

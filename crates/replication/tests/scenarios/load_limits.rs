@@ -9,6 +9,7 @@ use crate::cluster::{GROUP, NODES, TestCluster};
 
 const MAX_WEIGHT: u8 = LeaderCapacity::MAX_WEIGHT;
 const APPEND_BYTES: usize = 32 << 10;
+const LARGE_APPEND_BYTES: usize = 2 << 20;
 
 fn set_limits(cluster: &mut TestCluster, id: u32, limits: LoadLimits) {
     cluster[id].shard.set_condition(NodeCondition { limits, ..Default::default() });
@@ -70,6 +71,41 @@ fn reduce_lag_at_catch_up_rate_although_appends_are_faster() {
         tick_count += 1;
     }
     assert!((80..130).contains(&tick_count), "the follower caught up after {tick_count} ticks");
+}
+
+/// Node 3 lacks four appends of 2 MiB, and node 1 may send it 1 MiB/s.
+fn create_cluster_with_large_lag() -> TestCluster {
+    let mut cluster = TestCluster::create();
+    set_limits(&mut cluster, 1, LoadLimits { catch_up_bytes_per_second: 1 << 20, ..Default::default() });
+    cluster.isolate_node(3);
+    cluster.advance_time(Duration::from_secs(1));
+    (0..4).for_each(|sequence| cluster.append_bytes(1, sequence, LARGE_APPEND_BYTES));
+    cluster.heal_network();
+    cluster
+}
+
+#[test]
+fn reduce_lag_although_each_append_exceeds_the_rate_between_two_appends() {
+    let mut cluster = create_cluster_with_large_lag();
+    for sequence in 4..14 {
+        cluster.append_bytes(1, sequence, LARGE_APPEND_BYTES);
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(cluster[3].get_status().commit_index, cluster[1].get_status().commit_index);
+}
+
+#[test]
+fn report_writes_and_steady_use_of_the_rate_while_follower_lags_by_large_appends() {
+    let mut cluster = create_cluster_with_large_lag();
+    cluster.advance_time(Duration::from_millis(500));
+    cluster.append_bytes(1, 4, LARGE_APPEND_BYTES);
+    let health = cluster[1].shard.get_health();
+    assert!(health.lagging_write_rate >= LARGE_APPEND_BYTES as u64, "{health:?}");
+    cluster.advance_time(Duration::from_millis(100));
+    let used_bytes = cluster[1].shard.get_health().catch_up_bytes - health.catch_up_bytes;
+    assert!((100_000..110_000).contains(&used_bytes), "used_bytes is {used_bytes} after 100 ms");
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(cluster[1].shard.get_health().lagging_write_rate, 0);
 }
 
 #[test]
