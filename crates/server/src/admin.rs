@@ -52,7 +52,7 @@ struct MemberRequest {
     nodes: Vec<NodeId>,
 }
 
-/// Returns `None` for an unknown path.
+/// Returns `None` for an unknown path. [`crate::admin_tasks`] limits how often this runs.
 pub(crate) async fn handle_admin_request(
     server: Arc<Server>,
     request: AdminRequest,

@@ -12,6 +12,7 @@
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
 mod admin;
+mod admin_tasks;
 mod allocation_cache;
 mod batch_clock;
 mod blocking;

@@ -17,6 +17,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
+use crate::admin_tasks::AdminTasks;
 use crate::blocking::ThreadPools;
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
@@ -62,6 +63,7 @@ pub(crate) struct Server {
     pub peer_readers: OnceLock<Arc<crate::transport::Readers>>,
     pub phase: watch::Sender<Phase>,
     pub health_checks: HealthChecks,
+    pub admin_tasks: AdminTasks,
     /// Set before `phase` leaves [`Phase::Starting`].
     pub workers: OnceLock<Vec<WorkerHandle>>,
     pub service_runtime: tokio::runtime::Handle,
@@ -197,6 +199,7 @@ async fn serve_until_stopped(
         peer_readers: OnceLock::new(),
         phase: watch::Sender::new(Phase::Starting),
         health_checks: HealthChecks::default(),
+        admin_tasks: AdminTasks::default(),
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });

@@ -16,11 +16,14 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::admin::{build_problem, describe_startup, handle_admin_request};
+use crate::admin::{build_problem, describe_startup};
+use crate::admin_tasks::serve_admin_request;
 use crate::client_tls::accept_tls_client;
 use crate::process::Server;
 
 const MAX_BODY_BYTES: usize = 64 << 10;
+/// Most input that a connection buffers. It holds the largest request head.
+const MAX_BUFFER_BYTES: u32 = 72 << 10;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn serve_startup_connection(socket: TcpStream, server: Arc<Server>) {
@@ -36,7 +39,8 @@ async fn serve_one_request(
     server: Arc<Server>,
 ) {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().keep_alive(false);
+    builder.http1().keep_alive(false).max_buf_size(MAX_BUFFER_BYTES as usize);
+    builder.http2().initial_connection_window_size(MAX_BUFFER_BYTES);
     let has_request = tokio::sync::Notify::new();
     let service = service_fn(|request| {
         has_request.notify_one();
@@ -71,12 +75,14 @@ async fn handle_request(
     let (parts, body) = request.into_parts();
     let create_guard = || AccessGuard::new(&server.build_access_config());
     let mut response = find_denial(&server, &create_guard(), &parts);
+    // A health check needs no token, so it must hold no memory.
+    let max_body_bytes = if parts.uri.path().starts_with("/v1/cluster/") { MAX_BODY_BYTES } else { 0 };
     if response.is_none()
-        && let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop)
+        && let Ok(body) = Limited::new(body, max_body_bytes).collect().await.map_err(drop)
     {
         let (path, query) = (parts.uri.path().into(), parts.uri.query().unwrap_or_default().into());
         let request = AdminRequest { method: parts.method.clone(), path, query, body: body.to_bytes() };
-        response = handle_admin_request(server.clone(), request).await;
+        response = serve_admin_request(server.clone(), request).await;
     }
     let response = response.unwrap_or_else(|| build_problem(503, "not_ready", describe_startup(&server)));
     Ok(create_guard().build_startup_response(&parts, response).map(Full::new))

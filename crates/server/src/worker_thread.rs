@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
-use crate::admin::handle_admin_request;
+use crate::admin_tasks::serve_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::batch_clock::{BatchClock, BatchConfig};
 use crate::client_tls::accept_tls_client;
@@ -290,11 +290,7 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
     }
 }
 
-/// Runs administrative requests on the service runtime, where a client's disconnect cannot cancel them.
 fn build_admin_handler(server: &Arc<Server>) -> AdminHandler {
     let server = server.clone();
-    Box::new(move |request| {
-        let task = server.service_runtime.spawn(handle_admin_request(server.clone(), request));
-        task.map(|result| result.ok().flatten()).boxed_local()
-    })
+    Box::new(move |request| serve_admin_request(server.clone(), request).boxed_local())
 }
