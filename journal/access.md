@@ -95,9 +95,9 @@ writes do not wait for reads. A request gets 503 if the queue is full, or after 
 ### Rotation and TLS
 
 Nodes reload changed keys and certificates within about a second, and keep the previous ones if the new are invalid.
-After a token key change, SSE responses end within 60 s. A single token cannot be revoked, so keep lifetimes short.
+Removing a key revokes its tokens at once. Their SSE responses end at the next append or heartbeat, and those of other keys continue. A single token cannot be revoked, so keep lifetimes short.
 
-- `tailwater keys rotate` adds a token key and keeps the previous one; `--keep 0` revokes all tokens. Update nodes
+- `tailwater keys rotate` adds a token key and keeps the previous one; `--keep 0` revokes all tokens but those of public keys. Update nodes
   before signers.
 - `tailwater keys renew` renews the certificates, with the names in `http.pem` unless you pass `--host`. It fails if `ca.pem` lacks the authority of `ca-key.pem`. Certificates last 825
   days, and an [alert](../docs/runbooks.md#other-alerts) precedes their expiry. A reload refuses one that is expired or cannot authenticate a server.

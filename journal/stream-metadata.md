@@ -73,8 +73,8 @@ Every `PATCH` restarts a TTL, and none revives a stream that has expired. A stre
 [retention](../docs/tiering.md#retention), which starts again then, as does a writer timeout. Open tails and downloads renew a new TTL.
 A `PUT` confirms the stream only with its current expiry.
 
-A `PATCH` needs a token that allows `write`. It also needs `delete` if the new expiry is earlier. For that comparison, a TTL and the retention
-count from now.
+A `PATCH` needs a token that allows `write`. It also needs `delete` if the new expiry can remove the stream earlier. For that comparison, a TTL and the retention
+count from now. A fixed time in place of either, and the retention in place of a TTL, [always can](bugs/write-token-fixes-expiry.md).
 
 Concurrent patches are applied one after the other, so none loses another's keys. To keep a delayed attempt from undoing a later patch, or to
 change a value only if nobody else has, send these headers:

@@ -6,6 +6,8 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
+use crate::TokenValidity;
+
 /// An operation that a token can allow. None implies another, except that `admin` implies `metrics`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -115,8 +117,8 @@ pub enum Denial {
 pub struct Grant {
     /// What the token allows.
     pub scopes: Vec<Scope>,
-    /// The first Unix time, in milliseconds, at which the token is refused.
-    pub expiry_time_ms: u64,
+    /// When the token ends.
+    pub validity: TokenValidity,
     /// A hash of the `sub` claim, or of the token if it has none. Absent on a node that has no keys.
     pub subject_hash: Option<u64>,
     /// The `sub` claim.
@@ -129,7 +131,7 @@ impl Grant {
         let actions =
             vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin, Action::Routes];
         let scope = Scope { selector: Selector::Prefix(String::new()), actions };
-        Self { scopes: vec![scope], expiry_time_ms: u64::MAX, subject_hash: None, subject: None }
+        Self { scopes: vec![scope], validity: TokenValidity::default(), subject_hash: None, subject: None }
     }
 
     /// Returns the `sub` claim, or else the first scope and a hash of the token, from which the token cannot be derived.
@@ -181,7 +183,7 @@ mod tests {
             r#"[{"stream":"a/1","operations":["read"]},{"prefix":"b/","operations":["write","read"]}]"#;
         let grant = Grant {
             scopes: serde_json::from_str(scopes).unwrap(),
-            expiry_time_ms: 0,
+            validity: TokenValidity::default(),
             subject_hash: None,
             subject: None,
         };

@@ -8,7 +8,8 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{Denial, Grant, Scope};
+use crate::validity::RevocationFlag;
+use crate::{Denial, Grant, Scope, TokenValidity};
 
 /// The size of the HS256 hash, which RFC 7518 requires of a secret.
 const MIN_SECRET_BYTES: usize = 32;
@@ -63,6 +64,9 @@ struct Key {
     encoding_key: Option<EncodingKey>,
     /// Names the key's only algorithm, so that a token cannot choose another.
     validation: Validation,
+    /// Identifies the key in a later key file.
+    jwk: Jwk,
+    revocation: RevocationFlag,
 }
 
 /// Every key verifies tokens. The first HS256 secret signs them.
@@ -81,6 +85,8 @@ impl KeySet {
         let values = parse_json::<KeyFile>(text)?.keys.into_iter().enumerate();
         for (index, value) in values.filter(|(_, value)| value["use"] != "enc") {
             match Key::parse(&value) {
+                // Each key has one `revocation`.
+                Ok(key) if keys.iter().any(|earlier_key: &Key| earlier_key.jwk == key.jwk) => {}
                 Ok(key) => keys.push(key),
                 Err(cause) if value["kty"] == "oct" => return Err(KeyError::Key { index, cause }),
                 Err(cause) => ignored_keys.push(KeyError::Key { index, cause }),
@@ -100,6 +106,17 @@ impl KeySet {
             key.validation.set_required_spec_claims(&["iss"]);
         }
         Self { issuer: Some(issuer.into()), ..self }
+    }
+
+    /// Becomes `successor`, and revokes the tokens of the keys that it lacks.
+    pub(crate) fn replace_keys(&mut self, mut successor: Self) {
+        for key in &self.keys {
+            match successor.keys.iter_mut().find(|kept_key| kept_key.jwk == key.jwk) {
+                Some(kept_key) => kept_key.revocation = key.revocation.clone(),
+                None => key.revocation.mark_revoked(),
+            }
+        }
+        *self = successor;
     }
 
     /// Returns why each ignored key is unusable.
@@ -149,7 +166,7 @@ impl KeySet {
                     let subject_hash = Some(xxhash_rust::xxh3::xxh3_64(subject));
                     return Ok(Grant {
                         scopes: data.claims.tailwater,
-                        expiry_time_ms,
+                        validity: TokenValidity { expiry_time_ms, revocation: Some(key.revocation.clone()) },
                         subject_hash,
                         subject: data.claims.sub.as_str().map(Into::into),
                     });
@@ -172,7 +189,7 @@ impl Key {
     fn parse(value: &Value) -> Result<Self, &'static str> {
         use Algorithm::*;
         const UNSUPPORTED: &str = "is not a complete oct, RSA, P-256, P-384 or Ed25519 key";
-        let jwk = &Jwk::deserialize(value).map_err(|_| UNSUPPORTED)?;
+        let jwk = Jwk::deserialize(value).map_err(|_| UNSUPPORTED)?;
         let mut encoding_key = None;
         // The first one applies to a key without `alg`.
         let algorithms: &[Algorithm] = match &jwk.algorithm {
@@ -203,8 +220,9 @@ impl Key {
         validation.required_spec_claims.clear();
         (validation.validate_exp, validation.validate_nbf) = (false, true);
         validation.leeway = CLOCK_SKEW_SECONDS;
-        let decoding_key = DecodingKey::from_jwk(jwk).map_err(|_| "has invalid key material")?;
-        Ok(Self { id: jwk.common.key_id.clone(), decoding_key, encoding_key, validation })
+        let decoding_key = DecodingKey::from_jwk(&jwk).map_err(|_| "has invalid key material")?;
+        let (id, revocation) = (jwk.common.key_id.clone(), RevocationFlag::default());
+        Ok(Self { id, decoding_key, encoding_key, validation, jwk, revocation })
     }
 }
 

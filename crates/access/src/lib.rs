@@ -8,10 +8,12 @@ mod issuer;
 mod keys;
 mod origin;
 mod provider;
+mod validity;
 mod verifier;
 
 pub use grant::{Action, Denial, Grant, Scope, Selector};
 pub use issuer::TokenIssuer;
 pub use keys::{KeyError, KeySet, rotate_keys};
 pub use origin::{AllowedOrigins, is_local_host};
+pub use validity::TokenValidity;
 pub use verifier::{SharedKeys, TokenVerifier};

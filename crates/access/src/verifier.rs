@@ -26,14 +26,13 @@ impl SharedKeys {
         Arc::new(Self { keys: RwLock::new(keys), version: AtomicU64::new(0) })
     }
 
-    /// Replaces the keys. Every verifier discards its cache before its next request.
+    /// Replaces the keys, and revokes the grants of those that `keys` lacks. Every verifier discards its cache before its next request.
     pub fn replace_keys(&self, keys: KeySet) {
-        *self.keys.write() = keys;
+        self.keys.write().replace_keys(keys);
         self.version.fetch_add(1, Ordering::Release);
     }
 
-    /// Returns the number of replacements so far.
-    pub fn get_version(&self) -> u64 {
+    fn get_version(&self) -> u64 {
         self.version.load(Ordering::Acquire)
     }
 }
@@ -124,7 +123,7 @@ impl TokenVerifier {
 }
 
 fn check_expiry(grant: Rc<Grant>, now_ms: u64) -> Result<Rc<Grant>, Denial> {
-    if now_ms < grant.expiry_time_ms { Ok(grant) } else { Err(Denial::Expired) }
+    grant.validity.check_token(|| now_ms).map(|()| grant)
 }
 
 #[cfg(test)]
@@ -163,6 +162,19 @@ mod tests {
         );
         assert!(verifier.verify_token(&token, 10_499).is_ok());
         assert_eq!(verifier.verify_token(&token, 10_500), Err(Denial::Expired));
+    }
+
+    #[test]
+    fn revoke_a_grant_only_when_its_own_key_is_removed() {
+        let mut key_file = rotate_keys(None, 0).unwrap();
+        let mut verifier = create_verifier(&key_file);
+        let token = verifier.keys.keys.read().sign_token(Vec::new(), 10).unwrap();
+        let grant = verifier.verify_token(token.as_bytes(), 0).unwrap();
+        for (kept_secret_count, is_valid) in [(1, true), (2, true), (2, false)] {
+            key_file = rotate_keys(Some(key_file.as_bytes()), kept_secret_count).unwrap();
+            verifier.keys.replace_keys(KeySet::parse(key_file.as_bytes()).unwrap());
+            assert_eq!(grant.validity.check_token(|| 0).is_ok(), is_valid);
+        }
     }
 
     #[test]
@@ -232,7 +244,10 @@ mod tests {
         for expiry_seconds in 1..1000 {
             let token =
                 sign_claims(("HS256", hmac::HMAC_SHA256), &json!({ "exp": expiry_seconds, "tailwater": [] }));
-            assert_eq!(verifier.verify_token(&token, 0).unwrap().expiry_time_ms, expiry_seconds * 1000);
+            assert_eq!(
+                verifier.verify_token(&token, 0).unwrap().validity.expiry_time_ms,
+                expiry_seconds * 1000
+            );
             assert!(verifier.new_entries.len() + verifier.old_entries.len() < 50);
         }
     }

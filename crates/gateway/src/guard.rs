@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
-use tailwater_access::{Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenVerifier, is_local_host};
+use tailwater_access::{
+    Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenValidity, TokenVerifier, is_local_host,
+};
 use tailwater_types::ByteString;
 use tokio::time::Instant;
 
@@ -87,22 +89,14 @@ impl<'a> Credentials<'a> {
     }
 }
 
-/// The verified sender of a request.
-pub(crate) struct Identity {
-    pub grant: Rc<Grant>,
-    /// Read before the verification, so that a tail notices every later change of the keys.
-    pub key_version: u64,
-}
-
 pub(crate) enum Authentication<'a> {
-    Complete(Result<Identity, Problem>),
+    Complete(Result<Rc<Grant>, Problem>),
     /// This token needs [`AccessGuard::verify_token`].
     Deferred(&'a [u8]),
 }
 
 /// One thread's checks of origins and tokens.
 pub struct AccessGuard {
-    keys: Option<Arc<SharedKeys>>,
     verifier: Option<RefCell<TokenVerifier>>,
     unrestricted_grant: Rc<Grant>,
     allowed_origins: AllowedOrigins,
@@ -114,7 +108,6 @@ impl AccessGuard {
     pub fn new(config: &AccessConfig) -> Self {
         let create_verifier = |keys| RefCell::new(TokenVerifier::new(keys, config.token_cache_bytes));
         Self {
-            keys: config.keys.clone(),
             verifier: config.keys.clone().map(create_verifier),
             unrestricted_grant: Rc::new(Grant::build_unrestricted()),
             allowed_origins: config.allowed_origins.clone(),
@@ -124,7 +117,6 @@ impl AccessGuard {
 
     /// Returns who has sent a request, unless that takes a public-key operation.
     pub(crate) fn authenticate_request<'a>(&self, credentials: &Credentials<'a>) -> Authentication<'a> {
-        let key_version = self.get_key_version();
         let result = match (&self.verifier, credentials.find_token()) {
             // A browser attaches no token by itself, so only a node without keys must refuse foreign pages.
             (None, _) => self.refuse_foreign_page(credentials).map(|()| self.unrestricted_grant.clone()),
@@ -136,14 +128,13 @@ impl AccessGuard {
                 }
             }
         };
-        Authentication::Complete(result.map(|grant| Identity { grant, key_version }))
+        Authentication::Complete(result)
     }
 
     /// Completes an [`Authentication::Deferred`].
-    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Identity, Problem> {
-        let (key_version, verifier) =
-            (self.get_key_version(), self.verifier.as_ref().ok_or(Denial::Missing)?);
-        Ok(Identity { grant: verifier.borrow_mut().verify_token(token, read_unix_time_ms())?, key_version })
+    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Rc<Grant>, Problem> {
+        let verifier = self.verifier.as_ref().ok_or(Denial::Missing)?;
+        Ok(verifier.borrow_mut().verify_token(token, read_unix_time_ms())?)
     }
 
     /// Returns the names of the subjects with a cached token whose hash `is_requested`.
@@ -155,10 +146,6 @@ impl AccessGuard {
             }
         }
         names
-    }
-
-    pub(crate) fn get_key_version(&self) -> u64 {
-        self.keys.as_ref().map_or(0, |keys| keys.get_version())
     }
 
     fn refuse_foreign_page(&self, credentials: &Credentials<'_>) -> Result<(), Problem> {
@@ -198,10 +185,16 @@ pub(crate) fn authorize_admin_path(grant: &Grant, path: &str) -> Result<(), Deni
     grant.authorize_prefix("", Action::Admin)
 }
 
-/// Returns when a tail that `grant` authorized must end.
-pub(crate) fn get_tail_deadline(grant: &Grant) -> Option<Instant> {
-    (grant.expiry_time_ms != u64::MAX).then(|| {
-        let remaining_time = Duration::from_millis(grant.expiry_time_ms.saturating_sub(read_unix_time_ms()));
+/// Refuses a token that has expired or been revoked since its verification. If it passes, it may receive every byte
+/// that this worker knows of.
+pub(crate) fn recheck_token(validity: &TokenValidity) -> Result<(), Denial> {
+    validity.check_token(read_unix_time_ms)
+}
+
+/// Returns when a tail must end for its token's expiry.
+pub(crate) fn get_tail_deadline(&TokenValidity { expiry_time_ms, .. }: &TokenValidity) -> Option<Instant> {
+    (expiry_time_ms != u64::MAX).then(|| {
+        let remaining_time = Duration::from_millis(expiry_time_ms.saturating_sub(read_unix_time_ms()));
         Instant::now() + remaining_time.min(MAX_TAIL_DURATION)
     })
 }

@@ -25,11 +25,11 @@ impl AccessGuard {
         if is_health_path(path) {
             return Ok(());
         }
-        let identity = match self.authenticate_request(&collect_credentials(request)) {
+        let grant = match self.authenticate_request(&collect_credentials(request)) {
             Authentication::Complete(result) => result,
             Authentication::Deferred(token) => self.verify_token(token),
         };
-        identity.and_then(|identity| Ok(authorize_admin_path(&identity.grant, path)?)).map_err(|problem| {
+        grant.and_then(|grant| Ok(authorize_admin_path(&grant, path)?)).map_err(|problem| {
             let (head, body) = problem.into_parts();
             AdminResponse { status: head.status, content_type: "application/problem+json", body }
         })

@@ -137,7 +137,11 @@ fn shorten_an_expiry_only_with_delete() {
         (r#"{"ttl_seconds":3600}"#, true),
         (r#"{"ttl_seconds":3600}"#, false),
         (r#"{"ttl_seconds":3599}"#, true),
-        (r#"{"ttl_seconds":null}"#, false),
+        // Reads and appends can postpone a TTL beyond any time, and appends also the retention.
+        (r#"{"expires_at":"2200-01-01T00:00:00Z"}"#, true),
+        (r#"{"ttl_seconds":3600}"#, true),
+        (r#"{"ttl_seconds":null}"#, true),
+        (r#"{"expires_at":"2150-01-01T00:00:00Z"}"#, true),
         (r#"{"expires_at":"2200-01-01T00:00:00Z"}"#, false),
         (r#"{"expires_at":"2199-01-01T00:00:00Z"}"#, true),
         (r#"{"expires_at":null}"#, true),
@@ -293,18 +297,17 @@ fn rotate_keys_without_a_restart() {
 }
 
 #[test]
-fn end_tails_after_key_change() {
+fn end_idle_tail_after_its_key_is_removed() {
     let cluster = TokenCluster::start();
     let request = "GET /v1/stream/chat/1?offset=-1&live=sse&heartbeat=1";
-    let key_path = cluster.keys.get_path("token-keys.json");
     std::thread::scope(|scope| {
         let tail = scope.spawn(|| cluster.send_with_token(&cluster.full_token, request, &[], "").get_text());
-        let mut key_file = std::fs::read_to_string(&key_path).unwrap();
-        wait_until("the response ends", || {
-            key_file.push(' ');
-            std::fs::write(&key_path, &key_file).unwrap();
-            tail.is_finished()
+        wait_until("the tail has its event", || {
+            let metrics = cluster.send_with_token(&cluster.full_token, "GET /metrics", &[], "").get_text();
+            metrics.contains("\ntailwater_sse_events_total 1\n")
         });
+        cluster.keys.run_keys_command(&["rotate", "--keep", "0"]);
+        wait_until("the response ends", || tail.is_finished());
         assert!(tail.join().unwrap().contains("data:first\n"));
     });
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use tailwater_router::{ProcedureError, RouteError, UnavailableCause};
-use tailwater_types::{ByteString, StreamError};
+use tailwater_types::{ByteString, OffsetToken, StreamError};
 
 use super::response::{CachePolicy, ResponseHead};
 
@@ -179,7 +179,11 @@ impl Problem {
         self.0.head.status
     }
 
-    #[cfg(test)]
+    /// Returns the first retained position, if the problem is `offset_trimmed`.
+    pub fn get_start_offset(&self) -> Option<OffsetToken> {
+        self.0.head.start_offset
+    }
+
     pub fn get_code(&self) -> ErrorCode {
         self.0.code
     }

@@ -4,13 +4,12 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use tailwater_access::{Action, Denial};
+use tailwater_access::{Action, Denial, TokenValidity};
 use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_READ_PAGE_BYTES};
 use tailwater_types::{
     Append, ByteString, ClusterId, Create, CreationToken, IncarnationCondition, MediaType, OffsetToken,
     Precondition, ProducerIdentity, ReadStart, StreamName,
 };
-use tokio::time::Instant;
 
 use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
@@ -116,10 +115,8 @@ pub struct ReadQuery {
     /// The reader's choice of the interval between SSE comment lines.
     pub heartbeat_seconds: Option<u8>,
     pub conditions: ConditionalHeaders,
-    /// When the token expires, which ends a live read.
-    pub token_deadline: Option<Instant>,
-    /// The version of the token keys from before the token was verified.
-    pub key_version: u64,
+    /// The end of the token also ends a live read.
+    pub token: TokenValidity,
     /// Identifies the sender by its token. Absent on a node that has no keys.
     pub subject_id: Option<tailwater_types::ClientId>,
 }
@@ -399,8 +396,7 @@ impl ReadQuery {
             is_paged,
             conditions: head.headers.conditions.clone(),
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
-            token_deadline: None,
-            key_version: 0,
+            token: TokenValidity::default(),
             subject_id: None,
         })
     }

@@ -141,6 +141,21 @@ impl EventEncoder {
         self.is_last_event = true;
     }
 
+    /// Returns the prefix of `chunk` that makes the last event end at `end`, where an append in `chunk` begins.
+    pub fn truncate_chunk(&self, chunk: &Chunk, end: StreamOffset) -> Chunk {
+        // The next message's separator proves the boundary, and is not sent.
+        let length =
+            end.saturating_distance_from(chunk.offset) as usize + usize::from(self.framing.is_json());
+        Chunk {
+            offset: chunk.offset,
+            data: chunk.data.slice(..length.min(chunk.data.len())),
+            is_up_to_date: false,
+            close_reason: None,
+            arrival_time: None,
+            encodings: Default::default(),
+        }
+    }
+
     /// If `continues`, the next chunk belongs to the same event. JSON events end between any two messages.
     pub fn encode_chunk(&mut self, chunk: &Chunk, cursor: u64, continues: bool) -> EncodedChunk {
         let is_shareable = self.held_bytes.is_empty() && !self.is_inside_event() && !continues;

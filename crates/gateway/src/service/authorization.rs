@@ -1,16 +1,18 @@
-//! The action that each request needs. No match has a wildcard, so a new request cannot be open by accident.
+//! The action that each request needs. No match that chooses one has a wildcard, so a new request cannot be open by accident.
 
 use std::rc::Rc;
 
-use tailwater_access::{Action, Denial, Grant};
+use tailwater_access::{Action, Denial, Grant, TokenValidity};
 use tailwater_types::{ClientId, Partitioning};
 
+use super::Response;
 use super::dispatch::Route;
-use crate::guard::{Identity, authorize_admin_path, get_tail_deadline, is_health_path};
+use crate::guard::{authorize_admin_path, is_health_path, recheck_token};
 use crate::protocol::batch::BatchItem;
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::multi_tail::TailRequest;
-use crate::protocol::request::{AppendHead, StreamRequest};
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{AppendHead, ReadMode, StreamRequest};
 
 /// Returns whether `route` is answered without a token.
 pub(super) fn is_public_route(route: &Route) -> bool {
@@ -18,32 +20,53 @@ pub(super) fn is_public_route(route: &Route) -> bool {
         || matches!(route, Route::Admin(request) if is_health_path(&request.path))
 }
 
-/// Refuses `route` unless `identity` allows it, and limits it to what that allows. Returns whether
+/// Refuses `route` unless `grant` allows it, and limits it to what that allows. Returns whether
 /// the response may name a node's URL.
 pub(super) fn authorize_route(
-    Identity { grant, key_version }: Identity,
+    grant: &Rc<Grant>,
     route: &mut Route,
     partitioning: Partitioning,
 ) -> Result<bool, Denial> {
     match route {
         Route::Stream(request) => {
-            if let StreamRequest::Read(query) = request {
-                query.key_version = key_version;
-            }
-            authorize_stream_request(&grant, request, partitioning)?;
+            authorize_stream_request(grant, request, partitioning)?;
             Ok(grant.authorize_routes().is_ok())
         }
         Route::Routes(..) => grant.authorize_routes().map(|()| true),
         Route::Batch(batch_grant) => {
-            *batch_grant = Some(grant);
+            *batch_grant = Some(grant.clone());
             Ok(false)
         }
         Route::MultiTail(query) => {
-            (query.key_version, query.grant) = (key_version, Some(grant));
+            query.grant = Some(grant.clone());
             Ok(false)
         }
-        Route::Admin(request) => authorize_admin_path(&grant, &request.path).map(|()| false),
+        Route::Admin(request) => authorize_admin_path(grant, &request.path).map(|()| false),
     }
+}
+
+/// Returns whether `route` is answered with a state of streams that can be later than its token's verification. An SSE
+/// response instead checks its token for each event.
+pub(super) fn is_single_read(route: &Route) -> bool {
+    match route {
+        Route::Stream(StreamRequest::Read(query)) => query.mode != ReadMode::Sse,
+        Route::Stream(StreamRequest::Head(..)) => true,
+        Route::Stream(StreamRequest::Extended(request)) => matches!(
+            **request,
+            ExtendedRequest::Inspect(_) | ExtendedRequest::List(_) | ExtendedRequest::ReadMetadata(_)
+        ),
+        _ => false,
+    }
+}
+
+/// Refuses the `response` to a single read whose `token` has ended meanwhile. Its range is fixed, so this covers the
+/// whole body. A long-poll without bytes keeps its 204.
+pub(super) fn authorize_response(
+    token: Option<TokenValidity>,
+    response: Response,
+) -> Result<Response, Problem> {
+    token.filter(|_| response.head.status != 204).as_ref().map_or(Ok(()), recheck_token)?;
+    Ok(response)
 }
 
 /// Replaces each item that `grant` does not allow by its denial.
@@ -102,7 +125,7 @@ fn authorize_stream_request(
             .authorize_action(name.as_str(), Action::Write)
             .or_else(|_| grant.authorize_action(name.as_str(), Action::Read)),
         StreamRequest::Read(query) => {
-            query.token_deadline = get_tail_deadline(grant);
+            query.token = grant.validity.clone();
             query.subject_id = grant.subject_hash.map(ClientId);
             grant.authorize_action(query.name.as_str(), Action::Read)
         }

@@ -6,7 +6,6 @@ use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError};
 
 use super::boundary_search::BoundarySearch;
 use super::deadline::Deadline;
-use super::live::{MAX_OPEN_ATTEMPT_COUNT, reject_trimmed_start};
 use super::page_reader::InitialReader;
 use super::read_ahead::Page;
 use super::{Response, StreamService};
@@ -36,30 +35,16 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         let reader = InitialReader { router: &self.router, query, deadline, client };
         let mut response = match (bounds.tail_length, bounds.before) {
-            (Some(length), before) => self.read_from_end(reader, length, before).await?,
+            (Some(length), before) => {
+                let end = deadline.limit_read(locate_end(reader, before)).await?;
+                self.read_tail_before(reader, length, &end).await?
+            }
             (None, Some(before)) => deadline.limit_read(self.read_until(reader, before)).await?,
             (None, None) => self.serve_read(query, deadline, client).await?,
         };
         // A long-poll without bytes starts where it ends.
         response.head.first_offset = response.head.first_offset.or(response.head.next_offset);
         Ok(response)
-    }
-
-    async fn read_from_end(
-        &self,
-        reader: InitialReader<'_>,
-        length: TailLength,
-        before: Option<ReadStart>,
-    ) -> Result<Response, Problem> {
-        for _ in 0..MAX_OPEN_ATTEMPT_COUNT {
-            let end = reader.deadline.limit_read(locate_end(reader, before)).await?;
-            match self.read_tail_before(reader, length, &end).await {
-                // These concern a position that the search has chosen, and nothing is sent yet.
-                Err(problem) if matches!(problem.get_code_name(), "offset_trimmed" | "stream_recreated") => {}
-                result => return result,
-            }
-        }
-        Err(reject_trimmed_start())
     }
 
     async fn read_tail_before(

@@ -9,7 +9,9 @@ use tailwater_access::Grant;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
 
-use super::authorization::{authorize_batch, authorize_route, is_public_route};
+use super::authorization::{
+    authorize_batch, authorize_response, authorize_route, is_public_route, is_single_read,
+};
 use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
 use super::routes::{ROUTES_PATH, parse_base_version};
@@ -19,7 +21,7 @@ use super::token_queue::Verification;
 use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
-use crate::guard::{Authentication, Identity, is_health_path};
+use crate::guard::{Authentication, is_health_path, recheck_token};
 use crate::load_sampler::LoadSampler;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
@@ -52,6 +54,8 @@ pub struct ParsedRequest {
     route: Result<Route, Problem>,
     /// Absent without a token.
     pub subject_id: Option<ClientId>,
+    /// Absent if the route needs no token.
+    grant: Option<Rc<Grant>>,
     /// The connection's other writes in progress.
     write_count: usize,
     /// Present if the request is shed.
@@ -123,6 +127,7 @@ impl From<Problem> for ParsedRequest {
         Self {
             route: Err(problem),
             subject_id: None,
+            grant: None,
             write_count: 0,
             refusal_delay: None,
             queue_time: Duration::ZERO,
@@ -161,13 +166,14 @@ impl RequestDispatcher {
                 allows_routes: false,
             },
             subject_id: None,
+            grant: None,
             write_count: 0,
             refusal_delay: None,
             queue_time: Duration::ZERO,
         };
         match needs_token.then(|| guard.authenticate_request(&credentials)) {
             None => {}
-            Some(Authentication::Complete(identity)) => self.authorize_request(&mut request, identity),
+            Some(Authentication::Complete(grant)) => self.authorize_request(&mut request, grant),
             Some(Authentication::Deferred(token)) => {
                 let is_read = head.method == "GET" || request.is_live_read();
                 match self.queue_token(token, client.connection_id, is_read) {
@@ -179,13 +185,13 @@ impl RequestDispatcher {
         (request, None)
     }
 
-    /// Turns `request` into a refusal unless `identity` allows it. A request for which [`Self::parse_request`] has
+    /// Turns `request` into a refusal unless `grant` allows it. A request for which [`Self::parse_request`] has
     /// returned a verification must pass this before anything else.
-    pub(crate) fn authorize_request(&self, request: &mut ParsedRequest, identity: Result<Identity, Problem>) {
+    pub(crate) fn authorize_request(&self, request: &mut ParsedRequest, grant: Result<Rc<Grant>, Problem>) {
         let Ok(route) = &mut request.route else { return };
-        let result = identity.and_then(|identity| {
-            request.subject_id = identity.grant.subject_hash.map(ClientId);
-            Ok(authorize_route(identity, route, self.service.router.get_partitioning())?)
+        let result = grant.and_then(|grant| {
+            request.subject_id = grant.subject_hash.map(ClientId);
+            Ok(authorize_route(request.grant.insert(grant), route, self.service.router.get_partitioning())?)
         });
         match result {
             Ok(allows_routes) => request.options.allows_routes = allows_routes,
@@ -234,6 +240,12 @@ impl RequestDispatcher {
         if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {
             head.trace = request.trace.take();
         }
+        // The body can arrive minutes after the head.
+        if let (Ok(_), Some(Err(denial))) =
+            (&request.route, request.grant.as_ref().map(|grant| recheck_token(&grant.validity)))
+        {
+            request.route = Err(denial.into());
+        }
         // Appends and refusals are the most numerous, so they get futures of their own, which are much smaller.
         let problem = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => problem,
@@ -266,6 +278,8 @@ impl RequestDispatcher {
                 let renewed_stream =
                     find_renewed_stream(&route).map(|(name, is_write)| (name.clone(), is_write));
                 let needs_periodic_reports = needs_periodic_reports(&route);
+                let read_token =
+                    request.grant.filter(|_| is_single_read(&route)).map(|grant| grant.validity.clone());
                 return Box::pin(async move {
                     let _guard = guard;
                     let report_delay = || {
@@ -283,6 +297,7 @@ impl RequestDispatcher {
                     if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
                         report_delay();
                     }
+                    let result = result.and_then(|response| authorize_response(read_token, response));
                     dispatcher.finish_response(result, group, options)
                 });
             }

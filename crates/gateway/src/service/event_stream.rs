@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_router::{Chunk, Tail, TailItem};
+use tailwater_types::StreamOffset;
 use tokio::time::Instant;
 
 use super::BodyAborted;
@@ -46,6 +47,8 @@ pub struct EventStream {
     cursors: CursorGenerator,
     timer: ResponseTimer,
     earliest_end: Instant,
+    /// While an event is open: the stream's tail when the token was last found valid. The event can end there.
+    authorized_end: StreamOffset,
     _reservation: FairReservation,
 }
 
@@ -58,14 +61,14 @@ impl EventStream {
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,
     ) -> Self {
-        let ReadQuery { heartbeat_seconds, token_deadline, key_version, .. } = *query;
         Self {
             phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
-            timer: ResponseTimer::new(config, &client, heartbeat_seconds, token_deadline, key_version),
+            timer: ResponseTimer::new(config, &client, query.heartbeat_seconds, query.token.clone()),
             reader: TailReader::new(tail, client.get_client_id(query), client, first_chunk),
             encoder,
             cursors: CursorGenerator::new(query.cursor),
             earliest_end: Instant::now() + MIN_RESPONSE_DURATION,
+            authorized_end: StreamOffset::ZERO,
             _reservation: reservation,
         }
     }
@@ -134,16 +137,36 @@ impl EventStream {
 
     fn handle_item(&mut self, item: TailItem) -> Option<Bytes> {
         match item {
-            TailItem::Chunk(chunk) => return self.encode_chunk(&chunk),
+            TailItem::Chunk(chunk) if self.timer.has_token_ended() => {
+                return self.complete_open_event(&chunk);
+            }
+            TailItem::Chunk(chunk) => {
+                let frame = self.encode_chunk(&chunk, self.reader.continues_after(&chunk));
+                if self.encoder.is_inside_event() {
+                    self.authorized_end = self.reader.get_tail().get_unread_range().end;
+                }
+                return frame;
+            }
             TailItem::Deleted | TailItem::SoftDeleted | TailItem::Trimmed => self.phase = Phase::Ended,
             TailItem::Draining | TailItem::RolledBack | TailItem::Failed(_) => self.begin_ending(),
         }
         None
     }
 
-    fn encode_chunk(&mut self, chunk: &Chunk) -> Option<Bytes> {
-        let encoded =
-            self.encoder.encode_chunk(chunk, self.cursors.get_cursor(), self.reader.continues_after(chunk));
+    /// Handles a `chunk` that has arrived after the token's end, and so can have bytes that the reader must not get.
+    fn complete_open_event(&mut self, chunk: &Chunk) -> Option<Bytes> {
+        self.finish_event();
+        if !self.encoder.is_inside_event() {
+            return None;
+        }
+        if chunk.get_end_offset() <= self.authorized_end {
+            return self.encode_chunk(chunk, self.reader.continues_after(chunk));
+        }
+        self.encode_chunk(&self.encoder.truncate_chunk(chunk, self.authorized_end), false)
+    }
+
+    fn encode_chunk(&mut self, chunk: &Chunk, continues: bool) -> Option<Bytes> {
+        let encoded = self.encoder.encode_chunk(chunk, self.cursors.get_cursor(), continues);
         if encoded.needs_base64 {
             self.begin_ending();
         } else if chunk.close_reason.is_some() {

@@ -15,6 +15,7 @@ use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
 use crate::fair_share::FairReservation;
+use crate::guard::get_tail_deadline;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::json;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -22,30 +23,9 @@ use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
 use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 
-pub const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
-
 pub const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
-
-/// Calls `open` again if a trim has passed the position that `offset=-1` was resolved to. Nothing is sent yet.
-async fn retry_after_trim(
-    query: &ReadQuery,
-    open: impl AsyncFn() -> Result<Response, Problem>,
-) -> Result<Response, Problem> {
-    for _ in 0..MAX_OPEN_ATTEMPT_COUNT {
-        match open().await {
-            Err(problem)
-                if query.start == ReadStart::Beginning && problem.get_code_name() == "offset_trimmed" => {}
-            result => return result,
-        }
-    }
-    Err(reject_trimmed_start())
-}
-
-pub fn reject_trimmed_start() -> Problem {
-    Problem::new(ErrorCode::Overloaded, "the stream is trimmed faster than the read can start")
-}
 
 impl StreamService {
     pub(super) fn reserve_tail_bytes(
@@ -75,7 +55,7 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let mut response = retry_after_trim(query, || self.wait_for_bytes(query, deadline, client)).await?;
+        let mut response = self.wait_for_bytes(query, deadline, client).await?;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -84,7 +64,7 @@ impl StreamService {
 
     fn get_poll_deadline(&self, query: &ReadQuery) -> Instant {
         let deadline = Instant::now() + self.config.get_long_poll_timeout();
-        query.token_deadline.map_or(deadline, |token_deadline| token_deadline.min(deadline))
+        get_tail_deadline(&query.token).map_or(deadline, |token_deadline| token_deadline.min(deadline))
     }
 
     /// Each reader of a large audience holds this future, so it has one timer at a time and boxes rare paths.
@@ -122,17 +102,6 @@ impl StreamService {
     }
 
     pub(super) async fn open_event_stream(
-        &self,
-        query: &ReadQuery,
-        deadline: Deadline,
-        client: &Rc<Client>,
-    ) -> Result<Response, Problem> {
-        deadline
-            .limit_read(retry_after_trim(query, || self.build_event_response(query, deadline, client)))
-            .await
-    }
-
-    async fn build_event_response(
         &self,
         query: &ReadQuery,
         deadline: Deadline,

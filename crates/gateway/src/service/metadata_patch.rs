@@ -74,9 +74,9 @@ impl StreamService {
             return Err(StreamError::StaleMetadataVersion(stream.metadata_version).into());
         }
         let expiry = patch.patch_expiry(stream.info.expiry);
-        if !head.allows_earlier_expiry && self.is_earlier_expiry(expiry, stream.info.expiry) {
+        if !head.allows_earlier_expiry && self.can_expire_earlier(expiry, stream.info.expiry) {
             let detail =
-                "the new expiry is earlier, and the token has no scope that allows `delete` for this stream";
+                "the new expiry can remove the stream earlier, and the token does not allow `delete` for it";
             return Err(Problem::new(ErrorCode::TokenInsufficient, detail));
         }
         let attributes =
@@ -85,14 +85,19 @@ impl StreamService {
         Ok(MetadataUpdate { expected_version: stream.metadata_version, attributes, expiry })
     }
 
-    /// Compares the times at which a stream would be removed if its last activity were now.
-    fn is_earlier_expiry(&self, expiry: Expiry, other: Expiry) -> bool {
+    /// Returns whether any future use of a stream lets `expiry` remove it before `previous` would.
+    fn can_expire_earlier(&self, expiry: Expiry, previous: Expiry) -> bool {
         let now = UnixMillis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let compute_deadline = |expiry| match expiry {
             Expiry::Retention => now.saturating_add(self.config.retention.as_millis() as u64),
             Expiry::IdleSeconds(seconds) => now.saturating_add(seconds.saturating_mul(1000)),
             Expiry::At(time) => time,
         };
-        compute_deadline(expiry) < compute_deadline(other)
+        match (expiry, previous) {
+            // Appends postpone the retention, and reads also postpone a TTL, without a limit.
+            (Expiry::At(_), Expiry::Retention | Expiry::IdleSeconds(_))
+            | (Expiry::Retention, Expiry::IdleSeconds(_)) => true,
+            _ => compute_deadline(expiry) < compute_deadline(previous),
+        }
     }
 }

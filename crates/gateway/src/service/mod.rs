@@ -24,6 +24,7 @@ mod page_reader;
 mod page_stream;
 mod read_ahead;
 mod read_gate;
+mod read_retry;
 mod response_timer;
 mod retry;
 mod retry_schedule;
@@ -150,11 +151,10 @@ impl StreamService {
             }
             StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions, deadline).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
-            StreamRequest::Read(query) => match query.bounds.as_deref() {
-                Some(&bounds) => Box::pin(self.serve_bounded_read(&query, bounds, deadline, client)).await,
-                None => self.serve_read(&query, deadline, client).await,
-            }
-            .map_err(|problem| self.delay_read_retry(problem)),
+            StreamRequest::Read(query) => self
+                .execute_read(&query, deadline, client)
+                .await
+                .map_err(|problem| self.delay_read_retry(problem)),
             StreamRequest::Extended(request) => {
                 Box::pin(self.execute_extended_request(*request, body, deadline, client)).await
             }
@@ -174,7 +174,7 @@ impl StreamService {
                 Box::pin(deadline.limit_read(self.read_range(query, query.start, deadline, client)))
             }
             ReadMode::LongPoll => Box::pin(self.serve_long_poll(query, deadline, client)),
-            ReadMode::Sse => Box::pin(self.open_event_stream(query, deadline, client)),
+            ReadMode::Sse => Box::pin(deadline.limit_read(self.open_event_stream(query, deadline, client))),
         }
     }
 }

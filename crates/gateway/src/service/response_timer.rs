@@ -1,22 +1,20 @@
 //! When an SSE response sends a heartbeat, and when it ends for a rotation or for its token.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tailwater_access::SharedKeys;
+use tailwater_access::TokenValidity;
 use tokio::time::{Instant, Sleep};
 
 use crate::GatewayConfig;
 use crate::client::Client;
+use crate::guard::{get_tail_deadline, recheck_token};
 
 /// Rotation is delayed by up to this fraction, so that readers do not reconnect at the same time.
 const ROTATION_JITTER: f64 = 0.2;
 /// A connection sends the heartbeats of all its responses in this many batches for each interval.
 const HEARTBEAT_BATCH_COUNT: u32 = 16;
-/// After the token keys change, responses end at random times within this many heartbeat intervals.
-const KEY_CHANGE_HEARTBEAT_COUNT: f64 = 3.0;
 
 /// Why a [`ResponseTimer`] has fired.
 pub enum TimerEvent {
@@ -29,8 +27,7 @@ pub struct ResponseTimer {
     sleep: Pin<Box<Sleep>>,
     heartbeat_interval: Duration,
     rotation_time: Option<Instant>,
-    /// The token keys, and their version when the token was verified.
-    token_keys: Option<(Arc<SharedKeys>, u64)>,
+    token: TokenValidity,
 }
 
 impl ResponseTimer {
@@ -39,23 +36,18 @@ impl ResponseTimer {
         config: &GatewayConfig,
         client: &Client,
         heartbeat_seconds: Option<u8>,
-        token_deadline: Option<Instant>,
-        key_version: u64,
+        token: TokenValidity,
     ) -> Self {
         let now = Instant::now();
         let add_jitter =
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
         let rotation_time = config.get_sse_rotation_interval().map(|interval| now + add_jitter(interval));
-        let token_keys = config.access.keys.clone().map(|keys| (keys, key_version));
-        let is_token_outdated =
-            token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);
-        let token_deadline = if is_token_outdated { Some(now) } else { token_deadline };
         let mut timer = Self {
             sleep: Box::pin(tokio::time::sleep_until(now)),
             heartbeat_interval: heartbeat_seconds
                 .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
-            rotation_time: rotation_time.into_iter().chain(token_deadline).min(),
-            token_keys,
+            rotation_time: rotation_time.into_iter().chain(get_tail_deadline(&token)).min(),
+            token,
         };
         timer.schedule_heartbeat(client, now);
         timer
@@ -70,6 +62,12 @@ impl ResponseTimer {
         self.sleep.is_elapsed()
     }
 
+    /// The timer fires later than this becomes true: at its next tick after an expiry, and at a heartbeat after a
+    /// revocation. A response therefore calls this for each delivery.
+    pub fn has_token_ended(&self) -> bool {
+        recheck_token(&self.token).is_err()
+    }
+
     pub fn poll_deadline(&mut self, context: &mut Context<'_>) -> Poll<()> {
         self.sleep.as_mut().poll(context)
     }
@@ -82,11 +80,7 @@ impl ResponseTimer {
     /// Handles an elapsed timer. After a heartbeat, it runs again.
     pub fn take_event(&mut self, client: &Client) -> TimerEvent {
         let now = Instant::now();
-        if self.token_keys.take_if(|(keys, version)| keys.get_version() != *version).is_some() {
-            let delay = self.heartbeat_interval.mul_f64(rand::random_range(0.0..KEY_CHANGE_HEARTBEAT_COUNT));
-            self.rotation_time = self.rotation_time.into_iter().chain([now + delay]).min();
-        }
-        if self.rotation_time.is_some_and(|time| now >= time) {
+        if self.rotation_time.is_some_and(|time| now >= time) || self.has_token_ended() {
             return TimerEvent::End;
         }
         self.schedule_heartbeat(client, now);

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::RemoteHandle;
+use tailwater_access::Grant;
 use tailwater_budget::Budget;
 use tailwater_types::ClientId;
 use tokio::time::Instant;
@@ -20,7 +21,6 @@ use super::retry_schedule::MeteredSlotQueue;
 use crate::ClientBudgets;
 use crate::budgets::REQUEST_BYTES;
 use crate::fair_share::FairBudget;
-use crate::guard::Identity;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::scheduler::WorkClass;
 
@@ -30,7 +30,7 @@ const MIN_RETRY_RATE: u32 = 500;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
 /// Yields the sender of a request, and how long that took. Dropping it leaves the queue.
-pub type Verification = RemoteHandle<(Result<Identity, Problem>, Duration)>;
+pub type Verification = RemoteHandle<(Result<Rc<Grant>, Problem>, Duration)>;
 
 struct TokenQueue {
     budget: FairBudget,
@@ -134,7 +134,7 @@ mod tests {
                 assert!(wait_time < Duration::from_secs(2), "{wait_time:?}");
                 let is_late = (20..30).contains(&start_time.elapsed().as_secs());
                 late_refusal_count.update(|count| count + u32::from(is_late));
-                let seconds = result.err().expect("the turn is taken").into_parts().0.retry_delay_seconds;
+                let seconds = result.expect_err("the turn is taken").into_parts().0.retry_delay_seconds;
                 tokio::time::sleep(Duration::from_secs(seconds.into())).await;
             }
         };

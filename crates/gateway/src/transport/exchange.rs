@@ -183,11 +183,11 @@ impl Exchange {
         context: &mut Context<'_>,
     ) {
         let Self::Verifying(unverified) = self else { return };
-        let Poll::Ready((identity, queue_time)) = unverified.verification.poll_unpin(context) else { return };
+        let Poll::Ready((grant, queue_time)) = unverified.verification.poll_unpin(context) else { return };
         let Self::Verifying(unverified) = std::mem::replace(self, Self::Vacant) else { unreachable!() };
         let UnverifiedRequest { mut request, body_head, write_count, body, body_result, .. } = *unverified;
         request.queue_time = queue_time;
-        shared.dispatcher.authorize_request(&mut request, identity);
+        shared.dispatcher.authorize_request(&mut request, grant);
         *self = Self::admit_request(shared, admission, request, body_head, write_count);
         match body {
             Some((bytes, _reservation)) => self.receive_body(shared, &bytes),

@@ -253,3 +253,34 @@ fn search_again_after_a_concurrent_trim() {
         assert_eq!(read_range(&client, "s?tail_messages=1").await, (2..4, "[2]".to_owned()));
     });
 }
+
+#[test]
+fn repeat_read_only_for_a_position_or_incarnation_that_its_client_has_not_named() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[JSON], format!("\"{}\"", "x".repeat(100))).await;
+        let token =
+            client.send("HEAD", "s", &[], "").await.get_header("stream-start-offset").unwrap().to_owned();
+        for (offset, is_trimmed, expected_status) in [
+            ("-1", true, 200),
+            ("-1", false, 200),
+            ("0", true, 410),
+            ("0", false, 200),
+            (&token, true, 410),
+            (&token, false, 410),
+        ] {
+            let mut read_count = 0;
+            server.set_read_filter(move |result| {
+                read_count += 1;
+                let info = &result.as_ref().unwrap().info;
+                match read_count {
+                    2 if is_trimmed => Err(StreamError::OffsetTrimmed(info.build_token(info.tail_offset))),
+                    2 => Err(StreamError::IncarnationMismatch),
+                    _ => result,
+                }
+            });
+            let reply = client.send_get(&format!("s?offset={offset}&max_bytes=10")).await;
+            assert_eq!(reply.get_status(), expected_status, "offset={offset}, is_trimmed={is_trimmed}");
+        }
+    });
+}

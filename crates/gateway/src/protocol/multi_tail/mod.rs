@@ -35,8 +35,6 @@ pub struct MultiTailQuery {
     pub heartbeat_seconds: Option<u8>,
     /// Authorizes each item. It is `None` until the route is authorized.
     pub grant: Option<Rc<Grant>>,
-    /// The version of the token keys from before the token was verified.
-    pub key_version: u64,
 }
 
 impl MultiTailQuery {
@@ -56,7 +54,6 @@ impl MultiTailQuery {
             requests_base64: parse_encoding(encoding.as_deref())?,
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             grant: None,
-            key_version: 0,
         })
     }
 }

@@ -25,7 +25,6 @@ use super::{Response, ResponseBody};
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
 use crate::fair_share::FairReservation;
-use crate::guard::get_tail_deadline;
 use crate::protocol::multi_tail::{MultiTailQuery, parse_tail_requests, write_problem_event};
 use crate::protocol::problem::Problem;
 use crate::protocol::response::ResponseHead;
@@ -96,8 +95,7 @@ impl RequestDispatcher {
             is_queued: false,
         };
         let slots: Vec<_> = requests.into_iter().zip(reservations).enumerate().map(create_slot).collect();
-        let MultiTailQuery { heartbeat_seconds, key_version, .. } = *query;
-        let token_deadline = get_tail_deadline(grant);
+        let heartbeat_seconds = query.heartbeat_seconds;
         let stream = MultiTailStream {
             shared,
             open_count: slots.len(),
@@ -105,13 +103,7 @@ impl RequestDispatcher {
             woken_indexes: (0..slots.len() as u32).collect(),
             slots,
             queues: Default::default(),
-            timer: ResponseTimer::new(
-                &service.config,
-                client,
-                heartbeat_seconds,
-                token_deadline,
-                key_version,
-            ),
+            timer: ResponseTimer::new(&service.config, client, heartbeat_seconds, grant.validity.clone()),
             is_ended: false,
             _slot_reservation: slot_reservation,
         };
@@ -147,6 +139,7 @@ impl MultiTailStream {
         // The transport makes such a call only in a bulk turn.
         let is_bulk_turn = self.needs_bulk_turn();
         let mut output = Vec::new();
+        self.is_ended |= self.timer.has_token_ended();
         if self.timer.is_elapsed() {
             self.handle_timer(&mut output);
         }
