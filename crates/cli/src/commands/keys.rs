@@ -21,6 +21,7 @@ use x509_cert::ext::pkix::name::GeneralName;
 const TOKEN_KEYS_FILE: &str = "token-keys.json";
 const AUTHORITY_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+const PORT_NAMES: [&str; 2] = ["http", "peer"];
 const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 const AUTHORITY_VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
 /// The longest that Apple's systems accept.
@@ -70,24 +71,55 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
     let directory = std::path::absolute(&args.directory)?;
     match args.operation {
         Operation::Generate(HostArgs { hosts }) => generate_files(&directory, hosts),
-        Operation::Renew(HostArgs { mut hosts }) => {
-            let path = directory.join(AUTHORITY_KEY_FILE);
-            let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
-            if hosts.is_empty() {
-                let path = directory.join("http.pem");
-                hosts = read_hosts(&path)
-                    .with_context(|| format!("cannot read the names in {path:?}; pass --host"))?;
-            }
-            let authority_key = KeyPair::from_pem(&text)?;
-            check_authority(&directory.join(AUTHORITY_FILE), &authority_key)?;
-            issue_certificates(&directory, authority_key, hosts)
-        }
+        Operation::Renew(HostArgs { hosts }) => renew_certificates(&directory, hosts),
         Operation::Rotate { keep } => {
             let path = directory.join(TOKEN_KEYS_FILE);
             let text = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
             write_private_file(&path, &rotate_keys(Some(&text), keep)?)
         }
     }
+}
+
+fn renew_certificates(directory: &Path, mut hosts: Vec<String>) -> anyhow::Result<()> {
+    let path = directory.join(AUTHORITY_KEY_FILE);
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+    let authority_key = KeyPair::from_pem(&text)?;
+    check_authority(&directory.join(AUTHORITY_FILE), &authority_key)?;
+    let mut port_names = Vec::new();
+    for port_name in PORT_NAMES {
+        let [path, key_path] = list_port_files(port_name).map(|name| directory.join(name));
+        let is_renewable = !(path.exists() || key_path.exists())
+            || has_own_issuer(&path, &authority_key).with_context(|| {
+                format!("cannot read the issuer of {path:?}; to replace it, remove it and {key_path:?}")
+            })?;
+        match is_renewable {
+            true => port_names.push(port_name),
+            false => eprintln!("{path:?} is from another authority, and stays unchanged"),
+        }
+    }
+    ensure!(!port_names.is_empty(), "{directory:?} has no certificate to renew");
+    if !port_names.contains(&"http") {
+        ensure!(
+            hosts.is_empty(),
+            "--host cannot apply to http.pem, which is from another authority; no file was changed"
+        );
+    } else if hosts.is_empty() {
+        let path = directory.join("http.pem");
+        hosts =
+            read_hosts(&path).with_context(|| format!("cannot read the names in {path:?}; pass --host"))?;
+    }
+    issue_certificates(directory, authority_key, &port_names, hosts)
+}
+
+fn list_port_files(port_name: &str) -> [String; 2] {
+    [format!("{port_name}.pem"), format!("{port_name}-key.pem")]
+}
+
+/// Returns whether the certificate at `path` is from an authority of `keys generate`, which may be an earlier one.
+fn has_own_issuer(path: &Path, authority_key: &KeyPair) -> anyhow::Result<bool> {
+    let get_issuer = |der: &[u8]| anyhow::Ok(Certificate::from_der(der)?.tbs_certificate().issuer().clone());
+    let authority = build_authority_parameters().self_signed(authority_key)?;
+    Ok(get_issuer(&parse_certificates(&fs::read(path)?)?[0])? == get_issuer(authority.der())?)
 }
 
 /// Fails if the file at `path` exists, and would not verify the certificates that `authority_key` issues.
@@ -132,7 +164,8 @@ fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
 
 fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
     fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
-    for name in [TOKEN_KEYS_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE] {
+    let names = [TOKEN_KEYS_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE].map(String::from);
+    for name in names.into_iter().chain(PORT_NAMES.into_iter().flat_map(list_port_files)) {
         let path = directory.join(name);
         ensure!(!path.exists(), "{path:?} exists; use `keys renew`, `keys rotate` or another --directory");
     }
@@ -141,7 +174,7 @@ fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
     write_private_file(&directory.join(AUTHORITY_KEY_FILE), &authority_key.serialize_pem())?;
     write_private_file(&directory.join(AUTHORITY_FILE), &authority.pem())?;
     write_private_file(&directory.join(TOKEN_KEYS_FILE), &rotate_keys(None, 0)?)?;
-    issue_certificates(directory, authority_key, hosts)?;
+    issue_certificates(directory, authority_key, &PORT_NAMES, hosts)?;
 
     let [keys, authority, http, http_key, peer, peer_key] =
         [TOKEN_KEYS_FILE, AUTHORITY_FILE, "http.pem", "http-key.pem", "peer.pem", "peer-key.pem"]
@@ -185,6 +218,7 @@ fn build_authority_parameters() -> CertificateParams {
 fn issue_certificates(
     directory: &Path,
     authority_key: KeyPair,
+    port_names: &[&str],
     mut hosts: Vec<String>,
 ) -> anyhow::Result<()> {
     use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -195,6 +229,9 @@ fn issue_certificates(
         ("http", hosts, vec![ServerAuth]),
         ("peer", vec![PEER_NAME.to_owned()], vec![ServerAuth, ClientAuth]),
     ] {
+        if !port_names.contains(&port_name) {
+            continue;
+        }
         let mut parameters = build_parameters(&format!("Tailwater {port_name} port"), CERTIFICATE_VALIDITY);
         parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -202,8 +239,9 @@ fn issue_certificates(
         parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
-        write_private_file(&directory.join(format!("{port_name}-key.pem")), &key.serialize_pem())?;
-        write_private_file(&directory.join(format!("{port_name}.pem")), &certificate.pem())?;
+        let [path, key_path] = list_port_files(port_name).map(|name| directory.join(name));
+        write_private_file(&key_path, &key.serialize_pem())?;
+        write_private_file(&path, &certificate.pem())?;
     }
     Ok(())
 }

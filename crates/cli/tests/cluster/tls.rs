@@ -154,6 +154,30 @@ fn refuse_renewal_with_key_of_another_authority() {
 }
 
 #[test]
+fn keep_certificate_and_key_from_public_authority() {
+    let keys = KeyDirectory::generate();
+    let public = rcgen::generate_simple_self_signed(["chat.example.com".to_owned()]).unwrap();
+    fs::write(keys.get_path("http.pem"), public.cert.pem()).unwrap();
+    fs::write(keys.get_path("http-key.pem"), public.signing_key.serialize_pem()).unwrap();
+    let read_files =
+        |port| ["", "-key"].map(|suffix| fs::read(keys.get_path(&format!("{port}{suffix}.pem"))).unwrap());
+    let run_command = |arguments: &[&str]| {
+        run_tailwater(&[&["keys", "--directory", &keys.get_path("")], arguments].concat(), b"")
+    };
+    let (http_files, peer_files) = (read_files("http"), read_files("peer"));
+
+    run_command(&["renew", "--host", "example.com"]).assert_failure(&["http.pem", "another authority"]);
+    assert_eq!(read_files("peer"), peer_files);
+    run_command(&["renew"]).expect_success();
+    assert_ne!(read_files("peer"), peer_files);
+    for name in ["ca.pem", "ca-key.pem", "token-keys.json", "peer.pem", "peer-key.pem"] {
+        fs::remove_file(keys.get_path(name)).unwrap();
+    }
+    run_command(&["generate"]).assert_failure(&["http", "exists"]);
+    assert_eq!(read_files("http"), http_files);
+}
+
+#[test]
 fn keep_client_port_certificate_if_its_replacement_is_expired() {
     let keys = KeyDirectory::generate();
     let mut options = ClusterOptions { node_count: 1, ..keys.build_options(&["http"]) };
