@@ -5,6 +5,7 @@ mod commands;
 mod credentials;
 mod progress;
 mod standard_descriptors;
+mod terminal;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -78,7 +79,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", terminal::escape_control_characters(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

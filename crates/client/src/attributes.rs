@@ -2,9 +2,10 @@
 
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
+use tailwater_text::JsonText;
 
 /// A stream's attributes, or a patch of them. It is JSON text, because a [`Value`] would round its numbers.
 ///
@@ -15,36 +16,38 @@ use serde_json::value::{RawValue, to_raw_value};
 /// assert_eq!(Attributes::from(serde_json::json!({"title": "Trip"})).as_str(), r#"{"title":"Trip"}"#);
 /// # Ok::<(), serde_json::Error>(())
 /// ```
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Attributes(Box<RawValue>);
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Attributes(pub(crate) Box<str>);
 
 impl Attributes {
     /// Returns the JSON text, for example for [`serde_json::from_str`].
     pub fn as_str(&self) -> &str {
-        self.0.get()
+        &self.0
     }
 }
 
-/// Compares the texts.
-impl PartialEq for Attributes {
-    fn eq(&self, other: &Self) -> bool {
-        self.as_str() == other.as_str()
+impl Serialize for Attributes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        JsonText::parse(&self.0).map_err(serde::ser::Error::custom)?.serialize(serializer)
     }
 }
 
-impl Eq for Attributes {}
+impl<'de> Deserialize<'de> for Attributes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Box::<RawValue>::deserialize(deserializer).map(|value| Self(value.into()))
+    }
+}
 
 impl FromStr for Attributes {
     type Err = serde_json::Error;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        serde_json::from_str(text)
+        JsonText::parse(text).map(|value| Self(value.as_str().into()))
     }
 }
 
 impl From<Value> for Attributes {
     fn from(value: Value) -> Self {
-        Self(to_raw_value(&value).expect("a Value has only string keys"))
+        Self(value.to_string().into())
     }
 }

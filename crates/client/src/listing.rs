@@ -4,10 +4,11 @@ use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tailwater_text::JsonText;
 use tailwater_types::StreamName;
 
 use crate::barrier::list_pending_names;
-use crate::message::Request;
+use crate::message::{Request, Response};
 use crate::replacement::list_stopped_names;
 use crate::{Attributes, Client, ClientError};
 
@@ -56,6 +57,40 @@ pub struct Listing {
     pub next_after: Option<StreamName>,
 }
 
+/// Parses a listing or a single entry. `get_entries` returns the entries of a `T`.
+pub(crate) fn parse_entries<T: DeserializeOwned>(
+    response: &Response,
+    get_entries: fn(&mut T) -> &mut [ListedStream],
+) -> Result<T, ClientError> {
+    response.parse_json().or_else(|error| parse_with_any_attributes(&response.body, get_entries).ok_or(error))
+}
+
+/// Hides the attributes from `serde_json`, which refuses some valid ones. See [`JsonText`].
+fn parse_with_any_attributes<T: DeserializeOwned>(
+    body: &[u8],
+    get_entries: fn(&mut T) -> &mut [ListedStream],
+) -> Option<T> {
+    let root = JsonText::parse_bytes(body).ok()?;
+    let entries =
+        root.find_member("streams").and_then(JsonText::iter_elements).map_or(vec![root], Vec::from_iter);
+    let find_attributes = |entry: JsonText<'_>| {
+        entry.find_member("attributes").map(|value| {
+            (value.as_str().as_ptr().addr() - body.as_ptr().addr(), Attributes(value.as_str().into()))
+        })
+    };
+    let attributes: Vec<_> = entries.into_iter().map(find_attributes).collect::<Option<_>>()?;
+    let mut masked_body = body.to_vec();
+    for (start, value) in &attributes {
+        masked_body[*start..][..value.0.len()].fill(b'1');
+    }
+    let mut parsed = serde_json::from_slice(&masked_body).ok()?;
+    get_entries(&mut parsed)
+        .iter_mut()
+        .zip(attributes)
+        .for_each(|(entry, (_, value))| entry.attributes = value);
+    Some(parsed)
+}
+
 pub(crate) fn convert_to_addressable_name(stored_name: &mut StreamName) {
     if stored_name.as_str().ends_with('/') {
         // `StreamName::parse` would refuse the additional byte of a name with the maximum length.
@@ -80,7 +115,9 @@ impl Client {
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
         self.complete_prefix_barriers(prefix).await?;
-        self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
+        self.fetch_listing(prefix, after, "", |listing: &mut Listing| &mut listing.streams)
+            .await
+            .map(Listing::convert_to_addressable_names)
     }
 
     /// Returns up to `limit` (1 to 1,000) streams whose names start with `prefix`, which must have a partition key.
@@ -90,8 +127,10 @@ impl Client {
         limit: usize,
     ) -> Result<NewestStreams, ClientError> {
         self.complete_prefix_barriers(prefix).await?;
-        let mut listing: NewestStreams =
-            self.fetch_listing(prefix, None, &format!("&order=-updated&limit={limit}")).await?;
+        let query_suffix = format!("&order=-updated&limit={limit}");
+        let mut listing = self
+            .fetch_listing(prefix, None, &query_suffix, |listing: &mut NewestStreams| &mut listing.streams)
+            .await?;
         listing.streams.iter_mut().for_each(|stream| convert_to_addressable_name(&mut stream.name));
         Ok(listing)
     }
@@ -118,8 +157,11 @@ impl Client {
             streams: Vec<ListedStream>,
             next_after: Option<StreamName>,
         }
-        let ConfirmedListing { streams, next_after, .. } =
-            self.fetch_listing(prefix, after, "&include_deleted=true").await?;
+        let ConfirmedListing { streams, next_after, .. } = self
+            .fetch_listing(prefix, after, "&include_deleted=true", |listing: &mut ConfirmedListing| {
+                &mut listing.streams
+            })
+            .await?;
         Ok(Listing { streams, next_after }.convert_to_addressable_names())
     }
 
@@ -128,6 +170,7 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
         query_suffix: &str,
+        get_entries: fn(&mut T) -> &mut [ListedStream],
     ) -> Result<T, ClientError> {
         let after = after.map_or("", StreamName::as_str);
         let stored_after = after.strip_suffix('/').filter(|name| name.ends_with('/')).unwrap_or(after);
@@ -136,6 +179,9 @@ impl Client {
         let [prefix, after] = [prefix, stored_after].map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
         let request =
             Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}{query_suffix}"));
-        self.send_request(&Request { stream, ..request }).await?.require_success()?.parse_json()
+        parse_entries(
+            &self.send_request(&Request { stream, ..request }).await?.require_success()?,
+            get_entries,
+        )
     }
 }

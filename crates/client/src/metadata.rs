@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::attributes::Attributes;
 use crate::error::ClientError;
 use crate::incarnation::{INCARNATION_HEADER, METADATA_VERSION_HEADER};
-use crate::listing::{ListedStream, convert_to_addressable_name};
+use crate::listing::{ListedStream, convert_to_addressable_name, parse_entries};
 use crate::message::Request;
 use crate::stream::{Stream, format_expiry_time};
 
@@ -44,7 +44,7 @@ impl Stream {
             stream: Some(self.name.clone()),
             ..self.build_resource_request(Method::GET, "metadata")
         };
-        let mut entry: ListedStream = self.send_request(&request).await?.parse_json()?;
+        let mut entry = parse_entries(&self.send_request(&request).await?, std::slice::from_mut)?;
         convert_to_addressable_name(&mut entry.name);
         Ok(entry)
     }

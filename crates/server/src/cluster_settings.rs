@@ -43,9 +43,11 @@ impl Unit {
         Ok(match self {
             Self::Count => text.parse()?,
             Self::Bytes => text.parse::<ByteSize>().map_err(anyhow::Error::msg)?.as_u64(),
-            Self::Milliseconds => {
-                humantime::parse_duration(text)?.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
-            }
+            Self::Milliseconds => tailwater_text::parse_duration(text)?
+                .as_nanos()
+                .div_ceil(1_000_000)
+                .try_into()
+                .unwrap_or(u64::MAX),
         })
     }
 

@@ -40,7 +40,7 @@ pub enum SettingsError {
         /// The I/O or syntax error.
         cause: String,
     },
-    /// A `--set` argument has no `=`.
+    /// A `--set` argument has no `=`. This is only its leading key, because a secret can follow.
     #[error("--set {0:?}: expected KEY=VALUE")]
     Assignment(String),
     /// No setting has this name.
@@ -173,13 +173,15 @@ impl Settings {
             let build_error =
                 |cause: &dyn Display| SettingsError::File { path: path.into(), cause: cause.to_string() };
             let text = std::fs::read_to_string(path).map_err(|error| build_error(&error))?;
-            let table = text.parse().map_err(|error| build_error(&error))?;
+            let table = text.parse().map_err(|error| build_error(&describe_syntax_error(&error, &text)))?;
             values.add_table("", table, &path.display().to_string());
         }
         values.add_variables(variables);
         for assignment in assignments {
-            let (key, value) =
-                assignment.split_once('=').ok_or_else(|| SettingsError::Assignment(assignment.clone()))?;
+            let is_in_key = |character: &char| character.is_alphanumeric() || "._".contains(*character);
+            let (key, value) = (assignment.split_once('=')).ok_or_else(|| {
+                SettingsError::Assignment(assignment.chars().take_while(is_in_key).collect())
+            })?;
             values.add_value(key.trim(), value.to_owned(), "--set");
         }
         let settings = Self::parse(&mut values)?;
@@ -210,14 +212,15 @@ impl Settings {
             http_advertise: values.take_value("http.advertise")?,
             shutdown_delay: values.take_duration("http.shutdown_delay", 6)?,
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
-            max_batch_delay: (values.take_value::<humantime::Duration>("node.max_batch_delay")?)
-                .map_or(DEFAULT_BATCH_DELAY, Into::into),
+            max_batch_delay: values
+                .take_optional_duration("node.max_batch_delay")?
+                .unwrap_or(DEFAULT_BATCH_DELAY),
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 900)?,
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
             shares_connections: values.take_value("peer.share_connections")?,
             max_mesh_node_count: values.take_value("peer.max_mesh_nodes")?,
             faulty_stream_name: None,
-            compression: values.take_value::<bool>("peer.compression")?.into(),
+            compression: values.take_value("peer.compression")?.unwrap_or_default(),
             peer_advertise: values.take_value("peer.advertise")?,
             security: SecuritySettings::parse(values)?,
             log_format: values.take_value("log.format")?.unwrap_or(LogFormat::Text),
@@ -315,11 +318,18 @@ impl Settings {
     }
 }
 
+/// The library's own text quotes the line, which can hold a secret.
+fn describe_syntax_error(error: &toml::de::Error, text: &str) -> String {
+    let prefix = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+    let column = prefix.chars().rev().take_while(|&character| character != '\n').count() + 1;
+    format!("invalid TOML at line {}, column {column}: {}", prefix.split('\n').count(), error.message())
+}
+
 fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsError> {
     let defaults = LifecycleConfig::default();
     let compaction_rate = values.take_value::<ByteSize>("tiering.compaction_rate")?;
     let accepted_epoch = values.take_value("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
-    let takeover_delay = values.take_value::<humantime::Duration>("tiering.takeover_delay")?.map(Into::into);
+    let takeover_delay = values.take_optional_duration("tiering.takeover_delay")?;
     let archive_cache = values.take_value::<ByteSize>("storage.archive_cache")?;
     let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
     Ok(LifecycleConfig {
@@ -399,6 +409,27 @@ mod tests {
                 load("", &[], assignments).unwrap().get_client_url(address.parse().unwrap()),
                 expected_url
             );
+        }
+    }
+
+    #[test]
+    fn omit_secret_from_syntax_errors() {
+        for (result, expected_text) in [
+            (load("[object_store]\nsecret_access_key = hunter2", &[], &[]), "line 2, column 21"),
+            (load("object_store.secret_access_key = 'hunter2", &[], &[]), "line 1"),
+            (load("", &[], &["object_store.secret_access_key:hunter2"]), "object_store.secret_access_key"),
+        ] {
+            let message = result.err().expect(expected_text).to_string();
+            assert!(message.contains(expected_text) && !message.contains("hunter2"), "{message}");
+        }
+    }
+
+    #[test]
+    fn compress_no_link_by_default() {
+        use crate::transport::CompressionScope::*;
+        assert_eq!(load("", &[], &[]).unwrap().compression, NoLinks);
+        for (text, scope) in [("false", NoLinks), ("between-zones", LinksBetweenZones), ("true", AllLinks)] {
+            assert_eq!(load("", &[], &[&format!("peer.compression={text}")]).unwrap().compression, scope);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
-use humantime::parse_duration;
+use tailwater_text::parse_duration;
 use tailwater_types::MediaType;
 
 use crate::BenchError;

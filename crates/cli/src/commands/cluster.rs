@@ -52,7 +52,7 @@ enum Operation {
         #[arg(long)]
         replicas: Option<u8>,
         /// How long to wait for the seeds to start and the groups to elect leaders
-        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "30s", value_parser = tailwater_text::parse_duration)]
         timeout: Duration,
     },
     /// Create a cluster of the node and all its seeds, which must be empty, from a lost cluster's objects
@@ -71,7 +71,7 @@ enum Operation {
         replicas: Option<u8>,
         /// How long to wait for the seeds to start. The restore itself has no time limit, and continues
         /// if this command is interrupted
-        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "30s", value_parser = tailwater_text::parse_duration)]
         timeout: Duration,
     },
     /// Show the nodes, and the groups that are unavailable, under-replicated or moving

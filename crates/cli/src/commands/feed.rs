@@ -7,6 +7,7 @@ use clap::Subcommand;
 use tailwater_client::{Client, EventKind, Feed, FeedOptions};
 
 use super::stream::ClusterArgs;
+use crate::terminal::escape_control_characters;
 
 /// Arguments of `tailwater feed`.
 #[derive(clap::Args)]
@@ -61,7 +62,7 @@ fn parse_event_kind(text: &str) -> serde_json::Result<EventKind> {
 }
 
 fn print_feed(feed: &Feed) -> anyhow::Result<()> {
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(feed)?)?)
+    Ok(writeln!(io::stdout(), "{}", escape_control_characters(&serde_json::to_string(feed)?))?)
 }
 
 impl FeedArgs {

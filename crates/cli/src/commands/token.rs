@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, required = true, value_name = "OPERATIONS", value_delimiter = ',')]
     allow: Vec<Action>,
     /// Time until the token expires
-    #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = tailwater_text::parse_duration)]
     ttl: Duration,
 }
 

@@ -40,3 +40,4 @@ mod tails;
 mod tiering;
 mod tls;
 mod upgrades;
+mod user_text;

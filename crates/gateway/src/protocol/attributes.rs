@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::Error;
 use serde_json::value::RawValue;
+use tailwater_text::JsonText;
 use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_ATTRIBUTE_BYTES;
 
@@ -26,30 +27,35 @@ pub enum Json {
 }
 
 impl Json {
-    pub fn parse(value: &RawValue) -> serde_json::Result<Self> {
+    pub fn parse(value: JsonText<'_>) -> serde_json::Result<Self> {
         Self::parse_nested(value, MAX_DEPTH)
     }
 
-    fn parse_nested(value: &RawValue, remaining_depth: usize) -> serde_json::Result<Self> {
-        let text = value.get();
+    fn parse_nested(value: JsonText<'_>, remaining_depth: usize) -> serde_json::Result<Self> {
+        let text = value.as_str();
         let parse_child = |child| Self::parse_nested(child, remaining_depth - 1);
         match text.as_bytes()[0] {
             b'{' | b'[' if remaining_depth == 0 => {
                 Err(Error::custom(format!("nesting exceeds {MAX_DEPTH} levels")))
             }
             b'{' => {
-                let members: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
+                let members = BTreeMap::from_iter(value.list_members()?);
                 let members = members.into_iter().map(|(key, child)| Ok((key, parse_child(child)?)));
                 members.collect::<Result<_, _>>().map(Self::Object)
             }
-            b'[' => {
-                let elements: Vec<&RawValue> = serde_json::from_str(text)?;
-                elements.into_iter().map(parse_child).collect::<Result<_, _>>().map(Self::Array)
-            }
+            b'[' => value
+                .iter_elements()
+                .into_iter()
+                .flatten()
+                .map(parse_child)
+                .collect::<Result<_, _>>()
+                .map(Self::Array),
             b'"' => serde_json::from_str(text).map(Self::String),
             b'n' => Ok(Self::Null),
             // A number beyond the range of a double would fail the whole listing in a client.
-            _ => serde_json::from_str::<serde_json::Value>(text).map(|_| Self::Literal(value.to_owned())),
+            _ => serde_json::from_str::<serde_json::Value>(text)
+                .and_then(|_| serde_json::from_str(text))
+                .map(Self::Literal),
         }
     }
 
@@ -70,7 +76,7 @@ impl Json {
 pub fn patch_attributes(attributes: &str, patch: &Json) -> Result<ByteString, Problem> {
     let parsed = match attributes {
         "" => Ok(Json::Null),
-        _ => serde_json::from_str(attributes).and_then(Json::parse),
+        _ => JsonText::parse(attributes).and_then(Json::parse),
     };
     let parsed =
         parsed.map_err(|_| Problem::new(ErrorCode::StorageCorrupt, "the stored attributes are not JSON"))?;
@@ -96,7 +102,7 @@ mod tests {
     use super::*;
 
     fn parse_text(text: &str) -> serde_json::Result<Json> {
-        serde_json::from_str(text).and_then(Json::parse)
+        JsonText::parse(text).and_then(Json::parse)
     }
 
     fn apply_text(attributes: &str, patch: &str) -> Result<ByteString, ErrorCode> {

@@ -109,7 +109,7 @@ pub fn parse_feed_config(
 
 fn parse_retention(text: Option<&str>, max_seconds: u32) -> Result<u32, Problem> {
     let Some(text) = text else { return Ok(max_seconds.min(DEFAULT_RETENTION.as_secs() as u32)) };
-    let retention = humantime::parse_duration(text)
+    let retention = tailwater_text::parse_duration(text)
         .map_err(|error| reject_feed(format!("retention is invalid: {error}")))?;
     u32::try_from(retention.as_secs()).ok().filter(|seconds| (1..=max_seconds).contains(seconds)).ok_or_else(|| {
         reject_feed(format!(

@@ -7,8 +7,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use serde::de::{Deserializer as _, SeqAccess, Visitor};
-use serde_json::value::RawValue;
+use tailwater_text::JsonText;
 
 pub use tailwater_types::JSON_SEPARATOR as SEPARATOR;
 
@@ -36,42 +35,20 @@ pub fn encode_messages(body: &[u8]) -> Result<Bytes, InvalidJson> {
         let detail = format!("the body nests arrays and objects deeper than {MAX_DEPTH} levels");
         return Err(InvalidJson(detail));
     }
-    let mut writer = MessageWriter(Vec::with_capacity(text.len() + 1));
-    let result = if text.trim_ascii_start().starts_with('[') {
-        let mut deserializer = serde_json::Deserializer::from_str(text);
-        deserializer.deserialize_seq(&mut writer).and_then(|()| deserializer.end())
-    } else {
-        serde_json::from_str(text).map(|message| writer.add_message(message))
+    let (value, mut stored) =
+        (JsonText::parse(text).map_err(|error| reject(&error))?, Vec::with_capacity(text.len() + 1));
+    let mut add_message = |message: JsonText<'_>| {
+        stored.push(SEPARATOR);
+        stored.extend_from_slice(message.as_str().as_bytes());
     };
-    result.map_err(|error| reject(&error))?;
-    Ok(writer.0.into_boxed_slice().into())
+    match value.iter_elements() {
+        Some(elements) => elements.for_each(add_message),
+        None => add_message(value),
+    }
+    Ok(stored.into_boxed_slice().into())
 }
 
-struct MessageWriter(Vec<u8>);
-
-impl MessageWriter {
-    fn add_message(&mut self, message: &RawValue) {
-        self.0.push(SEPARATOR);
-        self.0.extend_from_slice(message.get().as_bytes());
-    }
-}
-
-impl<'de> Visitor<'de> for &mut MessageWriter {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("an array")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
-        while let Some(message) = elements.next_element()? {
-            self.add_message(message);
-        }
-        Ok(())
-    }
-}
-
-/// `serde_json` applies no depth limit to raw values, but the readers' parsers have one.
+/// [`JsonText`] has no depth limit, but the readers' parsers have one.
 fn exceeds_max_depth(text: &[u8]) -> bool {
     if memchr::memchr2_iter(b'[', b'{', text).nth(MAX_DEPTH).is_none() {
         return false;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use chrono::{DateTime, SecondsFormat};
 use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tailwater_text::JsonText;
 use tailwater_types::{
     Expiry, ListedStream, OffsetToken, StreamInfo, StreamName, StreamOffset, StreamReport, Visibility,
 };
@@ -35,7 +35,7 @@ pub struct EntryBody<'a> {
     #[serde(serialize_with = "serialize_as_string")]
     metadata_version: u64,
     updated_at: Option<String>,
-    attributes: Option<&'a RawValue>,
+    attributes: Option<JsonText<'a>>,
 }
 
 #[derive(Serialize)]
@@ -69,7 +69,7 @@ pub fn describe_entry(stream: &ListedStream, allows_read: bool) -> EntryBody<'_>
         metadata_version: stream.metadata_version.0,
         // With a fixed number of digits, the strings sort like the times.
         updated_at: update_time.map(|time| time.to_rfc3339_opts(SecondsFormat::Micros, true)),
-        attributes: serde_json::from_str(attributes).ok().filter(|_| allows_read),
+        attributes: JsonText::parse(attributes).ok().filter(|_| allows_read),
     }
 }
 

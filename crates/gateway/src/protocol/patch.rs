@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde_json::value::RawValue;
+use tailwater_text::JsonText;
 use tailwater_types::{Expiry, MediaType, MetadataVersion, StreamId, StreamName};
 
 use super::attributes::Json;
@@ -59,11 +59,11 @@ fn reject_patch(detail: impl Into<std::borrow::Cow<'static, str>>) -> Problem {
 
 impl MetadataPatch {
     pub fn parse(body: &[u8]) -> Result<Self, Problem> {
-        let fields: BTreeMap<String, &RawValue> =
-            serde_json::from_slice(body.strip_prefix(b"\xef\xbb\xbf").unwrap_or(body))
-                .map_err(|error| reject_patch(format!("the body must be a JSON object: {error}")))?;
+        let fields = JsonText::parse_bytes(body.strip_prefix(b"\xef\xbb\xbf").unwrap_or(body))
+            .and_then(JsonText::list_members)
+            .map_err(|error| reject_patch(format!("the body must be a JSON object: {error}")))?;
         let mut patch = Self::default();
-        for (key, value) in fields {
+        for (key, value) in BTreeMap::from_iter(fields) {
             match key.as_str() {
                 "attributes" => patch.attributes = Some(parse_attributes(value)?),
                 "ttl_seconds" => patch.ttl = Some(parse_ttl(value)?),
@@ -96,7 +96,7 @@ impl MetadataPatch {
     }
 }
 
-fn parse_attributes(value: &RawValue) -> Result<Json, Problem> {
+fn parse_attributes(value: JsonText<'_>) -> Result<Json, Problem> {
     match Json::parse(value) {
         Ok(attributes @ (Json::Object(_) | Json::Null)) => Ok(attributes),
         Ok(_) => Err(reject_patch("attributes must be an object or null")),
@@ -104,15 +104,15 @@ fn parse_attributes(value: &RawValue) -> Result<Json, Problem> {
     }
 }
 
-fn parse_ttl(value: &RawValue) -> Result<Option<Expiry>, Problem> {
-    match serde_json::from_str::<Option<u64>>(value.get()) {
+fn parse_ttl(value: JsonText<'_>) -> Result<Option<Expiry>, Problem> {
+    match serde_json::from_str::<Option<u64>>(value.as_str()) {
         Ok(seconds @ (None | Some(..=MAX_TTL_SECONDS))) => Ok(seconds.map(Expiry::IdleSeconds)),
         _ => Err(reject_patch(format!("ttl_seconds must be null or an integer from 0 to {MAX_TTL_SECONDS}"))),
     }
 }
 
-fn parse_deadline(value: &RawValue) -> Result<Option<Expiry>, Problem> {
-    match serde_json::from_str::<Option<String>>(value.get()).map(|text| text.as_deref().map(parse_time)) {
+fn parse_deadline(value: JsonText<'_>) -> Result<Option<Expiry>, Problem> {
+    match serde_json::from_str::<Option<String>>(value.as_str()).map(|text| text.as_deref().map(parse_time)) {
         Ok(None) => Ok(None),
         Ok(Some(Some(time))) => Ok(Some(Expiry::At(time))),
         _ => Err(reject_patch("expires_at must be null or an RFC 3339 timestamp")),

@@ -61,12 +61,20 @@ impl RawValues {
         &mut self,
         key: &'static str,
     ) -> Result<Option<T>, SettingsError> {
+        self.take_parsed_value(key, str::parse)
+    }
+
+    fn take_parsed_value<T, E: Display>(
+        &mut self,
+        key: &'static str,
+        parse_text: fn(&str) -> Result<T, E>,
+    ) -> Result<Option<T>, SettingsError> {
         let Some(RawValue { text, origin, .. }) = self.0.remove(&key.replace('.', "_")) else {
             return Ok(None);
         };
         let build_error =
             |error| SettingsError::Value { key, cause: format!("{text:?} in {origin}: {error}") };
-        text.trim().parse().map(Some).map_err(build_error)
+        parse_text(text.trim()).map(Some).map_err(build_error)
     }
 
     /// An empty value usually comes from a variable that a template left undefined.
@@ -84,10 +92,16 @@ impl RawValues {
         key: &'static str,
         default_seconds: u64,
     ) -> Result<Duration, SettingsError> {
+        Ok(self.take_optional_duration(key)?.unwrap_or(Duration::from_secs(default_seconds)))
+    }
+
+    pub(super) fn take_optional_duration(
+        &mut self,
+        key: &'static str,
+    ) -> Result<Option<Duration>, SettingsError> {
         Ok(self
-            .take_value::<humantime::Duration>(key)?
-            .map_or(Duration::from_secs(default_seconds), Into::into)
-            .min(MAX_DURATION))
+            .take_parsed_value(key, tailwater_text::parse_duration)?
+            .map(|duration| duration.min(MAX_DURATION)))
     }
 
     pub(super) fn reject_remaining_keys(self) -> Result<(), SettingsError> {

@@ -61,18 +61,26 @@ impl SaturationMeter {
 /// The value of `peer.compression`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CompressionScope {
-    /// Saves CPU time where traffic between zones is free. See `journal/peer-compression.md`.
+    /// Compression saves 60-70% of the traffic, but a link's history has the bytes of all tenants, so the sizes of its
+    /// packets leak them. Turn it on where traffic is charged and nobody can observe it. See `journal/peer-compression.md`.
+    #[default]
     NoLinks,
     /// Traffic within a zone is usually free. A node that is short of CPU time compresses nothing.
-    #[default]
     LinksBetweenZones,
     /// For a network whose bandwidth is the limit.
     AllLinks,
 }
 
-impl From<Option<bool>> for CompressionScope {
-    fn from(setting: Option<bool>) -> Self {
-        setting.map_or(Self::LinksBetweenZones, |is_on| if is_on { Self::AllLinks } else { Self::NoLinks })
+impl std::str::FromStr for CompressionScope {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "false" => Ok(Self::NoLinks),
+            "between-zones" => Ok(Self::LinksBetweenZones),
+            "true" => Ok(Self::AllLinks),
+            _ => Err("expected false, between-zones or true"),
+        }
     }
 }
 

@@ -51,7 +51,7 @@ impl LinkTable {
         Arc::new(Self { config, queues, pending_queues, compression_pause_end })
     }
 
-    /// Has no effect if the operator has chosen the compressed links.
+    /// Has no effect if the operator has chosen to compress all links.
     pub fn pause_compression(&self, end_time: Instant) {
         if self.config.compression == CompressionScope::LinksBetweenZones {
             *self.compression_pause_end.lock() = Some(end_time);

@@ -21,7 +21,7 @@ pub(super) struct MemberArgs {
     #[arg(long)]
     no_wait: bool,
     /// How long to wait for the replicas to move. They continue to move afterwards
-    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "24h", value_parser = tailwater_text::parse_duration)]
     timeout: Duration,
 }
 

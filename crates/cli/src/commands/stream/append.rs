@@ -3,14 +3,14 @@
 //! A thread reads standard input while an append is in flight, and the next append takes all that has
 //! arrived. Slow input is thus sent at once, and fast input in large batches.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, BufRead, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::executor::block_on;
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 use tailwater_client::{ClientError, CloseReason, MediaType, OffsetToken, Producer, Stream};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -147,27 +147,33 @@ fn split_messages(
     if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
         input.consume(BYTE_ORDER_MARK.len());
     }
-    let remaining_bytes = Cell::new(MAX_APPEND_BYTES);
-    let input = MessageLimit { input, remaining_bytes: &remaining_bytes };
-    for message in serde_json::Deserializer::from_reader(input).into_iter::<Box<RawValue>>() {
-        send_chunk(message.context("invalid JSON")?.get().into())?;
-        remaining_bytes.set(MAX_APPEND_BYTES);
+    let unsent_bytes = RefCell::new(Vec::new());
+    let input = MessageLimit { input, unsent_bytes: &unsent_bytes };
+    let (mut messages, mut start) =
+        (serde_json::Deserializer::from_reader(input).into_iter::<IgnoredAny>(), 0);
+    while messages.next().transpose().context("invalid JSON")?.is_some() {
+        // The parser has read one byte beyond a number.
+        let (mut unsent_bytes, byte_count) = (unsent_bytes.borrow_mut(), messages.byte_offset() - start);
+        send_chunk(str::from_utf8(unsent_bytes[..byte_count].trim_ascii()).context("invalid JSON")?.into())?;
+        unsent_bytes.drain(..byte_count);
+        start += byte_count;
     }
     Ok(())
 }
 
-/// Fails a read once `remaining_bytes` is used up, which bounds the memory of one JSON message.
+/// Copies what is read to `unsent_bytes`, and fails once they exceed the size of one JSON message.
 struct MessageLimit<'a, R> {
     input: R,
-    remaining_bytes: &'a Cell<usize>,
+    unsent_bytes: &'a RefCell<Vec<u8>>,
 }
 
 impl<R: Read> Read for MessageLimit<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = self.input.read(buffer)?;
-        let remaining_bytes = (self.remaining_bytes.get().checked_sub(byte_count))
-            .ok_or_else(|| io::Error::other(format!("a message exceeds {MAX_APPEND_BYTES} bytes")))?;
-        self.remaining_bytes.set(remaining_bytes);
+        let (byte_count, mut unsent_bytes) = (self.input.read(buffer)?, self.unsent_bytes.borrow_mut());
+        unsent_bytes.extend_from_slice(&buffer[..byte_count]);
+        if unsent_bytes.len() > MAX_APPEND_BYTES {
+            return Err(io::Error::other(format!("a message exceeds {MAX_APPEND_BYTES} bytes")));
+        }
         Ok(byte_count)
     }
 }

@@ -6,6 +6,7 @@ use serde_json::Value;
 use tailwater_client::{Attributes, Client, Expiry, ListedStream, Listing, MetadataPatch, StreamName};
 
 use super::{ClusterArgs, StreamArgs, parse_expiry_time, parse_ttl};
+use crate::terminal::escape_control_characters;
 
 /// Most streams of a listing that is newest first.
 const MAX_NEWEST_COUNT: usize = 1000;
@@ -67,7 +68,7 @@ pub struct InspectArgs {
 fn print_streams(streams: &[ListedStream], is_json: bool) -> anyhow::Result<bool> {
     for stream in streams {
         let line = if is_json { serde_json::to_string(stream)? } else { stream.name.to_string() };
-        match writeln!(io::stdout(), "{line}") {
+        match writeln!(io::stdout(), "{}", escape_control_characters(&line)) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(false),
             result => result?,
         }
@@ -115,7 +116,7 @@ pub fn run_inspect(args: &InspectArgs) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
         let report = stream.inspect().await?;
         let text = if args.json { format!("{report:#}\n") } else { format_report(&report) };
-        Ok(io::stdout().write_all(text.as_bytes())?)
+        Ok(io::stdout().write_all(escape_control_characters(&text).as_bytes())?)
     })
 }
 

@@ -73,7 +73,7 @@ pub struct ClusterArgs {
     #[arg(long = "allow-host", value_name = "HOST", value_delimiter = ',')]
     allowed_hosts: Vec<String>,
     /// How long a failing request is retried
-    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = tailwater_text::parse_duration)]
     retry_timeout: Duration,
     #[command(flatten)]
     credentials: CredentialArgs,
@@ -174,7 +174,7 @@ fn parse_token(text: &str) -> anyhow::Result<OffsetToken> {
 }
 
 fn parse_seconds(text: &str) -> anyhow::Result<u32> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = tailwater_text::parse_duration(text)?;
     anyhow::ensure!(duration.subsec_nanos() == 0, "expected a whole number of seconds");
     duration.as_secs().try_into().ok().context("expected at most 100 years")
 }

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tailwater_client::{Client, ClientError, ListedStream, Listing};
 
 use super::ClusterArgs;
+use crate::terminal::escape_control_characters;
 
 const MAX_CONCURRENT_PURGES: usize = 32;
 
@@ -38,14 +39,15 @@ pub fn purge_prefix(args: &Args) -> anyhow::Result<()> {
 }
 
 async fn purge_stream(client: &Client, ListedStream { name, .. }: ListedStream) -> anyhow::Result<()> {
+    let printed_name = escape_control_characters(name.as_str());
     match client.get_stream(&name).purge().await {
         // It has expired, or was a fork of another listed stream.
         Err(ClientError::Rejected { code, .. }) if code == "stream_not_found" => {}
         Err(ClientError::Rejected { code, .. }) if code == "owned_by_feed" => {
-            eprintln!("skipping {name}, which belongs to a feed");
+            eprintln!("skipping {printed_name}, which belongs to a feed");
             return Ok(());
         }
         result => result.with_context(|| format!("stream {name}"))?,
     }
-    Ok(writeln!(io::stdout(), "{name}")?)
+    Ok(writeln!(io::stdout(), "{printed_name}")?)
 }

@@ -3,8 +3,8 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Context;
-use serde_json::value::RawValue;
 use tailwater_client::{CloseReason, MediaType, OffsetToken, Page, RangeOptions, RangeStart, ReadStart};
+use tailwater_text::JsonText;
 
 use super::StreamArgs;
 
@@ -120,8 +120,9 @@ fn report_closure(reason: Option<CloseReason>) -> anyhow::Result<()> {
 /// Writes bytes unchanged, and each JSON message followed by a newline.
 fn write_page(page: &Page, output: &mut impl Write) -> io::Result<()> {
     if page.media_type == MediaType::Json {
-        for message in serde_json::from_slice::<Vec<&RawValue>>(&page.data)? {
-            writeln!(output, "{message}")?;
+        let messages = JsonText::parse_bytes(&page.data)?.iter_elements();
+        for message in messages.ok_or_else(|| io::Error::other("the response is no JSON array"))? {
+            writeln!(output, "{}", message.as_str())?;
         }
     } else {
         output.write_all(&page.data)?;

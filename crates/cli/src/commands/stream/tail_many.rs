@@ -11,6 +11,7 @@ use tailwater_client::{MediaType, Page, ReadStart, StreamName, TailEvent, get_cl
 
 use super::ClusterArgs;
 use super::read::parse_offset;
+use crate::terminal::escape_control_characters;
 
 /// Arguments of `tailwater tail-many`.
 #[derive(clap::Args)]
@@ -92,24 +93,20 @@ fn is_text(page: &Page) -> bool {
 
 /// Writes one line of JSON.
 fn write_event(name: &StreamName, event: &TailEvent, output: &mut impl Write) -> io::Result<()> {
-    write!(output, "{{\"stream\":{},", json!(name.as_str()))?;
-    match event {
-        TailEvent::Page(page) => {
-            write!(output, "\"data\":{},\"next_offset\":\"{}\"", format_data(page), page.end)?
-        }
-        TailEvent::Closed(reason) => {
-            write!(output, "\"close_reason\":\"{}\"", get_close_reason_name(*reason))?
-        }
-        TailEvent::Failed(error, _) => write!(output, "\"error\":{}", json!(error.to_string()))?,
-    }
-    writeln!(output, "}}")?;
+    let fields = match event {
+        TailEvent::Page(page) => format!("\"data\":{},\"next_offset\":\"{}\"", format_data(page), page.end),
+        TailEvent::Closed(reason) => format!("\"close_reason\":\"{}\"", get_close_reason_name(*reason)),
+        TailEvent::Failed(error, _) => format!("\"error\":{}", json!(error.to_string())),
+    };
+    let line = format!("{{\"stream\":{},{fields}}}\n", json!(name.as_str()));
+    output.write_all(escape_control_characters(&line).as_bytes())?;
     output.flush()
 }
 
 fn format_data(page: &Page) -> String {
     match str::from_utf8(&page.data) {
-        // In valid JSON, line breaks are only ever whitespace.
-        Ok(array) if page.media_type == MediaType::Json => array.replace(['\r', '\n'], " "),
+        // In valid JSON, line breaks and tabs are only ever whitespace.
+        Ok(array) if page.media_type == MediaType::Json => array.replace(['\r', '\n', '\t'], " "),
         Ok(text) if is_text(page) => json!(text).to_string(),
         _ => format!("\"{}\",\"encoding\":\"base64\"", BASE64.encode(&page.data)),
     }

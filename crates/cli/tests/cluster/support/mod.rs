@@ -14,7 +14,7 @@ use serde_json::Value;
 use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster, send_request, wait_until};
 use tailwater_types::{OffsetToken, StreamName};
 
-pub use self::command::{RunningCommand, run_tailwater};
+pub use self::command::{CommandOutput, RunningCommand, run_tailwater};
 pub use self::event_reader::EventReader;
 pub use self::keys::KeyDirectory;
 pub use self::recorded_stream::RecordedStream;
