@@ -60,6 +60,8 @@ pub struct Tuning {
     pub snapshots: SnapshotConfig,
     /// The planner's limits, which apply while this node leads the metadata group.
     pub planner: PlannerConfig,
+    /// Lowers [`tailwater_storage::MAX_WAL_BATCH_BYTES`], to at least twice the largest log entry.
+    pub max_wal_batch_bytes: Option<usize>,
     /// Replaces the size up to which a Raft append holds more than one entry.
     pub max_raft_append_bytes: Option<usize>,
     /// Replaces the number of members up to which all send to each other directly.

@@ -21,8 +21,10 @@ use tailwater_replication::{
 use tailwater_router::{
     FeedLimits, FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle, TailPolicy,
 };
+use tailwater_storage::MAX_WAL_BATCH_BYTES;
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BorrowedAppend, GroupId, Message, NodeId, Outbox, RaftBody, RaftMessage, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
@@ -39,6 +41,8 @@ use crate::wal::{WalProgress, WorkerWal};
 use crate::{Event, MessageDispatcher};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
+// Each log entry fits into a message.
+const _: () = assert!(2 * MAX_MESSAGE_BYTES < MAX_WAL_BATCH_BYTES);
 
 /// Tells a worker the state of the node around it.
 pub(crate) trait ConditionSource: Send + Sync {
@@ -169,6 +173,7 @@ impl Worker {
             log_cache_bytes: budgets.log_bytes,
             unsaved_budget_bytes: budgets.unsaved_bytes,
             read_budget_bytes: budgets.stored_read_bytes,
+            max_wal_batch_bytes: node.config.tuning.max_wal_batch_bytes.unwrap_or(MAX_WAL_BATCH_BYTES),
             max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
             binary_id: node.config.tuning.binary_id,
             state_check_interval: node.config.tuning.state_check_interval.unwrap_or(STATE_CHECK_INTERVAL),

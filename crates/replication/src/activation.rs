@@ -8,18 +8,9 @@ use crate::group::{Context, Group};
 
 impl Group {
     #[inline]
-    fn needs_activation(&self, version: ClusterVersion, context: &Context) -> bool {
+    pub(crate) fn needs_activation(&self, version: ClusterVersion, context: &Context) -> bool {
         !context.machines.get_header(self.id).is_active(version)
             && self.leader.last_activation < (self.get_led_term(), version)
-    }
-
-    /// Puts the later entries of a replica that accepts proposals under the rules of `version`.
-    #[inline]
-    pub(crate) fn activate_version(&mut self, version: ClusterVersion, context: &mut Context) {
-        if self.needs_activation(version, context) {
-            self.leader.last_activation = (self.get_led_term(), version);
-            self.propose_command(Command::ActivateVersion(version), None, context);
-        }
     }
 }
 
@@ -48,7 +39,9 @@ impl Shard {
         let due_groups: Vec<_> = self.groups.iter().filter(is_due).map(|group| group.id).collect();
         for id in due_groups {
             let group = self.groups.mark_ready(id).expect("the group was just listed");
-            group.activate_version(versions.oldest, &mut self.context);
+            if let Some(mut permit) = group.acquire_permit(&self.context) {
+                permit.activate_version(versions.oldest, &mut self.context);
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Applies committed entries to the state machine.
 
+use std::ops::Deref;
+
 use tailwater_streams::{Applied, LogRecord, RowMiss};
 use tailwater_types::{LogIndex, LogPosition, Payload};
 
@@ -239,7 +241,7 @@ impl Group {
         let proposal = self.leader.proposals.pop_first().expect("the applied entry has a proposal");
         match proposal.content {
             Proposed::Write(time, write) => {
-                let (command, lookup) = (&write.command, write.lookup.as_deref());
+                let (command, lookup) = (&write.command, write.lookup.as_deref().map(Deref::deref));
                 if let Ok(applied) =
                     context.machines.apply_write_after_lookup(self.id, position, time, command, lookup)
                 {

@@ -4,8 +4,10 @@
 //! no effect, so it can be refused at any time.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 
+use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::Command;
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveVersion};
 use tailwater_types::limits::SMALL_BODY_BYTES;
@@ -13,10 +15,11 @@ use tailwater_types::{ClientId, GroupId, LogIndex, Reply, StreamName, Term, Unav
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
+use crate::proposal_backlog::WaitingProposal;
 use crate::proposals::ProposedWrite;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
-use crate::{Job, Shard, StoredReadFailure};
+use crate::{Job, Shard, ShardConfig, StoredReadFailure};
 
 /// Charged for each request in addition to its parts with a variable length.
 const OVERHEAD_BYTES: usize = 1024;
@@ -25,6 +28,28 @@ const SHARD_BUDGET_DIVISOR: usize = 6;
 /// One name, or all large writes, may use that share divided by this. The rest is for creations, whose lookups need no
 /// object and so never wait long.
 const PARTIAL_BUDGET_DIVISOR: usize = 2;
+/// The records that requests hold after their lookup may take the unsaved budget divided by this.
+const RECORD_BUDGET_DIVISOR: usize = 3;
+
+/// The result of a lookup, which counts against the budget of records while a request has it.
+pub(crate) struct SharedLookup {
+    lookup: ArchiveLookup,
+    _reservation: Option<Reservation>,
+}
+
+impl Deref for SharedLookup {
+    type Target = ArchiveLookup;
+
+    fn deref(&self) -> &ArchiveLookup {
+        &self.lookup
+    }
+}
+
+impl std::fmt::Debug for SharedLookup {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.lookup.fmt(formatter)
+    }
+}
 
 #[derive(Debug)]
 pub(crate) enum LookupRequest {
@@ -50,12 +75,15 @@ impl LookupRequest {
     }
 
     fn count_bytes(&self, name: &StreamName) -> usize {
-        OVERHEAD_BYTES
-            + match self {
-                Self::Write(write) => write.command.operation.count_variable_bytes(name),
-                Self::Read(_) | Self::Query(_) => name.as_str().len(),
-            }
+        match self {
+            Self::Write(write) => count_write_bytes(write),
+            Self::Read(_) | Self::Query(_) => OVERHEAD_BYTES + name.as_str().len(),
+        }
     }
+}
+
+fn count_write_bytes(write: &ProposedWrite) -> usize {
+    OVERHEAD_BYTES + write.command.operation.count_variable_bytes(&write.command.name)
 }
 
 #[derive(Debug, Default)]
@@ -66,10 +94,37 @@ struct RunningLookup {
 }
 
 /// A shard's running lookups.
-#[derive(Debug, Default)]
 pub(crate) struct ArchiveLookups {
     lookups: BTreeMap<(GroupId, StreamName), RunningLookup>,
+    /// Includes the writes that wait for a permit after their lookup.
     byte_count: usize,
+    record_budget: Budget,
+}
+
+impl ArchiveLookups {
+    pub(crate) fn new(config: &ShardConfig) -> Self {
+        let record_budget = Budget::new(config.unsaved_budget_bytes / RECORD_BUDGET_DIVISOR);
+        Self { lookups: BTreeMap::new(), byte_count: 0, record_budget }
+    }
+
+    pub(crate) fn charge_write(&mut self, write: &ProposedWrite) {
+        self.byte_count += count_write_bytes(write);
+    }
+
+    pub(crate) fn release_write(&mut self, write: &ProposedWrite) {
+        self.byte_count -= count_write_bytes(write);
+    }
+
+    /// A record of a usual size is part of each request's overhead, so larger ones cannot get it refused.
+    fn share_lookup(&self, lookup: ArchiveLookup) -> Result<Arc<SharedLookup>, StoredReadFailure> {
+        let reserve_bytes = |byte_count: usize| {
+            let byte_count = byte_count.min(self.record_budget.get_capacity_bytes());
+            self.record_budget.try_reserve_bytes(byte_count).ok_or(StoredReadFailure::Overloaded)
+        };
+        let large_record = lookup.record.as_ref().filter(|record| record.len() > OVERHEAD_BYTES);
+        let reservation = large_record.map(|record| reserve_bytes(record.len())).transpose()?;
+        Ok(Arc::new(SharedLookup { lookup, _reservation: reservation }))
+    }
 }
 
 /// Identifies a lookup in progress.
@@ -138,17 +193,13 @@ impl Group {
         (index > self.get_applied_index() && term == self.get_led_term()).then_some(index)
     }
 
-    fn continue_request(
-        &mut self,
-        request: LookupRequest,
-        lookup: Arc<ArchiveLookup>,
-        context: &mut Context,
-    ) {
+    fn continue_request(&mut self, request: LookupRequest, lookup: Arc<SharedLookup>, context: &mut Context) {
         match request {
             LookupRequest::Read(read) => self.queue_read_after_lookup(read, lookup, context),
             LookupRequest::Query(query) => self.queue_query_after_lookup(query, lookup),
             LookupRequest::Write(write) => {
-                self.admit_write(ProposedWrite { lookup: Some(lookup), ..write }, context)
+                let write = ProposedWrite { lookup: Some(lookup), ..write };
+                self.queue_proposal(WaitingProposal::Write(write), context);
             }
         }
     }
@@ -165,8 +216,11 @@ impl Shard {
         let lookup =
             context.archive_lookups.lookups.remove(&(group, name.clone())).expect("a job is completed once");
         context.archive_lookups.byte_count -= lookup.byte_count;
-        let (group, result) =
-            (self.groups.mark_ready(group).expect("groups are never dropped"), result.map(Arc::new));
+        let group = self.groups.mark_ready(group).expect("groups are never dropped");
+        let result = result.and_then(|mut lookup| {
+            context.machines.omit_deleted_record(group.id, &name, &mut lookup);
+            context.archive_lookups.share_lookup(lookup)
+        });
         if result.is_err() && group.get_led_term().is_some() {
             group.record_delayed_requests(&[name], false, context);
         }

@@ -57,6 +57,8 @@ pub struct ShardConfig {
     pub unsaved_budget_bytes: usize,
     /// Memory for queries and receipt lookups in progress. It also scales the limits on the pages of stored reads.
     pub read_budget_bytes: usize,
+    /// The largest batch that the WAL accepts. No log entry exceeds half of it.
+    pub max_wal_batch_bytes: usize,
     /// Replaces [`tailwater_raft::DEFAULT_MAX_APPEND_BYTES`].
     pub max_raft_append_bytes: Option<usize>,
     /// Identifies the executable. A diverged replica is rebuilt only if all voters report the same one.
@@ -65,6 +67,21 @@ pub struct ShardConfig {
     pub state_check_interval: Duration,
     /// See [`tailwater_streams::StateMachines::inject_apply_fault`].
     pub faulty_stream_name: Option<&'static str>,
+}
+
+impl ShardConfig {
+    /// A group takes no further entry while its unrecorded entries, or its unapplied proposals, exceed this.
+    ///
+    /// A WAL batch has less than [`Self::get_wal_submit_bytes`] before its last group, whose entries exceed this limit
+    /// by at most one entry. That leaves half of `max_wal_batch_bytes` for that entry.
+    pub(crate) fn get_group_entry_limit_bytes(&self) -> usize {
+        self.max_wal_batch_bytes / 8 * 3
+    }
+
+    /// A WAL batch is submitted before the next group's records once it has this size.
+    pub(crate) fn get_wal_submit_bytes(&self) -> usize {
+        self.max_wal_batch_bytes / 8
+    }
 }
 
 /// What a node can do without delaying its clients.

@@ -87,7 +87,7 @@ impl Context {
             postponement_budget: PostponementBudget::default(),
             page_windows: PageWindows::default(),
             stored_requests: StoredRequests::default(),
-            archive_lookups: ArchiveLookups::default(),
+            archive_lookups: ArchiveLookups::new(&config),
             directory: DirectoryDependents::default(),
             output: Output::default(),
             stats: ShardStats::default(),

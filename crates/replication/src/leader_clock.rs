@@ -378,7 +378,7 @@ impl Group {
 
     fn can_propose_postponements(&mut self, context: &mut Context) -> bool {
         self.replica.accepts_proposals()
-            && !self.leader.proposals.is_full()
+            && !self.is_full(context)
             && !context.health.is_disk_stalled()
             && self.check_availability(true, context).is_none()
     }
@@ -416,7 +416,10 @@ impl Group {
         }
         for name in due_names {
             let command = Command::PostponeTimers { name: name.clone(), is_write, delay_ms: POSTPONEMENT_MS };
-            self.propose_command(command, None, context);
+            match self.acquire_permit(context) {
+                Some(permit) => _ = permit.propose_command(command, context),
+                None => return self.record_delayed_requests(&[], is_write, context),
+            }
         }
     }
 
@@ -437,8 +440,12 @@ impl Group {
     }
 
     pub(crate) fn save_service_time(&mut self, context: &mut Context) {
-        if self.replica.accepts_proposals() && !context.health.is_disk_stalled() && !self.is_empty(context) {
-            self.propose_command(Command::SaveServiceTime, None, context);
+        // The entries that fill a group also save its time.
+        if !context.health.is_disk_stalled()
+            && !self.is_empty(context)
+            && let Some(permit) = self.acquire_permit(context)
+        {
+            permit.propose_command(Command::SaveServiceTime, context);
         }
     }
 }

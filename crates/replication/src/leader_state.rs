@@ -7,6 +7,7 @@ use crate::catch_up_budget::LaggingWrites;
 use crate::group::{Context, Group};
 use crate::leader_clock::LeaderClock;
 use crate::parking::ParkedWrites;
+use crate::proposal_backlog::ProposalBacklog;
 use crate::proposals::ProposalQueue;
 use crate::queries::QueryQueue;
 use crate::reads::ReadQueue;
@@ -18,6 +19,8 @@ use crate::subscriptions::Subscriptions;
 pub(crate) struct LeaderState {
     term: Option<Term>,
     pub(crate) proposals: ProposalQueue,
+    /// Absent while it would be empty.
+    pub(crate) backlog: Option<Box<ProposalBacklog>>,
     pub(crate) parked_writes: ParkedWrites,
     pub(crate) reads: ReadQueue,
     pub(crate) queries: QueryQueue,
@@ -35,6 +38,7 @@ pub(crate) struct LeaderState {
 impl LeaderState {
     pub(crate) fn has_clients(&self) -> bool {
         !(self.proposals.is_empty()
+            && self.backlog.is_none()
             && self.parked_writes.is_empty()
             && self.reads.is_empty()
             && self.queries.is_empty()

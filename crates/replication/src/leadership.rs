@@ -128,12 +128,10 @@ impl Group {
                 }
                 // The leader sends dropped entries again when its next append is rejected.
                 let is_apply_behind = self.get_applied_index() < self.replica.get_commit_index();
-                if context.memory.is_backlogged()
-                    || (context.memory.is_overloaded() && is_apply_behind)
-                    || !context.admit_entries(entries)
-                {
+                if context.memory.is_backlogged() || (context.memory.is_overloaded() && is_apply_behind) {
                     entries.clear();
                 }
+                entries.truncate(context.admit_entries(entries, &mut self.flush));
                 self.apply.note_append(!entries.is_empty(), *commit_index);
                 self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
             }

@@ -38,6 +38,7 @@ mod output;
 mod page_window;
 mod parking;
 mod prefetch;
+mod proposal_backlog;
 mod proposals;
 mod queries;
 mod quorum_clock;

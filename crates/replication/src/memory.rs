@@ -5,6 +5,7 @@ use tailwater_types::Entry;
 
 use crate::Shard;
 use crate::group::Context;
+use crate::shard::FlushState;
 
 /// Writes wait while this much waits for a WAL sync.
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
@@ -97,13 +98,20 @@ impl Context {
         (self.get_log_budget_bytes() / BULK_PROPOSAL_BUDGET_DIVISOR).max(MIN_BULK_PROPOSAL_LIMIT_BYTES)
     }
 
-    /// Returns false if this turn's earlier entries already exceed the budgets, as when a partition ends.
-    pub(crate) fn admit_entries(&mut self, entries: &[Entry]) -> bool {
+    /// Returns how many leading `entries` a follower with `flush` accepts. This turn's earlier entries may already exceed
+    /// the budgets or fill a WAL batch, as when a partition ends.
+    pub(crate) fn admit_entries(&mut self, entries: &[Entry], flush: &mut FlushState) -> usize {
         if self.memory.received_entry_bytes > self.config.log_cache_bytes + self.config.unsaved_budget_bytes {
-            return false;
+            return 0;
         }
-        self.memory.received_entry_bytes += entries.iter().map(get_entry_bytes).sum::<usize>();
-        true
+        for (index, byte_count) in entries.iter().map(get_entry_bytes).enumerate() {
+            if !flush.admits_entry(&self.config) {
+                return index;
+            }
+            flush.charge_entry(byte_count);
+            self.memory.received_entry_bytes += byte_count;
+        }
+        entries.len()
     }
 
     pub(crate) fn has_stored_reads(&self) -> bool {

@@ -210,7 +210,7 @@ impl Group {
             return;
         };
         let hash = hash_producer(predecessor);
-        while self.replica.accepts_proposals() && !self.leader.proposals.is_full() {
+        while self.replica.accepts_proposals() && !self.is_full(context) {
             sequence = sequence.wrapping_add(1);
             let keys = (hash, sequence, 0)..=(hash, sequence, u64::MAX);
             let successors =
@@ -221,15 +221,9 @@ impl Group {
                 return;
             }
             for ParkedWrite { command, requester, .. } in successors {
-                if self.leader.proposals.is_full() {
-                    // This is another attempt of the append that has reached the limit.
-                    context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
-                } else {
-                    self.propose_write(
-                        ProposedWrite { command, requester, may_park: true, lookup: None },
-                        context,
-                    );
-                }
+                // Only another attempt of the append that has reached the limit is refused.
+                let write = ProposedWrite { command, requester, may_park: true, lookup: None };
+                self.propose_or_refuse_write(write, context);
             }
         }
     }
@@ -246,7 +240,7 @@ impl Group {
                 None if !context.parking_budget.try_reserve_gap_bytes(count_bytes(&command)) => {
                     context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
-                None => self.propose_write(
+                None => self.propose_or_refuse_write(
                     ProposedWrite { command, requester, may_park: false, lookup: None },
                     context,
                 ),

@@ -1,23 +1,24 @@
 //! A leader's entries from their proposal until they are applied.
+//!
+//! Every proposal needs a [`ProposalPermit`], because a group's entries of one turn share one WAL batch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_streams::archive::ArchiveLookup;
+use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
-use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
+use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
-    Bytes, ClusterVersion, LatencyHistogram, LogIndex, Operation, StreamCommand, VersionRange,
+    Bytes, ClusterVersion, LatencyHistogram, LogIndex, Operation, StreamCommand, StreamName, VersionRange,
 };
 
 use crate::Shard;
+use crate::archive_lookups::SharedLookup;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 
-/// A group refuses writes while its unanswered ones hold this much, so it cannot starve the others.
-const MAX_PENDING_BYTES: usize = 3 * MAX_APPEND_BYTES;
 /// An empty queue of proposals keeps at most this capacity, so that each group's peak does not add up.
 const MAX_IDLE_PROPOSAL_CAPACITY: usize = 16;
 
@@ -29,7 +30,7 @@ pub(crate) struct ProposedWrite {
     /// Whether an append that is applied before its predecessor waits for it.
     pub(crate) may_park: bool,
     /// What the row archive has for a name without a local row.
-    pub(crate) lookup: Option<Arc<ArchiveLookup>>,
+    pub(crate) lookup: Option<Arc<SharedLookup>>,
 }
 
 /// The content of a proposal, and who waits for its result.
@@ -50,6 +51,28 @@ impl Proposed {
             Self::Maintenance { record, .. } => record.get_stream_command(),
         }
     }
+
+    /// Returns the name whose archived record the entry has.
+    #[inline]
+    fn find_revived_name(&self) -> Option<&StreamName> {
+        match self {
+            Self::Write(_, write) => write.has_record().then_some(&write.command.name),
+            Self::Maintenance { record, .. } => find_revived_name(&record.command),
+        }
+    }
+}
+
+impl ProposedWrite {
+    #[inline]
+    pub(crate) fn has_record(&self) -> bool {
+        self.lookup.as_ref().is_some_and(|lookup| lookup.record.is_some())
+    }
+}
+
+pub(crate) fn find_revived_name(command: &Command) -> Option<&StreamName> {
+    let Command::Archive(command) = command else { return None };
+    let ArchiveCommand::Revive(name, _) = &**command else { return None };
+    Some(name)
 }
 
 /// An entry of the current term that is not yet applied.
@@ -66,6 +89,8 @@ pub(crate) struct Proposal {
 pub(crate) struct ProposalQueue {
     entries: VecDeque<Proposal>,
     byte_count: usize,
+    /// The index of each of `entries` that has an archived record. No name has two.
+    revivals: BTreeMap<StreamName, LogIndex>,
 }
 
 impl ProposalQueue {
@@ -77,8 +102,10 @@ impl ProposalQueue {
         self.entries.is_empty()
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.byte_count > MAX_PENDING_BYTES
+    /// Returns the index of the entry that has the archived record of `name`.
+    #[inline]
+    pub(crate) fn find_revival(&self, name: &StreamName) -> Option<LogIndex> {
+        self.revivals.get(name).copied()
     }
 
     pub(crate) fn get_first(&self) -> Option<&Proposal> {
@@ -93,6 +120,9 @@ impl ProposalQueue {
     pub(crate) fn pop_first(&mut self) -> Option<Proposal> {
         let proposal = self.entries.pop_front()?;
         self.byte_count -= proposal.byte_count;
+        if let Some(name) = proposal.content.find_revived_name() {
+            self.revivals.remove(name);
+        }
         if self.entries.is_empty() {
             // This restarts the ring at its first slot, which is more likely in the CPU cache than the next one.
             self.entries.clear();
@@ -103,8 +133,17 @@ impl ProposalQueue {
 
     /// Undoes [`Self::pop_first`].
     pub(crate) fn push_first(&mut self, proposal: Proposal) {
-        self.byte_count += proposal.byte_count;
+        self.charge_proposal(&proposal);
         self.entries.push_front(proposal);
+    }
+
+    #[inline]
+    fn charge_proposal(&mut self, proposal: &Proposal) {
+        self.byte_count += proposal.byte_count;
+        if let Some(name) = proposal.content.find_revived_name() {
+            let other_index = self.revivals.insert(name.clone(), proposal.index);
+            debug_assert_eq!(other_index, None, "entry {} is a second revival of {name}", proposal.index);
+        }
     }
 
     pub(crate) fn prefetch_next_slot(&self) {
@@ -120,6 +159,11 @@ impl ProposalQueue {
             self.byte_count,
             self.iter().map(|proposal| proposal.byte_count).sum::<usize>(),
             "byte_count differs from the size of the proposals"
+        );
+        assert_eq!(
+            self.revivals.len(),
+            self.iter().filter_map(|proposal| proposal.content.find_revived_name()).count(),
+            "revivals differs from the proposals with a record"
         );
     }
 }
@@ -169,31 +213,86 @@ impl ProposalContext {
     }
 }
 
+/// The right to append one entry, which is charged with its encoded size. It borrows the group, so no other entry can
+/// take its space.
+pub(crate) struct ProposalPermit<'g> {
+    group: &'g mut Group,
+}
+
 impl Group {
-    /// Appends `write` to the log of a replica that accepts proposals.
-    pub(crate) fn propose_write(&mut self, write: ProposedWrite, context: &mut Context) {
+    /// Returns whether no entry may be proposed before earlier ones are applied or recorded. This also keeps one group
+    /// from starving the others.
+    #[inline]
+    pub(crate) fn is_full(&self, context: &Context) -> bool {
+        self.leader.proposals.byte_count > context.config.get_group_entry_limit_bytes()
+            || !self.flush.admits_entry(&context.config)
+    }
+
+    /// Returns `None` if the replica accepts no proposals, or [`Self::is_full`].
+    #[inline]
+    pub(crate) fn acquire_permit(&mut self, context: &Context) -> Option<ProposalPermit<'_>> {
+        (self.replica.accepts_proposals() && !self.is_full(context)).then_some(ProposalPermit { group: self })
+    }
+
+    /// Returns the index that must be applied before a request plans a command about `name`.
+    pub(crate) fn find_blocking_index(&self, name: &StreamName, context: &Context) -> Option<LogIndex> {
+        let first_index = self.leader.proposals.get_first().map(|proposal| proposal.index);
+        (self.leader.proposals.find_revival(name))
+            .or_else(|| self.find_pending_eviction())
+            .or_else(|| self.is_full(context).then(|| first_index.unwrap_or_default()))
+    }
+}
+
+impl ProposalPermit<'_> {
+    /// Appends `write` to the log. If the name's revival is pending, the entry relies on that instead of its lookup.
+    /// Should the revival have no effect, the write gets another lookup.
+    #[inline]
+    pub(crate) fn propose_write(mut self, mut write: ProposedWrite, context: &mut Context) {
+        if write.has_record() && self.group.leader.proposals.find_revival(&write.command.name).is_some() {
+            write.lookup = None;
+        }
         self.activate_version(context.proposals.accepted_versions.oldest, context);
         if matches!(write.command.operation, Operation::Feed(_)) {
             // The sender has heard of the finalization, which this node may not have.
             self.activate_version(ClusterVersion::FEEDS, context);
         }
-        context.machines.prefetch_write_rows(self.id, &write.command);
-        let time = self.assign_entry_time(true, context);
+        context.machines.prefetch_write_rows(self.group.id, &write.command);
+        let time = self.group.assign_entry_time(true, context);
         self.append_proposal(Proposed::Write(time, write), context);
     }
 
-    /// Appends a maintenance `command` to the log of a replica that accepts proposals.
-    pub(crate) fn propose_command(
+    /// Appends one of the leader's own commands to the log. A revival needs [`Group::find_blocking_index`] first.
+    pub(crate) fn propose_command(mut self, command: Command, context: &mut Context) -> LogIndex {
+        self.append_command(command, None, context)
+    }
+
+    /// Appends a command whose result is reported under `proposal_id`.
+    pub(crate) fn propose_maintenance(mut self, command: Command, proposal_id: u64, context: &mut Context) {
+        self.activate_version(context.proposals.accepted_versions.oldest, context);
+        self.append_command(command, Some(proposal_id), context);
+    }
+
+    /// Puts the permit's entry, and all later ones, under the rules of `version`. This takes a few bytes, once in a term.
+    #[inline]
+    pub(crate) fn activate_version(&mut self, version: ClusterVersion, context: &mut Context) {
+        if self.group.needs_activation(version, context) {
+            self.group.leader.last_activation = (self.group.get_led_term(), version);
+            self.append_command(Command::ActivateVersion(version), None, context);
+        }
+    }
+
+    fn append_command(
         &mut self,
         command: Command,
         proposal_id: Option<u64>,
         context: &mut Context,
     ) -> LogIndex {
-        context.machines.prefetch_rows(self.id, &command);
+        let group = &mut *self.group;
+        context.machines.prefetch_rows(group.id, &command);
         let is_activity =
             matches!(command, Command::Stream(_) | Command::Renew { .. } | Command::HoldTtl { .. });
-        let record = LogRecord { time: self.assign_entry_time(is_activity, context), command };
-        self.record_eviction(&record.command, self.replica.get_log().get_last().index + 1);
+        let record = LogRecord { time: group.assign_entry_time(is_activity, context), command };
+        group.record_eviction(&record.command, group.replica.get_log().get_last().index + 1);
         self.append_proposal(Proposed::Maintenance { record, proposal_id }, context)
     }
 
@@ -203,22 +302,20 @@ impl Group {
         buffer.clear();
         match &content {
             Proposed::Write(time, ProposedWrite { command, lookup: Some(lookup), .. }) => {
-                let command = Command::StreamAfterLookup(Box::new((command.clone(), (**lookup).clone())));
-                LogRecord { time: *time, command }.encode_into(buffer);
+                let write = (command.clone(), ArchiveLookup::clone(lookup));
+                LogRecord { time: *time, command: Command::StreamAfterLookup(Box::new(write)) }
+                    .encode_into(buffer);
             }
             Proposed::Write(time, write) => LogRecord::encode_write_into(*time, &write.command, buffer),
             Proposed::Maintenance { record, .. } => record.encode_into(buffer),
         }
-        let byte_count = buffer.len() + size_of::<Proposal>();
-        let index = self.replica.propose_command(Bytes::copy_from_slice(buffer));
-        let index = index.expect("the caller checked that the replica accepts proposals");
-        self.leader.proposals.byte_count += byte_count;
-        self.leader.proposals.entries.push_back(Proposal {
-            index,
-            content,
-            proposed_at: context.now,
-            byte_count,
-        });
+        let (group, byte_count) = (&mut *self.group, buffer.len() + size_of::<Proposal>());
+        let index = group.replica.propose_command(Bytes::copy_from_slice(buffer));
+        let index = index.expect("a permit exists only while the replica accepts proposals");
+        let proposal = Proposal { index, content, proposed_at: context.now, byte_count };
+        group.flush.charge_entry(byte_count);
+        group.leader.proposals.charge_proposal(&proposal);
+        group.leader.proposals.entries.push_back(proposal);
         index
     }
 }

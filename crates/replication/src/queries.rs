@@ -1,12 +1,12 @@
 //! Queries of a group's metadata. Like a read, each but that of an outbox waits for a quorum round that began after it arrived.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use tailwater_streams::QueryPlan;
-use tailwater_streams::archive::ArchiveLookup;
 use tailwater_types::{Answer, FeedTask, GroupId, LogIndex, Query, Reply, Term, Unavailability, UnixMillis};
 
-use crate::archive_lookups::LookupRequest;
+use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::{Job, Shard, StoredReadFailure};
@@ -18,7 +18,7 @@ pub(crate) struct PendingQuery {
     pub(crate) requester: Requester,
     query: Box<Query>,
     /// What the row archive has for a name without a local row.
-    lookup: Option<Arc<ArchiveLookup>>,
+    lookup: Option<Arc<SharedLookup>>,
     round: u64,
     index: LogIndex,
 }
@@ -64,7 +64,7 @@ impl Group {
     }
 
     /// The query's round is confirmed in the current term.
-    pub(crate) fn queue_query_after_lookup(&mut self, pending: PendingQuery, lookup: Arc<ArchiveLookup>) {
+    pub(crate) fn queue_query_after_lookup(&mut self, pending: PendingQuery, lookup: Arc<SharedLookup>) {
         self.leader.queries.0.push(PendingQuery { lookup: Some(lookup), ..pending });
     }
 
@@ -104,18 +104,21 @@ impl Group {
             let saved_time = context.machines.get_header(self.id).service_time;
             time.service = time.service.map(|_| saved_time.unwrap_or_default());
         }
-        let lookup = pending.lookup.as_deref();
+        let lookup = pending.lookup.as_deref().map(Deref::deref);
         let Ok(plan) = context.machines.plan_query_after_lookup(self.id, &pending.query, lookup, time) else {
             return false;
         };
         match plan {
-            QueryPlan::Propose(command) if self.replica.accepts_proposals() => {
-                let eviction_index = self.find_pending_eviction();
-                pending.index =
-                    eviction_index.unwrap_or_else(|| self.propose_command(command, None, context));
-                return false;
+            QueryPlan::Propose(command) => {
+                let index = (pending.query.get_name())
+                    .and_then(|name| self.find_blocking_index(name, context))
+                    .or_else(|| Some(self.acquire_permit(context)?.propose_command(command, context)));
+                if let Some(index) = index {
+                    pending.index = index;
+                    return false;
+                }
+                context.send_reply(requester, self.build_not_leader_reply());
             }
-            QueryPlan::Propose(_) => context.send_reply(requester, self.build_not_leader_reply()),
             QueryPlan::NeedsArchive(name) => {
                 self.wait_for_lookup(name, LookupRequest::Query(pending.clone()), context)
             }

@@ -1,10 +1,10 @@
 //! Linearizable reads: each waits for a quorum round that began after it arrived.
 
 use std::collections::VecDeque;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
@@ -12,7 +12,7 @@ use tailwater_types::{
     TailEvent, Unavailability,
 };
 
-use crate::archive_lookups::LookupRequest;
+use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::subscriptions::HoldOutcome;
@@ -35,7 +35,7 @@ pub(crate) struct PendingRead {
     /// The incarnation whose TTL hold is applied by `index`.
     held_stream_id: Option<StreamId>,
     /// What the row archive has for a name without a local row.
-    lookup: Option<Arc<ArchiveLookup>>,
+    lookup: Option<Arc<SharedLookup>>,
     pub(crate) request_context: RequestContext,
     /// The round that confirms leadership.
     round: u64,
@@ -100,7 +100,7 @@ impl Group {
     pub(crate) fn queue_read_after_lookup(
         &mut self,
         read: PendingRead,
-        lookup: Arc<ArchiveLookup>,
+        lookup: Arc<SharedLookup>,
         context: &mut Context,
     ) {
         self.queue_read(PendingRead { lookup: Some(lookup), ..read }, context);
@@ -148,11 +148,14 @@ impl Group {
                 context.config.read_budget_bytes,
             );
         }
-        let time = self.read_time(context);
-        let plan =
-            context.machines.plan_read_after_lookup(self.id, &read.request, read.lookup.as_deref(), time);
-        if let Some(index) = self.find_pending_eviction()
-            && (read.holds_ttl || matches!(plan, Ok(ReadPlan::Propose(_))))
+        // This saves a lookup, or the decoding of its record.
+        if let Some(index) = self.leader.proposals.find_revival(&read.request.name) {
+            return Some(PendingRead { index, ..read });
+        }
+        let (time, lookup) = (self.read_time(context), read.lookup.as_deref().map(Deref::deref));
+        let plan = context.machines.plan_read_after_lookup(self.id, &read.request, lookup, time);
+        if (read.holds_ttl || matches!(plan, Ok(ReadPlan::Propose(_))))
+            && let Some(index) = self.find_blocking_index(&read.request.name, context)
         {
             return Some(PendingRead { index, ..read });
         }
@@ -181,12 +184,14 @@ impl Group {
         }
         match plan {
             Err(RowMiss) => return Some(read),
-            Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
-                // One renewal is enough, however long its commit takes.
-                read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
-                return Some(PendingRead { index: self.propose_command(command, None, context), ..read });
-            }
-            Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
+            Ok(ReadPlan::Propose(command)) => match self.acquire_permit(context) {
+                Some(permit) => {
+                    // One renewal is enough, however long its commit takes.
+                    read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
+                    return Some(PendingRead { index: permit.propose_command(command, context), ..read });
+                }
+                None => context.send_reply(read.requester, self.build_not_leader_reply()),
+            },
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
                     self.subscribe_reader(&read, page.info.stream_id, context);

@@ -51,9 +51,22 @@ pub(crate) struct FlushState {
     /// The membership entry that the shard's set of heartbeat peers reflects.
     membership_index: LogIndex,
     has_unsent_entries: bool,
+    /// At least the size in the WAL of the entries that were proposed or received since their group was last recorded.
+    unrecorded_bytes: usize,
 }
 
 impl FlushState {
+    /// Returns whether the group's next WAL batch has space for another entry.
+    #[inline]
+    pub(crate) fn admits_entry(&self, config: &ShardConfig) -> bool {
+        self.unrecorded_bytes <= config.get_group_entry_limit_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn charge_entry(&mut self, byte_count: usize) {
+        self.unrecorded_bytes += byte_count;
+    }
+
     /// Returns whether the send limit held entries back, so that each tick must try again.
     pub(crate) fn has_unsent_entries(&self) -> bool {
         self.has_unsent_entries
@@ -70,8 +83,8 @@ impl Shard {
     ) -> Self {
         let mut shard = Self {
             groups: GroupTable::new(&config),
+            wal: WalWriter::new(wal_sequence, &config),
             context: Context::new(config, now),
-            wal: WalWriter::new(wal_sequence),
             checkpoint: CheckpointProgress::default(),
             row_loads: RowLoads::default(),
             pending_targets: FxHashMap::default(),
@@ -238,6 +251,7 @@ impl Shard {
 
     fn record_group(&mut self, id: GroupId, wal: &mut impl WalSink) {
         let group = self.groups.get_mut(id).expect("groups are never dropped");
+        group.flush.unrecorded_bytes = 0;
         if let Some(unsaved) = group.replica.take_unsaved() {
             group.flush.wal_batch =
                 self.wal.record_changes(id, &group.replica, unsaved, wal, self.context.now);
@@ -307,6 +321,7 @@ impl Shard {
         let defers_apply = has_spare_memory && group.can_defer_apply();
         if !group.is_frozen() && !defers_apply {
             has_more_work = group.apply_entries(max_entry_count, context);
+            group.drain_backlog(context);
             group.serve_reads(context);
             group.serve_queries(context);
             group.compact_log(LogPressure::None, context);

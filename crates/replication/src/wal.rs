@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::{HardState, Replica, Unsaved};
 use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage, Trust, codec};
 
+use crate::ShardConfig;
+
 /// The first byte of every WAL batch and of every saved Raft state.
 pub(crate) const FORMAT_VERSION: u8 = 3;
-/// A batch is submitted early once it reaches this size.
-const MAX_BATCH_BYTES: usize = 8 << 20;
 /// Further messages are dropped while this many actions wait, as on a hung disk. Raft repeats what is lost.
 const MAX_DEFERRED_ACTION_COUNT: usize = 1 << 15;
 /// A shard whose stored reads are pending writes to its disk at least this often.
@@ -59,6 +59,9 @@ struct UnsyncedBatch {
 #[derive(Debug)]
 pub(crate) struct WalWriter {
     buffer: Vec<u8>,
+    /// See [`ShardConfig::get_wal_submit_bytes`].
+    submit_bytes: usize,
+    max_batch_bytes: usize,
     /// The local number of the batch being built. Batch zero is always durable.
     open_batch: u64,
     open_action_count: usize,
@@ -73,9 +76,11 @@ pub(crate) struct WalWriter {
 }
 
 impl WalWriter {
-    pub(crate) fn new(last_sequence: u64) -> Self {
+    pub(crate) fn new(last_sequence: u64, config: &ShardConfig) -> Self {
         Self {
             buffer: Vec::new(),
+            submit_bytes: config.get_wal_submit_bytes(),
+            max_batch_bytes: config.max_wal_batch_bytes,
             open_batch: 1,
             open_action_count: 0,
             unsynced_batches: VecDeque::new(),
@@ -96,7 +101,7 @@ impl WalWriter {
         sink: &mut impl WalSink,
         now: Duration,
     ) -> u64 {
-        if self.buffer.len() >= MAX_BATCH_BYTES {
+        if self.buffer.len() >= self.submit_bytes {
             self.submit(sink, now);
         }
         if let Some(first_index) = unsaved.first_index {
@@ -131,6 +136,12 @@ impl WalWriter {
         if self.buffer.is_empty() {
             return;
         }
+        debug_assert!(
+            self.buffer.len() <= self.max_batch_bytes,
+            "batch of {} bytes exceeds max_wal_batch_bytes {}",
+            self.buffer.len(),
+            self.max_batch_bytes
+        );
         self.last_sequence = sink.submit(&self.buffer);
         self.unsynced_bytes += self.buffer.len();
         self.unsynced_batches.push_back(UnsyncedBatch {

@@ -12,6 +12,7 @@ use tailwater_types::{
 use crate::archive_lookups::LookupRequest;
 use crate::group::{Context, Group};
 use crate::output::Requester;
+use crate::proposal_backlog::WaitingProposal;
 use crate::proposals::{Proposed, ProposedWrite};
 use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
 
@@ -38,18 +39,10 @@ impl Group {
         // entries hold could go on indefinitely.
         let is_exempt =
             |refusal: &Unavailability| *refusal == Unavailability::Overloaded && write.lookup.is_some();
-        if let Some(refusal) =
-            self.check_budgets(&command.operation, context).filter(|refusal| !is_exempt(refusal))
-        {
-            context.stats.refused_write_count += 1;
-            // Bulk writes are deferred routinely, and one client must not stop the timers of all others.
-            if command.operation.get_byte_count() <= SMALL_BODY_BYTES {
-                self.leader.clock.record_refusal(context.now);
-            }
-            if command.operation.can_restart_timers() {
-                self.record_delayed_requests(std::slice::from_ref(&command.name), true, context);
-            }
-            return context.send_reply(requester, Reply::Refused(refusal));
+        let needs_space = command.operation.adds_data() || context.condition.is_disk_exhausted;
+        let refusal = self.check_availability(needs_space, context).filter(|refusal| !is_exempt(refusal));
+        if let Some(refusal) = refusal.or_else(|| self.check_group_budgets(&command.operation, context)) {
+            return self.refuse_write(&write, refusal, context);
         }
         if write.lookup.is_none() && context.machines.needs_lookup(self.id, command) {
             return self.wait_for_lookup(command.name.clone(), LookupRequest::Write(write), context);
@@ -58,22 +51,42 @@ impl Group {
             return self.park_write(write.command, requester, None, context);
         }
         let predecessor = (!self.leader.parked_writes.is_empty()).then(|| command.clone());
-        self.propose_write(write, context);
+        self.propose_or_refuse_write(write, context);
         if let Some(predecessor) = predecessor {
             self.propose_successors(&predecessor, context);
         }
     }
 
-    fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
-        let needs_space = operation.adds_data() || context.condition.is_disk_exhausted;
-        self.check_availability(needs_space, context).or_else(|| {
-            (self.leader.proposals.is_full()
-                || (operation.get_byte_count() > SMALL_BODY_BYTES
-                    && (context.memory.defers_bulk_writes()
-                        || self.leader.proposals.get_byte_count() > context.get_bulk_proposal_limit_bytes()))
-                || self.exceeds_reservation(operation.get_byte_count(), context))
-            .then_some(Unavailability::GroupOverloaded)
-        })
+    /// The replica accepts proposals.
+    #[inline]
+    pub(crate) fn propose_or_refuse_write(&mut self, write: ProposedWrite, context: &mut Context) {
+        match self.acquire_permit(context) {
+            Some(permit) => permit.propose_write(write, context),
+            None => self.refuse_write(&write, Unavailability::GroupOverloaded, context),
+        }
+    }
+
+    #[cold]
+    fn refuse_write(&mut self, write: &ProposedWrite, refusal: Unavailability, context: &mut Context) {
+        let StreamCommand { name, operation, .. } = &write.command;
+        context.stats.refused_write_count += 1;
+        // Bulk writes are deferred routinely, and one client must not stop the timers of all others.
+        if operation.get_byte_count() <= SMALL_BODY_BYTES {
+            self.leader.clock.record_refusal(context.now);
+        }
+        if operation.can_restart_timers() {
+            self.record_delayed_requests(std::slice::from_ref(name), true, context);
+        }
+        context.send_reply(write.requester, Reply::Refused(refusal));
+    }
+
+    fn check_group_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
+        (self.is_full(context)
+            || (operation.get_byte_count() > SMALL_BODY_BYTES
+                && (context.memory.defers_bulk_writes()
+                    || self.leader.proposals.get_byte_count() > context.get_bulk_proposal_limit_bytes()))
+            || self.exceeds_reservation(operation.get_byte_count(), context))
+        .then_some(Unavailability::GroupOverloaded)
     }
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
@@ -181,12 +194,13 @@ impl Group {
                 Proposed::Maintenance { proposal_id: None, .. } => {}
             }
         }
+        self.drain_backlog(context);
         self.expire_parked_writes(context);
     }
 }
 
 impl Shard {
-    /// Proposes a maintenance command if this node leads `group` in `term`. The result comes as
+    /// Proposes a maintenance command, once it has a permit, if this node leads `group` in `term`. The result comes as
     /// [`Job::ReportProposal`].
     pub fn propose_command(
         &mut self,
@@ -196,9 +210,8 @@ impl Shard {
         proposal_id: u64,
     ) {
         match self.groups.mark_ready(group) {
-            Some(group) if group.get_led_term() == Some(term) && group.replica.accepts_proposals() => {
-                group.activate_version(self.context.proposals.accepted_versions.oldest, &mut self.context);
-                group.propose_command(command, Some(proposal_id), &mut self.context);
+            Some(group) if group.get_led_term() == Some(term) => {
+                group.queue_proposal(WaitingProposal::Command(command, proposal_id), &mut self.context);
             }
             _ => self
                 .context

@@ -194,12 +194,12 @@ impl RowCache {
 
     /// Returns the row of `name` if it is cached or loading.
     pub fn peek_stream_row(&self, owner: Owner, name: &StreamName) -> Option<&Row> {
-        let slot = self.find_slot(
-            owner,
-            keys::STREAM_TAG,
-            name.as_str().as_bytes(),
-            compute_stream_hash(owner, name),
-        );
+        self.peek_row(owner, keys::STREAM_TAG, name.as_str().as_bytes())
+    }
+
+    /// Returns the row with the key `tag + suffix` if it is cached or loading.
+    pub fn peek_row(&self, owner: Owner, tag: u8, suffix: &[u8]) -> Option<&Row> {
+        let slot = self.find_slot(owner, tag, suffix, compute_hash(owner.generation, tag, suffix));
         slot.map(|slot| self.get_row(slot))
     }
 

@@ -171,6 +171,13 @@ impl StateMachines {
         }
     }
 
+    /// Removes the record from `lookup` if the applied state has deleted its stream. Such a record revives nothing, so
+    /// the writes that rely on its entry would each need another lookup.
+    pub fn omit_deleted_record(&self, group: GroupId, name: &StreamName, lookup: &mut ArchiveLookup) {
+        let Some(state) = self.find_open_group(group) else { return };
+        lookup.record.take_if(|record| state.is_record_deleted(&self.cache, name, record));
+    }
+
     /// Returns whether `name` may be an archived stream whose TTL ends before the service time `time`.
     pub fn may_time_out_in_archive(&self, group: GroupId, name: &StreamName, time: ServiceMillis) -> bool {
         self.find_open_group(group).is_some_and(|state| {

@@ -94,6 +94,17 @@ pub enum Query {
 }
 
 impl Query {
+    /// Returns the name whose row the query reads.
+    pub fn get_name(&self) -> Option<&StreamName> {
+        match self {
+            Self::DescribeSource(name)
+            | Self::DescribeName(name)
+            | Self::ReadMetadata(name)
+            | Self::Inspect { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
     /// Returns an inspection of `name` whose producers take at most `max_bytes`.
     pub fn build_inspection(name: StreamName, max_bytes: usize) -> Self {
         Self::Inspect {

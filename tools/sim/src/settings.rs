@@ -14,6 +14,9 @@ use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, dra
 /// Longer than any outage during which a copy of the cluster runs, and shorter than the wait for recovery.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(40);
 
+/// No entry exceeds the largest record by more than this, with the few streams and nodes of a swarm.
+const MAX_MAINTENANCE_ENTRY_BYTES: usize = 32 << 10;
+
 /// See [`Settings::faulty_node`].
 pub(crate) const FAULTY_STREAM_NAME: &str = "faulty";
 
@@ -199,5 +202,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
         router_bytes: draw_limit(budgets.router_bytes, 4 * record_bytes + (64 << 10), 1 << 20),
         ..budgets
     });
+    let log_bytes = node.get_budgets().log_bytes;
+    node.tuning.max_wal_batch_bytes = (log_bytes < budgets.log_bytes)
+        .then(|| log_bytes + 2 * (record_bytes as usize + MAX_MAINTENANCE_ENTRY_BYTES));
     node
 }

@@ -148,6 +148,15 @@ fn serve_other_clients_during_a_flood_of_lookups() {
 }
 
 #[test]
+fn revive_an_archived_stream_once_for_a_burst_of_requests() {
+    assert_seeds_reach(
+        "archive-bursts",
+        0..12,
+        &["burst of reads", "burst of appends", "burst of deletions"],
+    );
+}
+
+#[test]
 fn archive_only_after_finalized_upgrade() {
     assert_seeds_reach(
         "archive-upgrade",

@@ -69,6 +69,7 @@ pub(crate) enum HoldOutcome {
 
 impl Group {
     /// Extends `hold`, which is the applied state of `name`, over the tails of `requester` until their next renewal has failed.
+    /// The group is not full.
     pub(crate) fn hold_ttl(
         &mut self,
         name: &StreamName,
@@ -102,7 +103,8 @@ impl Group {
         }
         // The surplus of 3% of the TTL lets the renewals of many workers share one entry.
         let end_time = required_end_time + interval_ms * 3 / 5;
-        HoldOutcome::Proposed(self.propose_hold(hold.stream_id, end_time, true, context))
+        self.propose_hold(hold.stream_id, end_time, true, context)
+            .map_or(HoldOutcome::Refused, HoldOutcome::Proposed)
     }
 
     /// Ends the hold of `worker`, unless it has renewed in a request after `last_request_id`.
@@ -122,26 +124,27 @@ impl Group {
         stream.holders.swap_remove(index);
         let end_times = stream.holders.iter().map(|holder| holder.end_time);
         let end_time = end_times.fold(stream.min_end_time, ServiceMillis::max);
-        if end_time < stream.end_time && self.replica.accepts_proposals() && !self.leader.proposals.is_full()
-        {
+        if end_time < stream.end_time {
             self.propose_hold(stream_id, end_time, false, context);
         }
     }
 
+    /// Returns `None` without a permit.
     fn propose_hold(
         &mut self,
         stream_id: StreamId,
         end_time: ServiceMillis,
         renews_ttl: bool,
         context: &mut Context,
-    ) -> LogIndex {
-        self.activate_version(ClusterVersion::FIRST_GATED, context);
+    ) -> Option<LogIndex> {
         let name = self.leader.subscriptions.ttl_holds.0[&stream_id].name.clone();
+        let mut permit = self.acquire_permit(context)?;
+        permit.activate_version(ClusterVersion::FIRST_GATED, context);
         let index =
-            self.propose_command(Command::HoldTtl { name, stream_id, end_time, renews_ttl }, None, context);
+            permit.propose_command(Command::HoldTtl { name, stream_id, end_time, renews_ttl }, context);
         let stream =
             self.leader.subscriptions.ttl_holds.0.get_mut(&stream_id).expect("the caller has found it");
         (stream.end_time, stream.last_index) = (end_time, index);
-        index
+        Some(index)
     }
 }

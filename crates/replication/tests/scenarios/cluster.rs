@@ -189,6 +189,7 @@ impl TestCluster {
                 log_cache_bytes: 64 << 20,
                 unsaved_budget_bytes: 64 << 20,
                 read_budget_bytes: 64 << 20,
+                max_wal_batch_bytes: 64 << 20,
                 max_raft_append_bytes: None,
                 binary_id: 0,
                 state_check_interval: STATE_CHECK_INTERVAL,

@@ -12,6 +12,7 @@ mod malformed_input;
 mod memory;
 mod packet_loss;
 mod parking;
+mod proposal_permits;
 mod state_checks;
 mod stored_requests;
 mod subscriptions;

@@ -47,6 +47,14 @@ impl Group {
             && !matches!(operation, Operation::Fork(step) if matches!(**step, ForkStep::CompleteReleases(_)))
     }
 
+    /// Returns whether the stream of `record` has a cached deletion marker. Each unsaved marker is cached.
+    pub fn is_record_deleted(&self, cache: &RowCache, name: &StreamName, record: &[u8]) -> bool {
+        ArchivedStream::decode(name.clone(), record).is_ok_and(|archived| {
+            let key = build_marker_key(archived.get_stream_id());
+            matches!(cache.peek_row(self.owner, key[0], &key[1..]), Some(Row::Marker(Some(_))))
+        })
+    }
+
     /// The name has no local row. `needed_slots` stay cached while the deletion marker loads.
     pub(super) fn resolve_name(
         &self,

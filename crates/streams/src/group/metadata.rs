@@ -47,13 +47,7 @@ impl Group {
         lookup: Option<&ArchiveLookup>,
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
-        let name = match query {
-            Query::DescribeSource(name)
-            | Query::DescribeName(name)
-            | Query::ReadMetadata(name)
-            | Query::Inspect { name, .. } => Some(name),
-            _ => None,
-        };
+        let name = query.get_name();
         let slot = name.map(|name| self.find_stream_slot(cache, name));
         if let Some(name) =
             name.filter(|_| slot.is_some_and(|slot| self.may_be_archived(cache.get_row(slot))))

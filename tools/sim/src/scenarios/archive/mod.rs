@@ -1,5 +1,6 @@
 //! Streams that leave the replicas within a second.
 
+pub(super) mod bursts;
 pub(super) mod fairness;
 pub(super) mod lifecycle;
 pub(super) mod loss;
