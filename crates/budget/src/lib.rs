@@ -43,6 +43,11 @@ impl Budget {
         self.tree.lock().get_used_bytes(self.index)
     }
 
+    /// Returns how much this budget's own limit still allows to [`Self::try_reserve_bytes`].
+    pub fn get_free_bytes(&self) -> usize {
+        self.tree.lock().get_free_bytes(self.index)
+    }
+
     /// While this is set, [`Self::try_reserve_bytes`] and [`Reservation::try_resize`] stop at an eighth of the
     /// capacity. Existing reservations, waiting tasks and children are not affected.
     pub fn set_restricted(&self, is_restricted: bool) {

@@ -50,15 +50,19 @@ impl Tree {
         self.nodes[index].used_bytes
     }
 
+    pub fn get_free_bytes(&self, index: usize) -> usize {
+        let Node { capacity_bytes, used_bytes, is_restricted, .. } = self.nodes[index];
+        let limit_bytes = if is_restricted { capacity_bytes / RESTRICTION_DIVISOR } else { capacity_bytes };
+        limit_bytes.saturating_sub(used_bytes)
+    }
+
     pub fn set_restricted(&mut self, index: usize, is_restricted: bool) {
         self.nodes[index].is_restricted = is_restricted;
     }
 
     /// Like [`Self::try_add_bytes`], for a caller that does not wait.
     pub fn try_add_optional_bytes(&mut self, index: usize, byte_count: usize) -> bool {
-        let Node { capacity_bytes, used_bytes, is_restricted, .. } = self.nodes[index];
-        (!is_restricted || used_bytes + byte_count <= capacity_bytes / RESTRICTION_DIVISOR)
-            && self.try_add_bytes(index, byte_count)
+        byte_count <= self.get_free_bytes(index) && self.try_add_bytes(index, byte_count)
     }
 
     pub fn try_add_bytes(&mut self, index: usize, byte_count: usize) -> bool {

@@ -28,6 +28,7 @@ struct BacklogState {
     entries: BTreeMap<u64, Entry>,
     /// By end address. A buffer that many readers share, such as an SSE frame, is charged once.
     buffers: FxHashMap<usize, Buffer>,
+    /// No entry has the sequence 0.
     last_sequence: u64,
     memory: Reservation,
     capacity_bytes: usize,
@@ -97,9 +98,14 @@ impl Backlog {
         let added_bytes = if buffer.entry_count == 0 { buffer.byte_count } else { 0 };
         buffer.entry_count += 1;
         while !state.memory.try_resize(state.memory.get_byte_count() + added_bytes + overhead_bytes) {
-            let (_, entry) =
-                state.entries.pop_first().expect("one entry is charged at most half of the capacity");
             (state.count_eviction)();
+            let Some((_, entry)) = state.entries.pop_first() else {
+                // The budget's siblings hold its parent's memory, so the new entry is the one to be evicted.
+                state.buffers.clear();
+                state.memory.shrink_to(0);
+                owner.wake_by_ref();
+                return HeldBytes { backlog: self.clone(), sequence: 0 };
+            };
             state.release_buffer(&entry);
             entry.owner.wake();
         }
@@ -174,6 +180,17 @@ impl Drop for HeldBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn evict_new_entry_if_a_sibling_holds_the_memory() {
+        let root = Budget::new(1000);
+        let backlog = Backlog::new(&root.create_child(1000), || ());
+        let hold_bytes = || backlog.hold_bytes(vec![0; 100].into(), 0, Waker::noop());
+        let sibling_memory = root.try_reserve_bytes(900);
+        assert_eq!((hold_bytes().get_bytes(), root.get_used_bytes()), (Err(Evicted), 900));
+        drop(sibling_memory);
+        assert!(hold_bytes().get_bytes().is_ok());
+    }
 
     #[test]
     fn charge_shared_buffers_once_and_evict_bytes_without_progress() {

@@ -11,6 +11,10 @@ use crate::GatewayConfig;
 pub(crate) const TAIL_BYTES: usize = 4 << 10;
 /// Reserved for the head and the state of a request that waits in the gateway.
 pub(crate) const REQUEST_BYTES: usize = 3 << 10;
+/// The same for a request of a few steps, such as a creation or a read from the end.
+pub(crate) const EXTENDED_BYTES: usize = 4608;
+/// The same for a request of many steps, such as a batch, a fork or a listing.
+pub(crate) const PROCEDURE_BYTES: usize = 8 << 10;
 /// Charged for the state of each streamed response other than SSE and of its TTL renewal, in addition to its stream's name.
 pub(crate) const DOWNLOAD_BYTES: usize = 2 << 10;
 /// Reserved for a refusal that is delayed.
@@ -18,12 +22,12 @@ pub(crate) const REFUSAL_BYTES: usize = 1 << 10;
 /// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
 pub(crate) const FIRST_READ_BYTES: usize = 8 << 10;
 
-/// One worker's tree of budgets.
+/// One worker's budgets. Those without a parent share no memory.
 ///
 /// No read waits for memory that a slow client holds: such memory is either optional or can be evicted.
 pub struct ClientBudgets {
     pub(crate) tails: Budget,
-    /// Outside the tree: one unit for each connection that has carried a live read.
+    /// One unit for each connection that has carried a live read.
     pub(crate) tail_connections: Budget,
     /// Requests that wait in the gateway, and their bodies.
     requests: Budget,
@@ -45,6 +49,18 @@ pub struct ClientBudgets {
     pub(crate) unverified_writes: Budget,
     /// The same for reads. Most become tails, so its capacity follows theirs.
     pub(crate) unverified_reads: Budget,
+    /// The state of batches, and their small bodies.
+    pub(crate) batches: Budget,
+    /// Changes other than appends, with their small bodies.
+    pub(crate) other_writes: Budget,
+    /// Requests for metadata.
+    pub(crate) lookups: Budget,
+    /// Listings and inspections.
+    pub(crate) listings: Budget,
+    pub(crate) admin_requests: Budget,
+    pub(crate) health_checks: Budget,
+    /// The unused slots that connections keep after a burst of requests.
+    pub(crate) spare_slots: Budget,
     /// Stream bytes on their way to readers.
     responses: Budget,
     /// In `responses`: the first and the small pages in flight.
@@ -67,13 +83,13 @@ impl ClientBudgets {
         let share_bytes = config.max_buffered_body_bytes.max(2 * MAX_APPEND_BYTES);
         let tail_bytes = config.max_tail_count * TAIL_BYTES;
         let download_bytes = tail_bytes.max(share_bytes) / 2;
-        let root = Budget::new(tail_bytes + download_bytes + 4 * share_bytes);
+        let create_root = |percent: usize| Budget::new(share_bytes * percent / 100);
         let create_child = |parent: &Budget, percent: usize| parent.create_child(share_bytes * percent / 100);
-        let (requests, responses) = (create_child(&root, 175), create_child(&root, 125));
+        let (requests, responses) = (create_root(175), create_root(125));
         let uploads = create_child(&requests, 100);
         let bulk_uploads = create_child(&uploads, 75);
         Self {
-            tails: root.create_child(tail_bytes),
+            tails: Budget::new(tail_bytes),
             tail_connections: Budget::new(config.get_max_tail_connection_count()),
             upload_credit: create_child(&bulk_uploads, 40),
             spare_upload_credit: create_child(&bulk_uploads, 15),
@@ -81,13 +97,20 @@ impl ClientBudgets {
             queued_reads: create_child(&requests, 25),
             refusals: create_child(&requests, 50),
             unverified_writes: create_child(&requests, 25),
-            unverified_reads: root.create_child(download_bytes),
+            unverified_reads: Budget::new(download_bytes),
+            batches: create_root(150),
+            other_writes: create_root(75),
+            lookups: create_root(25),
+            listings: create_root(15),
+            admin_requests: create_root(10),
+            health_checks: create_root(10),
+            spare_slots: create_root(25),
             small_reads: create_child(&responses, 25),
             bulk_reads: create_child(&responses, 10),
             read_ahead: create_child(&responses, 30),
             page_cache: create_child(&responses, 60),
-            backlog: create_child(&root, 100),
-            downloads: root.create_child(download_bytes),
+            backlog: create_root(100),
+            downloads: Budget::new(download_bytes),
             is_restricted: AtomicBool::new(false),
             requests,
             uploads,
@@ -106,6 +129,11 @@ impl ClientBudgets {
                 &self.spare_upload_credit,
                 &self.refusals,
                 &self.unverified_reads,
+                &self.other_writes,
+                &self.lookups,
+                &self.listings,
+                &self.health_checks,
+                &self.spare_slots,
                 &self.read_ahead,
             ] {
                 budget.set_restricted(is_restricted);
@@ -117,14 +145,24 @@ impl ClientBudgets {
         self.is_restricted.load(Ordering::Relaxed)
     }
 
-    /// Returns the number of open SSE responses and waiting long-polls.
+    /// Returns the number of open SSE responses and waiting long-polls. One with a large head counts as several.
     pub fn get_tail_count(&self) -> usize {
         self.tails.get_used_bytes() / TAIL_BYTES
     }
 
     /// Returns the bytes held for requests and their bodies.
     pub fn get_request_bytes(&self) -> usize {
-        self.requests.get_used_bytes() + self.unverified_reads.get_used_bytes()
+        let budgets = [
+            &self.requests,
+            &self.unverified_reads,
+            &self.batches,
+            &self.other_writes,
+            &self.lookups,
+            &self.listings,
+            &self.admin_requests,
+            &self.health_checks,
+        ];
+        budgets.into_iter().map(Budget::get_used_bytes).sum()
     }
 
     /// Returns the bytes held for the pages of responses.

@@ -89,15 +89,23 @@ impl Client {
         self.first_read_budget.get_or_init(|| Budget::new(MAX_FIRST_READ_COUNT * FIRST_READ_BYTES));
     }
 
+    /// Returns whether the connection has ever had several requests at once.
+    pub fn has_concurrent_requests(&self) -> bool {
+        self.first_read_budget.get().is_some()
+    }
+
     /// Returns the limit on this connection's first reads in the worker's queue.
     pub fn get_first_read_budget(&self) -> Option<&Budget> {
         self.first_read_budget.get()
     }
 
-    /// Returns a token for one incomplete upload to hold, and the number of such tokens that existed before.
-    pub fn register_upload(&self) -> (Rc<()>, usize) {
-        let token = self.upload_token.get_or_init(Rc::default);
-        let upload_count = Rc::strong_count(token) - 1;
-        (token.clone(), upload_count)
+    /// Returns a token for one incomplete upload to hold.
+    pub fn register_upload(&self) -> Rc<()> {
+        self.upload_token.get_or_init(Rc::default).clone()
+    }
+
+    /// Returns the number of tokens from [`Self::register_upload`].
+    pub fn count_uploads(&self) -> usize {
+        self.upload_token.get().map_or(0, |token| Rc::strong_count(token) - 1)
     }
 }

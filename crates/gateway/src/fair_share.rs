@@ -29,15 +29,9 @@ pub enum Shortage {
 }
 
 pub struct FairReservation {
-    /// Later growth does not count toward the client's share.
-    pub reservation: Reservation,
-    _share: Option<Share>,
-}
-
-struct Share {
-    held_bytes: HeldBytes,
-    client_id: ClientId,
-    byte_count: usize,
+    reservation: Reservation,
+    /// Its size is that of `reservation`.
+    share: Option<(HeldBytes, ClientId)>,
 }
 
 impl FairBudget {
@@ -51,19 +45,60 @@ impl FairBudget {
         client_id: Option<ClientId>,
         byte_count: usize,
     ) -> Result<FairReservation, Shortage> {
-        let reservation = self.budget.try_reserve_bytes(byte_count).ok_or(Shortage::BudgetFull)?;
-        let Some(client_id) = client_id.filter(|_| byte_count > 0) else {
-            return Ok(FairReservation { reservation, _share: None });
-        };
-        let free_bytes = self.budget.get_capacity_bytes().saturating_sub(self.budget.get_used_bytes());
-        let mut held_bytes = self.held_bytes.borrow_mut();
-        let client_bytes = held_bytes.entry(client_id).or_default();
-        if *client_bytes > MAX_FREE_MULTIPLE * free_bytes {
-            return Err(Shortage::ShareExceeded);
+        let share = client_id.map(|client_id| (self.held_bytes.clone(), client_id));
+        let mut reservation = FairReservation { reservation: self.budget.create_reservation(), share };
+        reservation.grow_to(byte_count).map(|()| reservation)
+    }
+}
+
+impl FairReservation {
+    /// Sets the size to `byte_count`. Growth fails like [`FairBudget::try_reserve_bytes`], and then changes nothing.
+    #[must_use]
+    pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        self.shrink_to(byte_count);
+        self.grow_to(byte_count).is_ok()
+    }
+
+    fn grow_to(&mut self, byte_count: usize) -> Result<(), Shortage> {
+        let previous_bytes = self.reservation.get_byte_count();
+        if byte_count == previous_bytes {
+            return Ok(());
         }
-        *client_bytes += byte_count;
-        let share = Share { held_bytes: self.held_bytes.clone(), client_id, byte_count };
-        Ok(FairReservation { reservation, _share: Some(share) })
+        if !self.reservation.try_resize(byte_count) {
+            return Err(Shortage::BudgetFull);
+        }
+        if let Some((held_bytes, client_id)) = &self.share {
+            let mut held_bytes = held_bytes.borrow_mut();
+            let client_bytes = held_bytes.entry(*client_id).or_default();
+            if *client_bytes
+                > previous_bytes + MAX_FREE_MULTIPLE * self.reservation.get_budget().get_free_bytes()
+            {
+                self.reservation.shrink_to(previous_bytes);
+                return Err(Shortage::ShareExceeded);
+            }
+            *client_bytes += byte_count - previous_bytes;
+        }
+        Ok(())
+    }
+
+    /// Returns all but `byte_count` bytes to the budget.
+    pub fn shrink_to(&mut self, byte_count: usize) {
+        let released_bytes = self.reservation.get_byte_count().saturating_sub(byte_count);
+        self.reservation.shrink_to(byte_count);
+        if let Some((held_bytes, client_id)) = &self.share
+            && let Entry::Occupied(mut entry) = held_bytes.borrow_mut().entry(*client_id)
+        {
+            *entry.get_mut() -= released_bytes;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+impl Drop for FairReservation {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 
@@ -79,22 +114,21 @@ impl Shortage {
     }
 }
 
-impl Drop for Share {
-    fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.held_bytes.borrow_mut().entry(self.client_id) {
-            *entry.get_mut() -= self.byte_count;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn leave_other_clients_a_share_of_a_restricted_budget() {
+        let budget = Budget::new(6400);
+        budget.set_restricted(true);
+        let budget = FairBudget::new(&budget);
+        let try_reserve = |id| budget.try_reserve_bytes(Some(ClientId(id)), 1).ok();
+        let reservations: Vec<_> = std::iter::from_fn(|| try_reserve(0)).collect();
+        assert_eq!((reservations.len(), try_reserve(1).is_some()), (700, true));
+    }
 
     #[test]
     fn equalize_shares_as_reservations_end() {

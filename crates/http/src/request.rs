@@ -28,6 +28,11 @@ pub struct RequestHead<'a> {
 
 /// Receives a connection's requests. No call refers to a request whose response has ended.
 pub trait RequestSink {
+    /// Returns whether more requests may begin in this call of [`crate::ServerSession::receive_input`]. Otherwise the
+    /// rest of the input is left for a later call.
+    fn is_accepting_requests(&self) -> bool {
+        true
+    }
     /// Starts a request. After an error, ignore its body.
     fn begin_request(&mut self, key: RequestKey, head: Result<&RequestHead<'_>, HeadError>);
     /// Passes the next bytes of the body.

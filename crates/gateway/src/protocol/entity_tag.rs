@@ -77,7 +77,9 @@ impl ConditionalHeaders {
             "if-none-match" => &mut self.0.get_or_insert_default().if_none_match,
             _ => return,
         };
-        list.get_or_insert_default().0.extend(value.iter().chain(b","));
+        let TagList(bytes) = list.get_or_insert_default();
+        bytes.extend_from_slice(value);
+        bytes.push(b',');
     }
 
     /// Returns the condition of a write.

@@ -22,6 +22,8 @@ const _: () = assert!(MAX_TTL_SECONDS <= u32::MAX as u64);
 /// Raw header values, borrowed from the request.
 #[derive(Debug, Default)]
 pub struct RequestHeaders<'a> {
+    /// The size of all values that a request can copy.
+    pub byte_count: usize,
     pub host: Option<&'a [u8]>,
     pub forwarded_protocol: Option<&'a [u8]>,
     pub conditions: ConditionalHeaders,
@@ -75,6 +77,7 @@ impl<'a> RequestHeaders<'a> {
             "last-event-id" => (&mut self.last_event_id, false),
             "host" => (&mut self.host, false),
             "if-match" | "if-none-match" => {
+                self.byte_count += value.len();
                 self.conditions.add_header(name, value);
                 return Ok(());
             }
@@ -92,6 +95,7 @@ impl<'a> RequestHeaders<'a> {
             "stream-name-segments" => (&mut self.name_segment_count, false),
             _ => return Ok(()),
         };
+        self.byte_count += value.len();
         let value = value.trim_ascii();
         if *field.get_or_insert(value) != value && !may_repeat {
             return Err(reject_header(name, "is repeated with different values"));

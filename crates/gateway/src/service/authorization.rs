@@ -53,7 +53,10 @@ pub(super) fn is_single_read(route: &Route) -> bool {
         Route::Stream(StreamRequest::Head(..)) => true,
         Route::Stream(StreamRequest::Extended(request)) => matches!(
             **request,
-            ExtendedRequest::Inspect(_) | ExtendedRequest::List(_) | ExtendedRequest::ReadMetadata(_)
+            ExtendedRequest::DescribeName(_)
+                | ExtendedRequest::Inspect(_)
+                | ExtendedRequest::List(_)
+                | ExtendedRequest::ReadMetadata(_)
         ),
         _ => false,
     }

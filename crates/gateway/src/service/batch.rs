@@ -24,6 +24,7 @@ use super::dispatch::RequestDispatcher;
 use super::write::CompleteAppend;
 use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::backlog::HeldBytes;
+use crate::fair_share::FairReservation;
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -40,6 +41,8 @@ pub struct BatchResults {
     first_lines: Option<HeldBytes>,
     lines: mpsc::UnboundedReceiver<HeldBytes>,
     _reservation: Rc<RefCell<Reservation>>,
+    /// From the request's permit.
+    pub(super) state_memory: Option<FairReservation>,
 }
 
 impl BatchResults {
@@ -81,7 +84,12 @@ impl RequestDispatcher {
             cache_policy: Some(CachePolicy::NoStore),
             ..ResponseHead::new(200)
         };
-        let results = BatchResults { first_lines: lines.recv().await, lines, _reservation: reservation };
+        let results = BatchResults {
+            first_lines: lines.recv().await,
+            lines,
+            _reservation: reservation,
+            state_memory: None,
+        };
         Ok(Response { head, body: ResponseBody::Results(Box::new(results)) })
     }
 
@@ -150,6 +158,7 @@ impl RequestDispatcher {
             }
         }
         let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
+        let mut response_end = std::pin::pin!(sender.closed());
         std::future::poll_fn(|context| {
             if !shed_indexes.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
                 shed_indexes.drain(..).for_each(|index| {
@@ -165,8 +174,9 @@ impl RequestDispatcher {
             let hold_lines = |lines: Vec<u8>| {
                 self.service.worker.backlog.hold_bytes(lines.into_boxed_slice().into(), 0, Waker::noop())
             };
-            let is_cancelled =
-                !lines.is_empty() && sender.send(hold_lines(std::mem::take(&mut lines))).is_err();
+            if !lines.is_empty() {
+                _ = sender.send(hold_lines(std::mem::take(&mut lines)));
+            }
             let pending_count = appends.len() + shed_indexes.len();
             // One item of a group without a leader must not hold the memory of all others.
             if pending_count <= reserved_count / 4 {
@@ -178,7 +188,7 @@ impl RequestDispatcher {
                 appends.shrink_to_fit();
                 shed_indexes.shrink_to_fit();
             }
-            if pending_count == 0 || is_cancelled { Poll::Ready(()) } else { Poll::Pending }
+            if pending_count == 0 { Poll::Ready(()) } else { response_end.as_mut().poll(context) }
         })
         .await;
     }

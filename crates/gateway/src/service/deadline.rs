@@ -12,6 +12,9 @@ use crate::protocol::problem::{ErrorCode, Problem};
 /// A write leaves the gateway's queues with at least this much time, which outlasts an election.
 const MIN_EXECUTION_TIME: Duration = Duration::from_secs(7);
 
+/// A step's own timeout, which knows the cause and whether a write can have had an effect, gets this long to fire first.
+const STEP_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 pub struct Deadline(Instant);
 
@@ -55,6 +58,16 @@ impl Deadline {
         steps: impl Future<Output = Result<T, Problem>>,
     ) -> impl Future<Output = Result<T, Problem>> {
         self.limit_steps(ErrorCode::OutcomeUnknown, steps)
+    }
+
+    /// Runs a whole request, so that a step without a limit of its own cannot delay its answer.
+    pub fn limit_request<T>(
+        self,
+        is_read: bool,
+        request: impl Future<Output = Result<T, Problem>>,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        let code = if is_read { ErrorCode::NoLeader } else { ErrorCode::OutcomeUnknown };
+        Self(self.0 + STEP_TIMEOUT_MARGIN).limit_steps(code, request)
     }
 
     fn limit_steps<T>(

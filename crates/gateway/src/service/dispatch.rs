@@ -1,5 +1,6 @@
 //! The interface between `transport` and the protocol: a raw head and a body in, a response out.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use super::authorization::{
 };
 use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
+use super::permit::{PermitRequest, RequestPermit, compute_head_charge};
 use super::routes::{ROUTES_PATH, parse_base_version};
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client};
 use super::timing::TraceOptions;
@@ -35,6 +37,8 @@ use crate::{AdminHandler, AdminRequest, Credentials};
 
 /// Largest body of a request outside `/v1/stream/`.
 const MAX_ADMIN_BODY_BYTES: usize = 1 << 20;
+/// A connection's further incomplete uploads count as bulk.
+const MAX_ORDINARY_UPLOAD_COUNT: usize = 16;
 
 /// A request head as it arrived, without its headers.
 #[derive(Clone, Copy)]
@@ -56,6 +60,8 @@ pub struct ParsedRequest {
     pub subject_id: Option<ClientId>,
     /// Absent if the route needs no token.
     grant: Option<Rc<Grant>>,
+    /// What `route` is charged for the values of the head.
+    head_charge_bytes: usize,
     /// The connection's other writes in progress.
     write_count: usize,
     /// Present if the request is shed.
@@ -84,6 +90,20 @@ pub(super) enum Route {
     /// With the version of the client's map.
     Routes(ConditionalHeaders, Option<u64>),
     Admin(Box<AdminRequest>),
+}
+
+impl Route {
+    /// A long-poll limits its own steps, and an operator's command takes as long as it needs.
+    fn has_deadline(&self) -> bool {
+        match self {
+            Self::Stream(StreamRequest::Read(query)) => query.mode != ReadMode::LongPoll,
+            route => !matches!(route, Self::Admin(_)),
+        }
+    }
+
+    fn is_read(&self) -> bool {
+        is_single_read(self) || matches!(self, Self::Stream(StreamRequest::Read(_)))
+    }
 }
 
 impl ParsedRequest {
@@ -126,6 +146,7 @@ impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
         Self {
             route: Err(problem),
+            head_charge_bytes: 0,
             subject_id: None,
             grant: None,
             write_count: 0,
@@ -153,13 +174,15 @@ impl RequestDispatcher {
     ) -> (ParsedRequest, Option<Verification>) {
         let guard = &self.service.guard;
         let credentials = Credentials::collect(head.authority, head.query, headers.clone());
-        let route = parse_route(head, headers.clone(), self.service.config.cluster_id);
+        let mut head_bytes = 0;
+        let route = parse_route(head, headers.clone(), self.service.config.cluster_id, &mut head_bytes);
         let is_sse =
             matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
         let needs_token = route.as_ref().is_ok_and(|route| !is_public_route(route));
         let mut request = ParsedRequest {
             trace: TraceOptions::parse(headers.clone()),
             route,
+            head_charge_bytes: compute_head_charge(head_bytes),
             options: ResponseOptions {
                 origin_index: guard.find_origin(&credentials),
                 is_event_source: is_sse && is_event_source(headers),
@@ -176,7 +199,7 @@ impl RequestDispatcher {
             Some(Authentication::Complete(grant)) => self.authorize_request(&mut request, grant),
             Some(Authentication::Deferred(token)) => {
                 let is_read = head.method == "GET" || request.is_live_read();
-                match self.queue_token(token, client.connection_id, is_read) {
+                match self.queue_token(token, client.connection_id, is_read, request.head_charge_bytes) {
                     Ok(verification) => return (request, Some(verification)),
                     Err(problem) => request.route = Err(problem),
                 }
@@ -199,13 +222,28 @@ impl RequestDispatcher {
         }
     }
 
-    /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `write_count` others.
-    pub fn admit_request(&self, request: &mut ParsedRequest, write_count: usize) {
+    /// Returns the permit of `request`, and turns it into a refusal if the cluster is overloaded. Its connection has
+    /// `write_count` others, and its body has `declared_length`.
+    pub fn admit_request(
+        &self,
+        request: &mut ParsedRequest,
+        client: &Client,
+        write_count: usize,
+        declared_length: Option<u64>,
+    ) -> Result<RequestPermit, Problem> {
         request.write_count = write_count;
         if let Ok(Route::Stream(stream_request)) = &request.route {
             request.refusal_delay =
                 self.service.shed_request(stream_request, classify_client(write_count, 1));
         }
+        let ParsedRequest { subject_id, head_charge_bytes, .. } = *request;
+        let is_bulk = client.count_uploads() >= MAX_ORDINARY_UPLOAD_COUNT
+            || declared_length.unwrap_or(0).saturating_add(head_charge_bytes as u64)
+                > SMALL_BODY_BYTES as u64;
+        let route = request.route.as_ref().ok().filter(|_| request.refusal_delay.is_none());
+        self.service
+            .permits
+            .take_permit(route, PermitRequest { client, subject_id, head_charge_bytes, is_bulk })
     }
 
     /// Tells the leaders that `request` waits or is refused before its body has arrived.
@@ -213,11 +251,11 @@ impl RequestDispatcher {
         request.route.iter().for_each(|route| self.service.report_delayed_head(route));
     }
 
-    /// Answers `request`. `body` is the complete body with the guard of its memory, or why it was not received.
-    pub fn start_response<Guard: 'static>(
+    /// Answers `request`. `body` is the complete body with the request's permit, or why the request cannot execute.
+    pub fn start_response(
         self: &Rc<Self>,
         mut request: ParsedRequest,
-        body: Result<(Bytes, Guard), Problem>,
+        body: Result<(Bytes, RequestPermit), Problem>,
         client: &Rc<Client>,
     ) -> LocalBoxFuture<'static, Response> {
         let (dispatcher, options, write_count) = (self.clone(), request.options, request.write_count);
@@ -249,7 +287,7 @@ impl RequestDispatcher {
         // Appends and refusals are the most numerous, so they get futures of their own, which are much smaller.
         let problem = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => problem,
-            (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, guard)))
+            (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, permit)))
                 if body.len() <= SMALL_BODY_BYTES && request.queue_time.is_zero() =>
             {
                 let group = self.service.router.find_group(&head.name);
@@ -257,7 +295,7 @@ impl RequestDispatcher {
                 match CompleteAppend::new(head, body) {
                     Ok(append) => {
                         return Box::pin(async move {
-                            let _guard = guard;
+                            let _permit = permit;
                             let result = dispatcher
                                 .service
                                 .submit_append(append, classify_client(write_count, 1), Duration::MAX)
@@ -270,34 +308,41 @@ impl RequestDispatcher {
                     Err(problem) => problem,
                 }
             }
-            (Ok(route), Ok((body, guard))) => {
+            (Ok(route), Ok((body, permit))) => {
                 let (client, trace, deadline) =
                     (client.clone(), request.trace, Deadline::new(request.queue_time));
                 let name = if let Route::Stream(request) = &route { request.get_name() } else { None };
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 let renewed_stream =
                     find_renewed_stream(&route).map(|(name, is_write)| (name.clone(), is_write));
-                let needs_periodic_reports = needs_periodic_reports(&route);
+                let (needs_periodic_reports, has_deadline, is_read) =
+                    (needs_periodic_reports(&route), route.has_deadline(), route.is_read());
                 let read_token =
                     request.grant.filter(|_| is_single_read(&route)).map(|grant| grant.validity.clone());
                 return Box::pin(async move {
-                    let _guard = guard;
                     let report_delay = || {
                         if let Some((name, is_write)) = &renewed_stream {
                             dispatcher.service.router.record_delay(name, *is_write);
                         }
                     };
-                    let execute =
-                        || dispatcher.execute_route(route, body, trace, write_count, deadline, &client);
+                    let execution =
+                        pin!(dispatcher.execute_route(route, body, trace, write_count, deadline, &client));
+                    // The timers are boxed, because a waiting long-poll needs neither.
                     let result = if needs_periodic_reports {
-                        Box::pin(report_delays(execute(), report_delay)).await
+                        Box::pin(deadline.limit_request(is_read, report_delays(execution, report_delay)))
+                            .await
+                    } else if has_deadline {
+                        Box::pin(deadline.limit_request(is_read, execution)).await
                     } else {
-                        execute().await
+                        execution.await
                     };
                     if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
                         report_delay();
                     }
-                    let result = result.and_then(|response| authorize_response(read_token, response));
+                    let mut result = result.and_then(|response| authorize_response(read_token, response));
+                    if let Ok(response) = &mut result {
+                        response.body.keep_permit(permit);
+                    }
                     dispatcher.finish_response(result, group, options)
                 });
             }
@@ -414,10 +459,12 @@ impl RequestDispatcher {
     }
 }
 
+/// Sets `head_bytes` to the size of what the route can have copied from the head.
 fn parse_route<'a>(
     raw: RawHead<'a>,
     headers: impl Iterator<Item = (&'a str, &'a [u8])>,
     cluster_id: ClusterId,
+    head_bytes: &mut usize,
 ) -> Result<Route, Problem> {
     let RawHead { method, path, query, .. } = raw;
     if method == "OPTIONS" {
@@ -427,6 +474,7 @@ fn parse_route<'a>(
     for (name, value) in headers {
         head.headers.add_header(name, value)?;
     }
+    *head_bytes = path.len() + raw.authority.map_or(0, <[u8]>::len) + head.headers.byte_count;
     let Some(encoded_name) = find_encoded_name(path) else {
         if method == "POST" {
             head.headers.conditions.require_absence()?;
@@ -445,6 +493,8 @@ fn parse_route<'a>(
         if let Some(request) = ExtendedRequest::parse(method, path, query, &head.headers) {
             return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));
         }
+        // Other routes keep only parameters of a limited size.
+        *head_bytes += method.len() + query.len();
         let method = method
             .parse()
             .map_err(|_| Problem::new(ErrorCode::MethodNotAllowed, "the method is not a token"))?;

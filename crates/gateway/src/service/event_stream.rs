@@ -49,14 +49,15 @@ pub struct EventStream {
     earliest_end: Instant,
     /// While an event is open: the stream's tail when the token was last found valid. The event can end there.
     authorized_end: StreamOffset,
-    _reservation: FairReservation,
+    /// From the request's permit.
+    pub(super) state_memory: Option<FairReservation>,
 }
 
 impl EventStream {
     pub(super) fn new(
         config: &GatewayConfig,
         client: Rc<Client>,
-        (tail, reservation): (Tail, FairReservation),
+        tail: Tail,
         encoder: EventEncoder,
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,
@@ -69,7 +70,7 @@ impl EventStream {
             cursors: CursorGenerator::new(query.cursor),
             earliest_end: Instant::now() + MIN_RESPONSE_DURATION,
             authorized_end: StreamOffset::ZERO,
-            _reservation: reservation,
+            state_memory: None,
         }
     }
 

@@ -22,6 +22,8 @@ use crate::protocol::response::{CachePolicy, ResponseHead};
 
 /// Inspections that one worker executes at a time, so that their answers leave the router's budget to writes.
 pub const MAX_CONCURRENT_INSPECTION_COUNT: usize = 4;
+/// Purges that one worker continues after their deadline. A further one stops, and continues when it is repeated.
+pub const MAX_DETACHED_PURGE_COUNT: usize = 8;
 /// A listing or inspection that waits this long for its turn is refused.
 pub(super) const QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
@@ -33,17 +35,18 @@ impl StreamService {
         deadline: Deadline,
         client: &Client,
     ) -> Result<Response, Problem> {
+        // Procedures are boxed, so that the other requests hold a small future.
         match request {
             ExtendedRequest::Fork { request, location, token } => {
                 let creation = self.create_with_token(&request.name, token, deadline, |creation_token| {
                     let (request, body) = (ForkRequest { creation_token, ..request.clone() }, body.clone());
                     async move { self.create_fork(&request, body, deadline).await }
                 });
-                respond_to_creation(creation.await?, location)
+                respond_to_creation(Box::pin(creation).await?, location)
             }
             ExtendedRequest::Trim { name, stream_id, end } => {
                 let trim = self.router.trim_stream(&name, stream_id, end).err_into();
-                let head = ResponseHead::from_info(204, deadline.limit_write(trim).await?);
+                let head = ResponseHead::from_info(204, Box::pin(deadline.limit_write(trim)).await?);
                 Ok(ResponseHead { content_type: None, ..head }.into())
             }
             ExtendedRequest::Purge { name, stream_id, grant } => {
@@ -59,8 +62,10 @@ impl StreamService {
                 let mut purge = Box::pin(purge.fuse());
                 let result = deadline.limit_write(purge.as_mut().err_into()).await;
                 // Repeats begin at the root, and would never reach the end of a long chain of forks.
-                if !purge.is_terminated() {
-                    tokio::task::spawn_local(purge);
+                if !purge.is_terminated()
+                    && let Ok(permit) = self.detached_purge_permits.clone().try_acquire_owned()
+                {
+                    tokio::task::spawn_local(purge.map(|_| drop(permit)));
                 }
                 match result? {
                     PurgeResult::Complete => Ok(ResponseHead::new(204).into()),
@@ -104,14 +109,21 @@ impl StreamService {
             }
             ExtendedRequest::Inspect(name) => {
                 let _permit = acquire_permit(&self.inspection_permits).await?;
-                Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
+                Ok(respond_with_json(&describe_report(
+                    &name,
+                    &Box::pin(self.router.inspect_stream(&name)).await?,
+                )))
             }
             ExtendedRequest::List(request) => {
                 let client_id = request.subject_id.unwrap_or(client.connection_id);
-                self.list_streams(request, client_id, deadline).await
+                Box::pin(self.list_streams(request, client_id, deadline)).await
             }
-            ExtendedRequest::Feed(request) => self.execute_feed_request(request, &body, deadline).await,
-            ExtendedRequest::Patch(head) => Ok(self.patch_metadata(&head, &body, deadline).await?.into()),
+            ExtendedRequest::Feed(request) => {
+                Box::pin(self.execute_feed_request(request, &body, deadline)).await
+            }
+            ExtendedRequest::Patch(head) => {
+                Ok(Box::pin(self.patch_metadata(&head, &body, deadline)).await?.into())
+            }
             ExtendedRequest::ReadMetadata(name) => {
                 Ok(respond_with_json(&describe_entry(&self.router.read_metadata(&name).await?, true)))
             }

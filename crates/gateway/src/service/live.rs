@@ -5,16 +5,14 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::{ClientId, MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
+use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout_at};
 
 use super::deadline::Deadline;
 use super::event_stream::EventStream;
 use super::page_reader::start_read;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
-use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
-use crate::fair_share::FairReservation;
 use crate::guard::get_tail_deadline;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::json;
@@ -28,17 +26,6 @@ const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
 
 impl StreamService {
-    pub(super) fn reserve_tail_bytes(
-        &self,
-        subject_id: Option<ClientId>,
-        byte_count: usize,
-    ) -> Result<FairReservation, Problem> {
-        self.tails.try_reserve_bytes(subject_id, byte_count).map_err(|shortage| {
-            let limit = format_args!("{} live reads per worker", self.config.max_tail_count);
-            Problem::new(ErrorCode::Overloaded, shortage.describe_limit(limit))
-        })
-    }
-
     async fn open_tail(
         &self,
         query: &ReadQuery,
@@ -74,7 +61,6 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let _reservation = self.reserve_tail_bytes(query.subject_id, TAIL_BYTES)?;
         let mut tail = deadline.limit_read(self.open_tail(query, deadline, client)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_distance_from(offset) as usize {
@@ -107,7 +93,6 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let reservation = self.reserve_tail_bytes(query.subject_id, TAIL_BYTES)?;
         let mut tail = start_read(client, self.open_tail(query, deadline, client)).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);
@@ -117,8 +102,7 @@ impl StreamService {
         }
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
         let encoder = EventEncoder::new(info.stream_id, framing);
-        let events =
-            EventStream::new(&self.config, client.clone(), (tail, reservation), encoder, first_chunk, query);
+        let events = EventStream::new(&self.config, client.clone(), tail, encoder, first_chunk, query);
         let head = ResponseHead {
             heartbeat_seconds: query.heartbeat_seconds,
             static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },

@@ -22,6 +22,7 @@ mod metadata_patch;
 mod multi_tail;
 mod page_reader;
 mod page_stream;
+pub mod permit;
 mod read_ahead;
 mod read_gate;
 mod read_retry;
@@ -73,10 +74,11 @@ pub struct StreamService {
     pub router: RouterHandle,
     pub worker: Rc<WorkerResources>,
     pub tail_connections: FairBudget,
-    tails: FairBudget,
+    permits: permit::PermitBudgets,
     token_queues: token_queue::TokenQueues,
     listing_queues: listing::ListingQueues,
     inspection_permits: tokio::sync::Semaphore,
+    detached_purge_permits: Arc<tokio::sync::Semaphore>,
     compression_share: compression_share::CompressionShare,
     copy_limiter: fork::CopyLimiter,
     route_map_cache: routes::RouteMapCache,
@@ -93,16 +95,17 @@ impl StreamService {
             worker: Rc::new(WorkerResources {
                 metrics: metrics.clone(),
                 scheduler: Scheduler::new(),
-                read_gate: ReadGate::new(&metrics.budgets),
+                read_gate: ReadGate::new(),
                 load_sampler: Default::default(),
                 page_cache,
                 backlog,
             }),
             tail_connections: FairBudget::new(&metrics.budgets.tail_connections),
-            tails: FairBudget::new(&metrics.budgets.tails),
+            permits: permit::PermitBudgets::new(&metrics.budgets, config.max_tail_count),
             token_queues: token_queue::TokenQueues::new(&metrics.budgets, config.token_queue_timeout),
             listing_queues: listing::ListingQueues::new(),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
+            detached_purge_permits: Arc::new(tokio::sync::Semaphore::new(extended::MAX_DETACHED_PURGE_COUNT)),
             compression_share: compression_share::CompressionShare::new(),
             copy_limiter: Default::default(),
             route_map_cache: Default::default(),
@@ -213,6 +216,15 @@ pub enum ResponseBody {
 pub struct BodyAborted;
 
 impl ResponseBody {
+    /// Lets a body that waits for appends or results keep the memory of its request. The others charge their own.
+    fn keep_permit(&mut self, permit: permit::RequestPermit) {
+        match self {
+            Self::Events(events) => events.state_memory = permit.into_state_memory(),
+            Self::Results(results) => results.state_memory = permit.into_state_memory(),
+            Self::Complete(_) | Self::Pages(_) | Self::Tails(_) => {}
+        }
+    }
+
     /// Returns the number of bytes not yet yielded, if it is known.
     pub fn get_remaining_length(&self) -> Option<u64> {
         match self {

@@ -55,7 +55,6 @@ impl InitialReader<'_> {
             ReadRequest { name: query.name.clone(), start, max_bytes, renews_ttl: true, subscribes: false };
         let (WorkerResources { read_gate, scheduler, .. }, client_id) =
             (&*client.worker, client.get_client_id(query));
-        let _reservation = read_gate.reserve_memory(client_id)?;
         if query.mode == ReadMode::CatchUp {
             read_gate.wait_for_turn(scheduler, client_id).await?;
         }

@@ -9,8 +9,6 @@ use std::time::Duration;
 use tailwater_types::ClientId;
 
 use super::fair_semaphore::FairSemaphore;
-use crate::budgets::{ClientBudgets, REQUEST_BYTES};
-use crate::fair_share::{FairBudget, FairReservation};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::scheduler::{Scheduler, WorkClass};
 
@@ -21,7 +19,6 @@ const BYTE_TIME: Duration = Duration::from_nanos(2);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ReadGate {
-    queued_reads: FairBudget,
     /// Its holder waits for the scheduler.
     turn: FairSemaphore,
     /// A moving average, because a page's size is unknown until it has been read.
@@ -29,17 +26,8 @@ pub struct ReadGate {
 }
 
 impl ReadGate {
-    pub fn new(budgets: &ClientBudgets) -> Self {
-        Self {
-            queued_reads: FairBudget::new(&budgets.queued_reads),
-            turn: FairSemaphore::new(1, QUEUE_TIMEOUT),
-            mean_page_bytes: Cell::new(0),
-        }
-    }
-
-    /// Reserves the memory of a read that has no page yet.
-    pub(super) fn reserve_memory(&self, client_id: ClientId) -> Result<FairReservation, Problem> {
-        self.queued_reads.try_reserve_bytes(Some(client_id), REQUEST_BYTES).map_err(|_| refuse_read())
+    pub fn new() -> Self {
+        Self { turn: FairSemaphore::new(1, QUEUE_TIMEOUT), mean_page_bytes: Cell::new(0) }
     }
 
     pub(super) async fn wait_for_turn(

@@ -82,10 +82,11 @@ impl RequestDispatcher {
         token: &[u8],
         connection_id: ClientId,
         is_read: bool,
+        head_charge_bytes: usize,
     ) -> Result<Verification, Problem> {
         let queue = self.service.token_queues.get_queue(is_read);
         let reservation = (queue.budget)
-            .try_reserve_bytes(Some(connection_id), REQUEST_BYTES + token.len())
+            .try_reserve_bytes(Some(connection_id), REQUEST_BYTES + head_charge_bytes + token.len())
             .map_err(|_| queue.refuse_with_retry_slot())?;
         let (dispatcher, token, start_time) = (self.clone(), token.to_vec(), Instant::now());
         let verify_token = async move {
@@ -130,7 +131,8 @@ mod tests {
         let (start_time, late_refusal_count) = (Instant::now(), Cell::new(0));
         let run_reader = async |_| {
             while start_time.elapsed().as_secs() < 30 {
-                let (result, wait_time) = dispatcher.queue_token(b"token", ClientId(1), true).unwrap().await;
+                let (result, wait_time) =
+                    dispatcher.queue_token(b"token", ClientId(1), true, 0).unwrap().await;
                 assert!(wait_time < Duration::from_secs(2), "{wait_time:?}");
                 let is_late = (20..30).contains(&start_time.elapsed().as_secs());
                 late_refusal_count.update(|count| count + u32::from(is_late));

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use futures::channel::oneshot;
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 use tailwater_router::Tail;
 use tailwater_types::{Expiry, ReadStart};
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::read_ahead::PageSource;
 
@@ -17,7 +18,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a tail open until it is dropped, so that a download renews and holds the TTL as a tail does.
 /// A stream without a TTL gets one too, because only a tail learns of a `PATCH` that sets a TTL.
 pub struct TtlRenewal {
-    _end_sender: oneshot::Sender<()>,
+    _task: RemoteHandle<()>,
 }
 
 fn limit_to_renewal_interval(delay: Duration, expiry: Expiry) -> Duration {
@@ -28,10 +29,10 @@ fn limit_to_renewal_interval(delay: Duration, expiry: Expiry) -> Duration {
 impl TtlRenewal {
     pub fn start_renewals(mut expiry: Expiry, source: PageSource) -> Self {
         let PageSource { router, name, stream_id, .. } = source;
-        let (end_sender, mut end_receiver) = oneshot::channel();
-        spawn_local(async move {
+        let renew_ttl = async move {
             let (mut delay, mut tail) = (MAX_UNRENEWED_DURATION, None);
-            while timeout(limit_to_renewal_interval(delay, expiry), &mut end_receiver).await.is_err() {
+            loop {
+                sleep(limit_to_renewal_interval(delay, expiry)).await;
                 if tail.as_ref().is_none_or(Tail::has_failed) {
                     match router.open_tail(name.clone(), ReadStart::Tail).await {
                         Ok(Ok(opened)) if opened.get_info().stream_id == stream_id => tail = Some(opened),
@@ -42,7 +43,9 @@ impl TtlRenewal {
                 expiry = tail.as_ref().map_or(expiry, |tail| tail.get_info().expiry);
                 delay = MAX_CHECK_INTERVAL;
             }
-        });
-        Self { _end_sender: end_sender }
+        };
+        let (task, handle) = renew_ttl.remote_handle();
+        spawn_local(task);
+        Self { _task: handle }
     }
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use tailwater_http::{FieldList, MAX_HEAD_BYTES, MAX_UNPARSED_BYTES, ServerSession};
+use tailwater_http::{FieldList, MAX_HEAD_BYTES, MAX_UNPARSED_BYTES, RequestSink, ServerSession};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
@@ -98,7 +98,7 @@ pub struct Connection<S> {
     unsent_bytes: usize,
     /// Only HTTP/2 has several responses that can share a write.
     write_schedule: Option<Box<WriteSchedule>>,
-    /// Whether `unparsed` was left because the session did not accept input, not as incomplete.
+    /// Whether `unparsed` was left because the session or the table did not accept input, not as incomplete.
     is_input_deferred: bool,
     is_input_closed: bool,
     /// Whether the socket may hold bytes of its own, as TLS does.
@@ -176,6 +176,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             && self.receive_input(context, buffers)?;
         if has_input_turn && !was_input_paused {
             let is_scheduled = buffers.read_bytes >= MIN_SCHEDULED_READ_BYTES
+                || (self.is_input_deferred && self.session.is_multiplexed())
                 || metrics.shed_writes.get_value() > shed_count;
             let has_new_request = metrics.requests.get_value() > request_count;
             self.body_run_bytes = if has_new_request {
@@ -274,7 +275,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         };
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.
-        let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;
+        let is_full =
+            self.is_input_deferred && (prefix.len() >= MAX_HEAD_BYTES || self.session.is_multiplexed());
         let free_space = buffers.input.get_mut(prefix.len()..prefix.len() + max_input_bytes);
         let mut unread = ReadBuf::new(free_space.ok_or(Disconnect::InputOverflow)?);
         let has_more_input = !is_full && self.read_socket(context, &mut unread)?;
@@ -300,7 +302,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if input.len() < input_length {
             self.input_stall.record_progress();
         }
-        self.is_input_deferred = !input.is_empty() && !self.session.is_accepting_input();
+        self.is_input_deferred = !(input.is_empty()
+            || self.session.is_accepting_input() && self.exchanges.is_accepting_requests());
         match &mut self.unparsed {
             _ if input.is_empty() => self.unparsed = None,
             Some(held) if read_length == 0 => held.consume_prefix(input_length - input.len()),

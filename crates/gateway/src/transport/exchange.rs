@@ -12,12 +12,13 @@ use tailwater_types::cpu_cache::prefetch_value;
 use super::admission::Admission;
 use super::response_head::{DateCache, write_response_head};
 use super::unverified::UnverifiedRequest;
-use super::upload::{Upload, UploadMemory};
+use super::upload::Upload;
 use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::dispatch::{ParsedRequest, RawHead, RequestDispatcher};
+use crate::service::permit::RequestPermit;
 use crate::service::token_queue::refuse_token;
 use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 
@@ -84,6 +85,10 @@ pub struct BodyHead {
     expects_continue: bool,
 }
 
+impl BodyHead {
+    const IGNORED: Self = Self { is_ignored: true, declared_length: None, expects_continue: false };
+}
+
 pub struct IncomingRequest {
     request: ParsedRequest,
     upload: Upload,
@@ -114,7 +119,13 @@ impl Exchange {
         let head = match head {
             Ok(head) => head,
             Err(error) => {
-                return Self::execute_request(shared, reject_head(error).into(), Ok(Bytes::new()), None);
+                return Self::admit_request(
+                    shared,
+                    admission,
+                    reject_head(error).into(),
+                    BodyHead::IGNORED,
+                    write_count,
+                );
             }
         };
         let RequestHead { method, path, query, authority, is_http10, .. } = *head;
@@ -125,14 +136,13 @@ impl Exchange {
         );
         if let Err(problem) = admission.admit_path(&dispatcher.service.config, path) {
             if verification.is_none() {
-                return Self::execute_request(shared, request, Err(problem), None);
+                return Self::execute_request(shared, request, Err(problem));
             }
             // An unverified request must not count as a delay of its stream.
             dispatcher.authorize_request(&mut request, Err(problem));
-            return Self::execute_request(shared, request, Ok(Bytes::new()), None);
+            return Self::admit_request(shared, admission, request, BodyHead::IGNORED, write_count);
         }
         let body_head = BodyHead {
-            // Health checks and metrics need no budget.
             is_ignored: matches!(method, "GET" | "HEAD"),
             declared_length: head.content_length,
             expects_continue: head.expects_continue,
@@ -151,7 +161,7 @@ impl Exchange {
         }
     }
 
-    /// Continues with a request that is authorized or denied.
+    /// Continues with a request that is authorized or denied. Every request that executes gets its permit here.
     #[inline]
     fn admit_request(
         shared: &RequestContext,
@@ -163,15 +173,16 @@ impl Exchange {
         if request.is_live_read()
             && let Err(problem) = admission.admit_live_read(&shared.dispatcher.service, request.subject_id)
         {
-            return Self::execute_request(shared, request, Err(problem), None);
+            return Self::execute_request(shared, request, Err(problem));
         }
-        shared.dispatcher.admit_request(&mut request, write_count);
+        let admission =
+            shared.dispatcher.admit_request(&mut request, &shared.client, write_count, declared_length);
         let Some(limit_bytes) = request.get_body_limit().filter(|_| !is_ignored) else {
-            return Self::execute_request(shared, request, Ok(Bytes::new()), None);
+            return Self::execute_request(shared, request, admission.map(|permit| (Bytes::new(), permit)));
         };
-        match Upload::new(&shared.client, declared_length, limit_bytes) {
+        match admission.and_then(|permit| Upload::new(&shared.client, permit, declared_length, limit_bytes)) {
             Ok(upload) => Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue })),
-            Err(problem) => Self::execute_request(shared, request, Err(problem), None),
+            Err(problem) => Self::execute_request(shared, request, Err(problem)),
         }
     }
 
@@ -201,14 +212,9 @@ impl Exchange {
     fn execute_request(
         shared: &RequestContext,
         request: ParsedRequest,
-        body: Result<Bytes, Problem>,
-        memory: Option<UploadMemory>,
+        body: Result<(Bytes, RequestPermit), Problem>,
     ) -> Self {
-        Self::Executing(shared.dispatcher.start_response(
-            request,
-            body.map(|body| (body, memory)),
-            &shared.client,
-        ))
+        Self::Executing(shared.dispatcher.start_response(request, body, &shared.client))
     }
 
     /// Returns whether [`Self::advance_response`] has work after a change that came from the session.
@@ -270,14 +276,14 @@ impl Exchange {
             (Self::Receiving(mut incoming), Ok(())) => {
                 incoming.request.queue_time =
                     incoming.request.queue_time.max(incoming.upload.get_counted_time());
-                let (body, memory) = incoming.upload.into_body();
+                let (body, permit) = incoming.upload.into_body();
                 if (1..=SMALL_BODY_BYTES).contains(&body.len()) {
                     shared.client.worker.scheduler.record_live_work();
                 }
-                Self::execute_request(shared, incoming.request, Ok(body), Some(memory))
+                Self::execute_request(shared, incoming.request, Ok((body, permit)))
             }
             (Self::Receiving(incoming), Err(problem)) => {
-                Self::execute_request(shared, incoming.request, Err(problem), None)
+                Self::execute_request(shared, incoming.request, Err(problem))
             }
             (other, _) => other,
         };

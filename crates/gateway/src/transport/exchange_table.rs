@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use futures::task::waker_ref;
+use tailwater_budget::Reservation;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink, ServerSession};
 use tailwater_router::Tail;
 use tailwater_types::cpu_cache::prefetch_value;
@@ -23,8 +24,10 @@ const MIN_READ_RUN_LENGTH: u8 = 64;
 
 /// The table shrinks once it has this many slots for each request,
 const MAX_SLOTS_PER_REQUEST: usize = 4;
-/// and this many in addition: after any turn, and at a periodic check.
+/// and this many in addition: after any turn if their memory is reserved, and otherwise or at a periodic check.
 const MAX_SPARE_SLOT_COUNTS: (usize, usize) = (1024, 32);
+/// Reserved for each of those slots: itself, its waker, and its entries in the queues and in the session.
+const SLOT_BYTES: usize = 256;
 
 struct Slot {
     exchange: Exchange,
@@ -41,6 +44,8 @@ pub struct ExchangeTable {
     admission: Admission,
     /// Indexed by [`RequestKey`].
     slots: Vec<Slot>,
+    /// Covers the slots once they have exceeded the smaller of [`MAX_SPARE_SLOT_COUNTS`].
+    spare_memory: Option<Box<Reservation>>,
     wake_queue: WakeQueue,
     /// New requests stay in their order of arrival, which pipelined producers rely on for speed.
     ready_keys: VecDeque<u32>,
@@ -69,6 +74,7 @@ impl ExchangeTable {
             shared,
             admission: Admission::default(),
             slots,
+            spare_memory: None,
             wake_queue,
             ready_keys,
             capacity_keys,
@@ -96,7 +102,7 @@ impl ExchangeTable {
         self.active_count as usize
     }
 
-    /// Returns whether more requests have arrived than the turns have polled. They hold no reservation yet.
+    /// Returns whether more requests have arrived than the turns have polled.
     pub fn has_unpolled_requests(&self) -> bool {
         self.unpolled_count > 0
     }
@@ -214,15 +220,18 @@ impl ExchangeTable {
         is_idle
     }
 
-    /// Releases the slots of a past burst, which no budget covers. This changes the keys of the remaining requests.
+    /// Releases the slots of a past burst. This changes the keys of the remaining requests.
     pub fn shrink_table(&mut self, session: &mut ServerSession, is_periodic_check: bool) {
         let key_count = session.get_key_count();
-        let spare_count = if is_periodic_check { MAX_SPARE_SLOT_COUNTS.1 } else { MAX_SPARE_SLOT_COUNTS.0 };
+        let spare_count = self.slots.len().saturating_sub(MAX_SLOTS_PER_REQUEST * key_count);
         // New requests keep their order.
-        if self.slots.len() <= MAX_SLOTS_PER_REQUEST * key_count + spare_count || !self.ready_keys.is_empty()
+        if spare_count <= MAX_SPARE_SLOT_COUNTS.1
+            || !self.ready_keys.is_empty()
+            || (spare_count <= MAX_SPARE_SLOT_COUNTS.0 && !is_periodic_check && self.try_reserve_slots())
         {
             return;
         }
+        self.spare_memory = None;
         session.compact_keys(|old_key, new_key| {
             self.slots.swap(old_key, new_key);
             self.slots[new_key].waker.set_key(new_key);
@@ -239,6 +248,14 @@ impl ExchangeTable {
         }
     }
 
+    fn try_reserve_slots(&mut self) -> bool {
+        let create_reservation =
+            || Box::new(self.shared.client.get_budgets().spare_slots.create_reservation());
+        self.spare_memory
+            .get_or_insert_with(create_reservation)
+            .try_resize(self.slots.capacity() * SLOT_BYTES)
+    }
+
     /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.
     pub fn cancel_all_requests(&mut self) {
         let (read_run_length, admission) = (self.read_run_length, std::mem::take(&mut self.admission));
@@ -253,6 +270,11 @@ impl ExchangeTable {
 }
 
 impl RequestSink for ExchangeTable {
+    /// A refusal holds no permit until its first poll, and HPACK needs only 12 bytes of input for one.
+    fn is_accepting_requests(&self) -> bool {
+        usize::from(self.unpolled_count) < MAX_TURN_POLL_COUNT
+    }
+
     fn begin_request(&mut self, key: RequestKey, head: Result<&RequestHead<'_>, HeadError>) {
         if self.slots.is_empty() {
             // An HTTP/1.1 connection never needs more.

@@ -16,10 +16,10 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::ClientBudgets;
-use crate::budgets::REQUEST_BYTES;
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::reject_body_size;
+use crate::service::permit::RequestPermit;
 use crate::service::{DELAY_REPORT_INTERVAL, SMALL_BODY_BYTES};
 
 const FIRST_CREDIT_BYTES: usize = 512 << 10;
@@ -31,10 +31,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_COUNTED_UPLOAD_TIME: Duration = Duration::from_secs(18);
 /// A pause also ends once this much has counted.
 const PAUSE_END_TIME: Duration = Duration::from_secs(20);
-/// A body up to this size is covered by [`REQUEST_BYTES`].
+/// A body up to this size is covered by the size of its request's state.
 const INCLUDED_BODY_BYTES: usize = 512;
-/// A connection's further incomplete uploads count as bulk.
-const MAX_ORDINARY_UPLOAD_COUNT: usize = 16;
 /// A whole upload may take this many times `client_timeout`.
 const UPLOAD_TIMEOUT_FACTOR: u32 = 10;
 
@@ -42,7 +40,10 @@ const UPLOAD_TIMEOUT_FACTOR: u32 = 10;
 pub struct Upload {
     body: Vec<u8>,
     max_length: usize,
-    memory: UploadMemory,
+    /// Covers the bytes that have arrived beyond `credit`.
+    permit: RequestPermit,
+    /// Present once the body is known to be large.
+    credit: Option<Box<Credit>>,
     stall: StallCounter,
     age: StallCounter,
     /// The start and the timer of the current pause. An upload has one at most.
@@ -51,14 +52,6 @@ pub struct Upload {
     /// When the body was first known to be large.
     start_time: Option<Instant>,
     _token: Rc<()>,
-}
-
-/// An upload's share of the budgets.
-pub struct UploadMemory {
-    /// Covers the request's state, and the bytes that have arrived beyond `credit`.
-    base: Reservation,
-    /// Present once the body is known to be large.
-    credit: Option<Box<Credit>>,
 }
 
 struct Credit {
@@ -79,25 +72,26 @@ fn count_upload_time(start_time: Option<Instant>, end_time: Instant) -> Duration
 }
 
 impl Upload {
-    pub fn new(client: &Client, declared_length: Option<u64>, limit_bytes: usize) -> Result<Self, Problem> {
+    pub fn new(
+        client: &Client,
+        permit: RequestPermit,
+        declared_length: Option<u64>,
+        limit_bytes: usize,
+    ) -> Result<Self, Problem> {
         if declared_length.is_some_and(|length| length > limit_bytes as u64) {
             return Err(reject_body_size(limit_bytes));
         }
-        let (budgets, (token, upload_count)) = (client.get_budgets(), client.register_upload());
-        let is_bulk =
-            upload_count >= MAX_ORDINARY_UPLOAD_COUNT || declared_length > Some(SMALL_BODY_BYTES as u64);
-        let budget = if is_bulk { &budgets.bulk_uploads } else { &budgets.uploads };
-        let base = budget.try_reserve_bytes(REQUEST_BYTES).ok_or_else(refuse_upload)?;
         Ok(Self {
             body: Vec::new(),
             max_length: declared_length.map_or(limit_bytes, |length| length as usize),
-            memory: UploadMemory { base, credit: None },
+            permit,
+            credit: None,
             stall: StallCounter::default(),
             age: StallCounter::default(),
             pause: None,
             pause_time: Duration::ZERO,
             start_time: None,
-            _token: token,
+            _token: client.register_upload(),
         })
     }
 
@@ -112,7 +106,7 @@ impl Upload {
             let doubled_capacity = (2 * self.body.capacity()).min(SMALL_BODY_BYTES).min(self.max_length);
             let capacity = length.max(doubled_capacity).max(credit_bytes);
             let uninvited_bytes = capacity.saturating_sub(credit_bytes + INCLUDED_BODY_BYTES);
-            if !self.memory.base.try_resize(REQUEST_BYTES + uninvited_bytes) {
+            if !self.permit.try_cover_body(uninvited_bytes) {
                 return Err(refuse_upload());
             }
             self.body.reserve_exact(capacity - self.body.len());
@@ -127,7 +121,7 @@ impl Upload {
     /// Increases the credit once `length` is near its end, and returns its size.
     fn request_credit(&mut self, length: usize, budgets: &ClientBudgets) -> usize {
         self.start_time.get_or_insert_with(Instant::now);
-        let credit = self.memory.credit.get_or_insert_with(|| {
+        let credit = self.credit.get_or_insert_with(|| {
             let reservation = budgets.upload_credit.create_reservation();
             Box::new(Credit { reservation, whole_length: None, is_announced: true })
         });
@@ -150,22 +144,19 @@ impl Upload {
 
     /// Returns whether [`Self::poll_credit`] has work.
     pub fn needs_credit(&self) -> bool {
-        self.memory
-            .credit
-            .as_ref()
-            .is_some_and(|credit| !credit.is_announced || credit.whole_length.is_some())
+        self.credit.as_ref().is_some_and(|credit| !credit.is_announced || credit.whole_length.is_some())
     }
 
     /// Returns whether the upload has used its credit, and waits for memory.
     pub fn is_paused(&self) -> bool {
-        self.memory.credit.as_ref().is_some_and(|credit| {
+        self.credit.as_ref().is_some_and(|credit| {
             credit.whole_length.is_some() && self.body.len() >= credit.reservation.get_byte_count()
         })
     }
 
     /// Yields each new limit on the bytes that the client may send.
     pub fn poll_credit(&mut self, context: &mut Context<'_>) -> Poll<usize> {
-        let Some(credit) = &mut self.memory.credit else { return Poll::Pending };
+        let Some(credit) = &mut self.credit else { return Poll::Pending };
         if let Some(Poll::Ready(reservation)) =
             credit.whole_length.as_mut().map(|pending| pending.poll_unpin(context))
         {
@@ -229,16 +220,11 @@ impl Upload {
         Ok(())
     }
 
-    /// Returns the body, without spare capacity, and its share of the budgets.
-    pub fn into_body(mut self) -> (Bytes, UploadMemory) {
-        // The router accounts for the state of a write. A fork, which has no body, can wait in the gateway.
-        if !self.body.is_empty() {
-            self.memory.base.shrink_to(self.body.len());
-        }
-        if let Some(credit) = &mut self.memory.credit {
-            credit.whole_length = None;
-            credit.reservation.shrink_to(self.body.len());
-        }
-        (self.body.into_boxed_slice().into(), self.memory)
+    /// Returns the body, without spare capacity, and the permit that now covers it.
+    pub fn into_body(mut self) -> (Bytes, RequestPermit) {
+        let mut credit = self.credit.map(|credit| credit.reservation);
+        credit.iter_mut().for_each(|reservation| reservation.shrink_to(self.body.len()));
+        self.permit.complete_body(self.body.len(), credit);
+        (self.body.into_boxed_slice().into(), self.permit)
     }
 }

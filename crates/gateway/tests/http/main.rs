@@ -13,6 +13,7 @@ mod limits;
 mod live;
 mod multi_tail;
 mod overload;
+mod permits;
 mod positions;
 mod reads;
 mod server;

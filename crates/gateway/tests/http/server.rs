@@ -35,6 +35,7 @@ struct Hooks {
     filter_read: Box<dyn FnMut(ReadResult) -> ReadResult>,
     get_reply_delay: Box<dyn FnMut(&Request) -> Duration>,
     has_leader: bool,
+    ignores_requests: bool,
     /// The streams whose requests the router has reported as delayed.
     /// An empty list stands for all streams.
     delay_reports: Vec<Vec<StreamName>>,
@@ -57,6 +58,11 @@ impl TestServer {
 
     pub fn has_report_of_unknown_streams(&self) -> bool {
         self.hooks.borrow().delay_reports.iter().any(Vec::is_empty)
+    }
+
+    /// Makes the leader answer no later request, as if it were paused.
+    pub fn ignore_requests(&self) {
+        self.hooks.borrow_mut().ignores_requests = true;
     }
 
     /// Leaves the group without a leader.
@@ -106,6 +112,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
         filter_read: Box::new(|result| result),
         get_reply_delay: Box::new(|_| Duration::ZERO),
         has_leader: true,
+        ignores_requests: false,
         delay_reports: Vec::new(),
     }));
     spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), hooks.clone()));
@@ -119,7 +126,11 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     let gateway = Gateway::new(
         router.clone(),
         config,
-        Box::new(move |request| Box::pin(async move { echo_body(request) })),
+        Box::new(move |request| {
+            Box::pin(async move {
+                if request.query == "wait" { std::future::pending().await } else { echo_body(request) }
+            })
+        }),
     );
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let server = TestServer {
@@ -195,6 +206,7 @@ impl RowSource for EmptyCheckpoint {
 impl Leader {
     fn handle_message(&mut self, message: Message) {
         match message {
+            Message::Request { .. } if self.hooks.borrow().ignores_requests => {}
             Message::Request { worker, request_id, request, .. } => {
                 let delay = (self.hooks.borrow_mut().get_reply_delay)(&request);
                 let has_leader = self.hooks.borrow().has_leader;

@@ -93,6 +93,7 @@ impl Http2Session {
             }
             match frame.kind {
                 frame::DATA => self.receive_data(&frame, output, sink)?,
+                frame::HEADERS if !sink.is_accepting_requests() => break,
                 frame::HEADERS => match collect_block(&frame, &mut rest)? {
                     Some(block) => self.receive_block(&block, fields, output, sink)?,
                     None => break,

@@ -140,10 +140,9 @@ impl Item {
             }
             Poll::Ready(item) => extract_chunk(item, reader.get_tail())?,
         };
-        let (reservation, previous_length) = (&mut self.reservation.reservation, output.len());
+        let (reservation, previous_length) = (&mut self.reservation, output.len());
         let try_reserve = |held_bytes: usize| {
-            let byte_count = TAIL_BYTES + held_bytes.saturating_sub(INCLUDED_HELD_BYTES);
-            byte_count == reservation.get_byte_count() || reservation.try_resize(byte_count)
+            reservation.try_resize(TAIL_BYTES + held_bytes.saturating_sub(INCLUDED_HELD_BYTES))
         };
         encoder.write_chunk(&chunk, try_reserve, output)?;
         self.is_up_to_date = chunk.is_up_to_date;

@@ -75,8 +75,8 @@ impl RequestDispatcher {
         let subject_id = grant.subject_hash.map(ClientId);
         let reserve_memory = || {
             let reservations: Result<Vec<_>, _> =
-                requests.iter().map(|_| service.reserve_tail_bytes(subject_id, TAIL_BYTES)).collect();
-            Ok((reservations?, service.reserve_tail_bytes(subject_id, requests.len() * SLOT_BYTES)?))
+                requests.iter().map(|_| service.permits.reserve_tail_bytes(subject_id, TAIL_BYTES)).collect();
+            Ok((reservations?, service.permits.reserve_tail_bytes(subject_id, requests.len() * SLOT_BYTES)?))
         };
         let (reservations, slot_reservation) = reserve_memory().inspect_err(|_: &Problem| {
             requests.iter().flatten().for_each(|(name, _)| service.router.record_delay(name, false))

@@ -1,0 +1,157 @@
+//! The memory of requests that wait in the gateway.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::time::Duration;
+
+use tailwater_http::frame;
+use tailwater_http::hpack::RequestEncoder;
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::time::{pause, sleep};
+
+use crate::client::{Headers, TEXT};
+use crate::server::{TestServer, run_test};
+
+thread_local! {
+    static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
+}
+
+/// Counts the live allocations of each thread.
+struct CountingAllocator;
+
+// SAFETY: each method passes its arguments to `System`.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as isize);
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() - layout.size() as isize);
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+/// Returns the input of an HTTP/2 connection with `count` equal requests. `target` is a method and a path.
+fn encode_requests(count: usize, target: &str, headers: Headers<'_>, body: &str) -> Vec<u8> {
+    let (mut input, mut encoder) = (frame::PREFACE.to_vec(), RequestEncoder::default());
+    let (method, path) = target.split_once(' ').unwrap();
+    frame::write_settings(&mut input, &[]);
+    for stream_id in (1..).step_by(2).take(count) {
+        frame::write_headers(&mut input, stream_id, body.is_empty(), |output| {
+            for (name, value) in
+                [(":method", method), (":scheme", "http"), (":path", path)].iter().chain(headers)
+            {
+                encoder.encode_field(name, value.as_bytes(), output);
+            }
+        });
+        if !body.is_empty() {
+            frame::write_data(&mut input, stream_id, body.as_bytes(), true);
+        }
+    }
+    input
+}
+
+/// Sends `input` on a new connection, whose buffers stay small and whose output is discarded.
+async fn send_input(server: &TestServer, input: &[u8]) -> DuplexStream {
+    let (mut client_end, server_end) = tokio::io::duplex(16 << 10);
+    let socket = tokio::io::join(server_end, tokio::io::sink());
+    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket));
+    client_end.write_all(input).await.unwrap();
+    client_end
+}
+
+#[test]
+fn charge_each_waiting_request_its_real_memory() {
+    const REQUEST_COUNT: usize = 64;
+    /// What the router's budget and the connection cover of each request.
+    const OTHER_BYTES: usize = 1792;
+    let (long_text, fork) = ("0".repeat(8000), ("stream-forked-from", "/v1/stream/s"));
+    let (long_tag, long_host) = (("if-none-match", &*long_text), ("host", &*long_text));
+    let long_admin_target = format!("GET /{long_text}?wait");
+    let requests: &[(&str, Headers<'_>, &str)] = &[
+        ("PUT /v1/stream/t", &[TEXT], "x"),
+        ("PUT /v1/stream/t", &[long_host], "x"),
+        ("PUT /v1/stream/t", &[fork], ""),
+        ("PUT /v1/stream/t", &[fork, long_host], "x"),
+        ("POST /v1/stream/s", &[TEXT], "x"),
+        ("POST /v1/stream/s", &[("stream-barrier", "1"), ("stream-incarnation", "1")], ""),
+        (
+            "POST /v1/stream/s",
+            &[("producer-id", "p"), ("producer-epoch", "1"), ("producer-fence", "true")],
+            "",
+        ),
+        ("POST /v1/batch", &[], "{\"stream\":\"s\",\"content-type\":\"text/plain\",\"length\":1}\nx"),
+        ("PATCH /v1/stream/s", &[], "{}"),
+        ("DELETE /v1/stream/s", &[], ""),
+        ("DELETE /v1/stream/s?purge=true", &[], ""),
+        ("POST /v1/trim/s?offset=1", &[], ""),
+        ("HEAD /v1/stream/s", &[], ""),
+        ("HEAD /v1/stream/s", &[long_tag], ""),
+        ("HEAD /v1/stream/s?incarnation=true", &[], ""),
+        ("GET /v1/stream/s", &[], ""),
+        ("GET /v1/stream/s?tail_bytes=1", &[], ""),
+        ("GET /v1/stream/s?tail_bytes=1", &[long_tag], ""),
+        ("GET /v1/stream/s?offset=now&live=long-poll", &[], ""),
+        ("GET /v1/stream/s?tail_bytes=1&live=long-poll", &[], ""),
+        ("GET /v1/stream/s?offset=now&live=long-poll", &[long_tag], ""),
+        ("GET /v1/stream/s?offset=now&live=sse", &[], ""),
+        ("POST /v1/read?live=sse", &[], r#"{"stream":"s","offset":"now"}"#),
+        ("GET /v1/metadata/s", &[], ""),
+        ("GET /v1/inspect/s", &[], ""),
+        ("GET /v1/streams", &[], ""),
+        ("GET /readyz?wait", &[], ""),
+        (&long_admin_target, &[], ""),
+    ];
+    for &(target, headers, body) in requests {
+        run_test(async |server| {
+            server.create_memory_client().create_stream("s", &[TEXT], "x").await;
+            // The router keeps each request, and the leader no reply.
+            server.ignore_requests();
+            pause();
+            let (input, metrics) =
+                (encode_requests(REQUEST_COUNT, target, headers, body), server.gateway.get_metrics());
+            let measure_bytes = async || {
+                sleep(Duration::from_millis(50)).await;
+                let charged_bytes =
+                    metrics.budgets.get_request_bytes() + (metrics.budgets.get_tail_count() << 12);
+                (ALLOCATED_BYTES.get(), charged_bytes)
+            };
+            let (initial_bytes, _) = measure_bytes().await;
+            let socket = send_input(&server, &input).await;
+            let (allocated_bytes, charged_bytes) = measure_bytes().await;
+            let [allocated_bytes, charged_bytes] =
+                [(allocated_bytes - initial_bytes) as usize, charged_bytes]
+                    .map(|bytes| bytes / REQUEST_COUNT);
+            assert_eq!(metrics.client_errors.get_value(), 0, "{target:.50}");
+            assert!(
+                allocated_bytes <= charged_bytes + OTHER_BYTES,
+                "{target:.50} holds {allocated_bytes} bytes, and is charged {charged_bytes}"
+            );
+            drop(socket);
+            assert_eq!(measure_bytes().await.1, 0, "{target:.50} outlives its client");
+        });
+    }
+}
+
+#[test]
+fn begin_few_requests_of_each_connection_in_one_turn() {
+    run_test(async |server| {
+        let (input, metrics) = (encode_requests(2000, "GET /", &[], ""), server.gateway.get_metrics());
+        let (mut client_end, server_end) = tokio::io::duplex(input.len());
+        client_end.write_all(&input).await.unwrap();
+        let socket = tokio::io::join(server_end, tokio::io::sink());
+        let mut connection = std::pin::pin!(server.gateway.clone().serve_tls_connection(socket));
+        while metrics.requests.get_value() < 2000 {
+            let previous_count = metrics.requests.get_value();
+            assert!(futures::poll!(&mut connection).is_pending());
+            assert!(metrics.requests.get_value() - previous_count <= 256);
+            tokio::task::yield_now().await;
+        }
+    });
+}
