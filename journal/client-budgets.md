@@ -7,7 +7,7 @@ Each budget refused when it was full, several kinds of memory were in none, and 
 
 ## Design
 
-1. **One budget type**, a tree with guards and FIFO waiting. Each worker's gateway has one tree. The router's windows and tiering have
+1. **One budget type**, a tree with guards and FIFO waiting. Each worker's gateway has [a few trees](request-permits.md). The router's windows and tiering have
    roots of their own, from the same static division. A node-wide root would put a shared lock on every append.
 2. **Responses hold nothing that cannot be read again.** A body is polled with the bytes that its client can take. A waiting page is in
    an LRU cache, and an eviction costs a smaller read, not an abort. SSE events are written in parts.
