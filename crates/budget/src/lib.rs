@@ -119,6 +119,12 @@ impl Reservation {
     }
 }
 
+impl std::fmt::Debug for Reservation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Reservation").field(&self.byte_count).finish()
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.shrink_to(0);

@@ -1,6 +1,6 @@
 //! Delivers messages to the workers that they are addressed to, in batches.
 
-use tailwater_types::{ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
+use tailwater_types::{AttemptId, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
 
 use crate::mailbox::{Event, Mailboxes};
 use crate::relay_payload::build_backlog_notice;
@@ -137,6 +137,7 @@ impl MessageDispatcher {
             Message::Raft { group, .. }
             | Message::Request { group, .. }
             | Message::DelayedRequests { group, .. }
+            | Message::Cancel(AttemptId { group, .. })
             | Message::Unsubscribe { group, .. } => group.get_worker(worker_count),
             Message::Reply { worker, .. } | Message::Pong { worker, .. } => *worker,
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tailwater_replica_store::StagedSnapshot;
-use tailwater_replication::StoredReadFailure;
+use tailwater_replication::{Cancellation, StoredReadFailure};
 use tailwater_tiering::{StoredReadError, StoredReader};
 use tailwater_types::{GroupId, LogIndex, NodeId, Priority};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -38,14 +38,12 @@ impl ReadJob {
         reader: &StoredReader,
     ) -> Result<(), NodeError> {
         let (group, result) = match self {
-            Self::Read(group, read, ticket) => {
-                let report_cold_page = || {
-                    let (destination, notice) = ticket.build_cold_page_notice();
-                    workers.send_message(destination, notice);
-                };
-                let result = reader
-                    .read_stored_bytes(group, read, ticket.get_request_context(), report_cold_page)
-                    .await;
+            Self::Read(group, read, mut ticket) => {
+                let (destination, notice) = ticket.build_cold_page_notice();
+                let report_cold_page = || workers.send_message(destination, notice);
+                let read =
+                    reader.read_stored_bytes(group, read, ticket.get_request_context(), report_cold_page);
+                let result = run_until_cancelled(read, Some(&mut ticket.cancellation)).await;
                 (group, JobResult::Read(ticket, check_read_result(monitor, group, result)?))
             }
             Self::FindReceipt(group, query, ticket) => {
@@ -61,12 +59,10 @@ impl ReadJob {
                 );
                 (group, JobResult::Lookup(ticket, check_read_result(monitor, group, result)?))
             }
-            Self::QueryArchive(group, view, query, ticket) => {
-                match check_read_result(
-                    monitor,
-                    group,
-                    reader.run_query_with_archive(group, view, query).await,
-                )? {
+            Self::QueryArchive(group, view, query, mut ticket) => {
+                let query = reader.run_query_with_archive(group, view, query);
+                let result = run_until_cancelled(query, ticket.cancellation.as_mut()).await;
+                match check_read_result(monitor, group, result)? {
                     Ok(answer) => (group, JobResult::Query(ticket, Some(answer))),
                     Err(failure) => (group, JobResult::QueryFailed(ticket, failure)),
                 }
@@ -74,6 +70,19 @@ impl ReadJob {
         };
         workers.send_job_result(workers.get_owner(group), result);
         Ok(())
+    }
+}
+
+/// Dropping `job` takes it out of every queue, and frees its memory.
+async fn run_until_cancelled<T>(
+    job: impl Future<Output = Result<T, StoredReadError>>,
+    cancellation: Option<&mut Cancellation>,
+) -> Result<T, StoredReadError> {
+    let Some(cancellation) = cancellation else { return job.await };
+    tokio::select! {
+        biased;
+        () = cancellation.wait_until_cancelled() => Err(StoredReadError::Overloaded),
+        result = job => result,
     }
 }
 

@@ -409,6 +409,7 @@ impl Worker {
             | Message::Request { .. }
             | Message::DelayedRequests { .. }
             | Message::Unsubscribe { .. }
+            | Message::Cancel(_)
             | Message::Heartbeat(_) => {
                 shard.receive_message(source, message, now);
             }

@@ -32,6 +32,7 @@ const PARTIAL_BUDGET_DIVISOR: usize = 2;
 const RECORD_BUDGET_DIVISOR: usize = 3;
 
 /// The result of a lookup, which counts against the budget of records while a request has it.
+#[derive(Debug)]
 pub(crate) struct SharedLookup {
     lookup: ArchiveLookup,
     _reservation: Option<Reservation>,
@@ -42,12 +43,6 @@ impl Deref for SharedLookup {
 
     fn deref(&self) -> &ArchiveLookup {
         &self.lookup
-    }
-}
-
-impl std::fmt::Debug for SharedLookup {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.lookup.fmt(formatter)
     }
 }
 

@@ -28,6 +28,7 @@ use crate::output::Output;
 use crate::page_window::PageWindows;
 use crate::parking::ParkingBudget;
 use crate::proposals::ProposalContext;
+use crate::queries::QueryLimits;
 use crate::repair::Repair;
 use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub(crate) parking_budget: ParkingBudget,
     pub(crate) postponement_budget: PostponementBudget,
     pub(crate) page_windows: PageWindows,
+    pub(crate) query_limits: QueryLimits,
     pub(crate) stored_requests: StoredRequests,
     pub(crate) archive_lookups: ArchiveLookups,
     pub(crate) directory: DirectoryDependents,
@@ -86,6 +88,7 @@ impl Context {
             parking_budget: ParkingBudget::default(),
             postponement_budget: PostponementBudget::default(),
             page_windows: PageWindows::default(),
+            query_limits: QueryLimits::new(&config),
             stored_requests: StoredRequests::default(),
             archive_lookups: ArchiveLookups::new(&config),
             directory: DirectoryDependents::default(),

@@ -106,6 +106,8 @@ pub struct ReadTicket {
     pub(crate) page_bytes: usize,
     /// The part of the page that the plan holds.
     pub(crate) suffix_bytes: usize,
+    /// Says when the read should stop.
+    pub cancellation: crate::Cancellation,
 }
 
 impl ReadTicket {

@@ -79,7 +79,11 @@ impl Group {
         if self.is_removed() || self.is_frozen() {
             return Duration::MAX;
         }
-        if self.flush.has_unsent_entries() || self.leader.reads.has_delayed_read() || self.is_diverged() {
+        if self.flush.has_unsent_entries()
+            || self.leader.reads.has_delayed_read()
+            || self.leader.queries.has_large_query()
+            || self.is_diverged()
+        {
             return now;
         }
         let parked_deadline = self.leader.parked_writes.get_first_deadline();

@@ -2,16 +2,52 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tailwater_streams::QueryPlan;
-use tailwater_types::{Answer, FeedTask, GroupId, LogIndex, Query, Reply, Term, Unavailability, UnixMillis};
+use tailwater_budget::{Budget, Reservation};
+use tailwater_streams::{QueryPlan, RowVisits, StoredQuery};
+use tailwater_types::{
+    Answer, FeedTask, GroupId, LogIndex, MAX_QUERY_ENTRY_COUNT, Query, Reply, RequestContext, Term,
+    Unavailability, UnixMillis,
+};
 
 use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::{Job, Shard, StoredReadFailure};
+use crate::{Cancellation, Job, Shard, ShardConfig, StoredReadFailure};
 
 const MAX_PENDING_QUERY_COUNT: usize = 4096;
+/// Each running query takes at least the read budget divided by this, which bounds their number.
+const MAX_RUNNING_QUERY_COUNT: usize = 4096;
+/// The same for the long scans, within their half of that budget.
+const MAX_LONG_SCAN_COUNT: usize = 64;
+/// A query that must visit more unsaved rows than this is *large*. It sorts many, or skips many deletions.
+const MAX_ORDINARY_VISIT_COUNT: usize = 2 * MAX_QUERY_ENTRY_COUNT;
+/// The large queries of a shard visit this many rows in a tick on average, which takes about a millisecond.
+const LARGE_VISITS_PER_TICK: usize = 16 << 10;
+/// A large query is refused once it has waited this long for its turn. That is less than a router waits for an attempt.
+const MAX_LARGE_QUERY_WAIT: Duration = Duration::from_secs(2);
+
+/// Limits the queries that cost more than their answer.
+pub(crate) struct QueryLimits {
+    /// The visits of large queries that no tick has yet allowed.
+    excess_visit_count: usize,
+    long_scan_budget: Budget,
+}
+
+impl QueryLimits {
+    pub(crate) fn new(config: &ShardConfig) -> Self {
+        Self { excess_visit_count: 0, long_scan_budget: Budget::new(config.read_budget_bytes / 2) }
+    }
+
+    pub(crate) fn handle_tick(&mut self) {
+        self.excess_visit_count = self.excess_visit_count.saturating_sub(LARGE_VISITS_PER_TICK);
+    }
+
+    fn admits_large_query(&self) -> bool {
+        self.excess_visit_count < LARGE_VISITS_PER_TICK
+    }
+}
 
 #[derive(Debug, Clone)]
 pub(crate) struct PendingQuery {
@@ -21,6 +57,23 @@ pub(crate) struct PendingQuery {
     lookup: Option<Arc<SharedLookup>>,
     round: u64,
     index: LogIndex,
+    arrival_time: Duration,
+    deadline: Duration,
+    /// Whether the query is known to be large, and waits for its turn.
+    is_large: bool,
+}
+
+impl PendingQuery {
+    /// A worker bounds these queries itself. Other reads could keep them out of the budgets indefinitely.
+    fn is_internal(&self) -> bool {
+        matches!(
+            *self.query,
+            Query::ListPendingTasks { .. }
+                | Query::ListReleases
+                | Query::FindForkRelease(_)
+                | Query::ReadOutbox { .. }
+        )
+    }
 }
 
 #[derive(Debug, Default)]
@@ -29,6 +82,11 @@ pub(crate) struct QueryQueue(Vec<PendingQuery>);
 impl QueryQueue {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns whether a query waits for a time instead of an event.
+    pub(crate) fn has_large_query(&self) -> bool {
+        self.0.iter().any(|pending| pending.is_large)
     }
 }
 
@@ -40,10 +98,33 @@ pub struct QueryTicket {
     requester: Requester,
     reserved_bytes: usize,
     reads_archive: bool,
+    long_scan: Reservation,
+    /// Says when a client's query should stop.
+    pub cancellation: Option<Cancellation>,
+}
+
+impl QueryTicket {
+    /// Returns whether the query's answer is useless.
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.as_ref().is_some_and(Cancellation::is_cancelled)
+    }
+
+    /// Returns whether the query may wait among the long scans. They leave half of the read budget to other queries.
+    pub fn try_begin_long_scan(&mut self) -> bool {
+        let capacity_bytes = self.long_scan.get_budget().get_capacity_bytes();
+        self.long_scan
+            .try_resize(self.reserved_bytes.clamp(capacity_bytes / MAX_LONG_SCAN_COUNT, capacity_bytes))
+    }
 }
 
 impl Group {
-    pub(crate) fn handle_query(&mut self, requester: Requester, query: Box<Query>, context: &mut Context) {
+    pub(crate) fn handle_query(
+        &mut self,
+        requester: Requester,
+        query: Box<Query>,
+        request_context: RequestContext,
+        context: &mut Context,
+    ) {
         if self.leader.queries.0.len() >= MAX_PENDING_QUERY_COUNT {
             return context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
         }
@@ -57,7 +138,18 @@ impl Group {
                 if query.is_listing() {
                     index = index.max(self.save_time_for_listing(context));
                 }
-                self.leader.queries.0.push(PendingQuery { requester, query, lookup: None, round, index })
+                let deadline = context.now + request_context.get_remaining_time();
+                let pending = PendingQuery {
+                    requester,
+                    query,
+                    lookup: None,
+                    round,
+                    index,
+                    arrival_time: context.now,
+                    deadline,
+                    is_large: false,
+                };
+                self.leader.queries.0.push(pending);
             }
             None => context.send_reply(requester, self.build_not_leader_reply()),
         }
@@ -82,18 +174,26 @@ impl Group {
         }
     }
 
-    /// Returns false if the query must wait for a row or for a command.
+    /// Returns false if the query must wait for a row, a command or its turn.
     fn serve_query(&mut self, pending: &mut PendingQuery, context: &mut Context) -> bool {
-        // A worker bounds these queries itself. Other reads could keep them out of the budget indefinitely.
-        let is_exempt = matches!(
-            *pending.query,
-            Query::ListPendingTasks { .. }
-                | Query::ListReleases
-                | Query::FindForkRelease(_)
-                | Query::ReadOutbox { .. }
-        );
-        let reserved_bytes = if is_exempt { 0 } else { pending.query.estimate_answer_bytes() };
         let requester = pending.requester;
+        if context.stored_requests.take_cancellation(requester) {
+            return true;
+        }
+        let admits_large_query = pending.is_internal() || context.query_limits.admits_large_query();
+        // The plan of a listing is too expensive to discard.
+        let lacks_memory = matches!(*pending.query, Query::ListStreams { .. }) && {
+            let reads_archive = context.machines.get_header(self.id).find_min_lookup_version().is_some();
+            !context.reserve_query_bytes(0, reads_archive)
+        };
+        let is_turn_overdue = pending.is_large && context.now >= pending.arrival_time + MAX_LARGE_QUERY_WAIT;
+        if context.now >= pending.deadline || is_turn_overdue || lacks_memory {
+            context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
+            return true;
+        }
+        if pending.is_large && !admits_large_query {
+            return false;
+        }
         if context.is_restoring(self.id) {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
             return true;
@@ -105,10 +205,21 @@ impl Group {
             time.service = time.service.map(|_| saved_time.unwrap_or_default());
         }
         let lookup = pending.lookup.as_deref().map(Deref::deref);
-        let Ok(plan) = context.machines.plan_query_after_lookup(self.id, &pending.query, lookup, time) else {
+        let limit = if admits_large_query { usize::MAX } else { MAX_ORDINARY_VISIT_COUNT };
+        let mut visits = RowVisits { count: 0, limit };
+        let Ok(plan) =
+            context.machines.plan_query_after_lookup(self.id, &pending.query, lookup, time, &mut visits)
+        else {
             return false;
         };
+        if visits.count > MAX_ORDINARY_VISIT_COUNT && admits_large_query && !pending.is_internal() {
+            context.query_limits.excess_visit_count += visits.count;
+        }
         match plan {
+            QueryPlan::NeedsVisits => {
+                pending.is_large = true;
+                return false;
+            }
             QueryPlan::Propose(command) => {
                 let index = (pending.query.get_name())
                     .and_then(|name| self.find_blocking_index(name, context))
@@ -123,26 +234,36 @@ impl Group {
                 self.wait_for_lookup(name, LookupRequest::Query(pending.clone()), context)
             }
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
-            QueryPlan::Stored(query)
-                if is_exempt || context.reserve_query_bytes(reserved_bytes, query.needs_archive(None)) =>
-            {
-                let reads_archive = query.needs_archive(None);
-                let ticket = QueryTicket {
-                    group: self.id,
-                    led_term: self.get_led_term(),
-                    requester,
-                    reserved_bytes,
-                    reads_archive,
-                };
-                if reads_archive {
-                    // A second attempt would only repeat the requests to the object store.
-                    context.stored_requests.begin_job(requester, self.id, context.now);
-                }
-                context.output.start_job(Job::RunQuery { group: self.id, query, ticket });
-            }
-            QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Unavailability::Overloaded)),
+            QueryPlan::Stored(query) => self.start_stored_query(pending, query, context),
         }
         true
+    }
+
+    fn start_stored_query(&self, pending: &PendingQuery, query: Box<StoredQuery>, context: &mut Context) {
+        let mut ticket = QueryTicket {
+            group: self.id,
+            led_term: self.get_led_term(),
+            requester: pending.requester,
+            reserved_bytes: 0,
+            reads_archive: query.needs_archive(None),
+            long_scan: context.query_limits.long_scan_budget.create_reservation(),
+            cancellation: None,
+        };
+        if !pending.is_internal() {
+            ticket.reserved_bytes = (pending.query.estimate_answer_bytes() + query.get_byte_count())
+                .max(context.config.read_budget_bytes / MAX_RUNNING_QUERY_COUNT);
+            if !context.reserve_query_bytes(ticket.reserved_bytes, ticket.reads_archive) {
+                return context.send_reply(pending.requester, Reply::Refused(Unavailability::Overloaded));
+            }
+            let requests = &mut context.stored_requests;
+            ticket.cancellation = Some(requests.begin_cancellable_job(
+                pending.requester,
+                self.id,
+                context.now,
+                pending.deadline,
+            ));
+        }
+        context.output.start_job(Job::RunQuery { group: self.id, query, ticket });
     }
 
     /// Answers every waiting query after the loss of leadership.
@@ -176,7 +297,7 @@ impl Shard {
         context.send_reply(ticket.requester, reply);
     }
 
-    /// Completes a [`Job::RunQuery`] that could not read the row archive.
+    /// Completes a [`Job::RunQuery`] that could not read the row archive, was cancelled, or could not begin its long scan.
     pub fn fail_query(&mut self, ticket: QueryTicket, failure: StoredReadFailure) {
         self.context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
         self.context.stored_requests.end_job(ticket.requester);

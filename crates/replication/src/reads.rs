@@ -136,6 +136,9 @@ impl Group {
 
     /// Returns the read if it must wait for a row or for a command.
     fn serve_read(&mut self, mut read: PendingRead, context: &mut Context) -> Option<PendingRead> {
+        if context.stored_requests.take_cancellation(read.requester) {
+            return None;
+        }
         if context.is_restoring(self.id) {
             context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
@@ -220,11 +223,12 @@ impl Group {
         let (stream_id, suffix_bytes) = (stored.info.stream_id, stored.suffix.len());
         let page_bytes = (stored.range.end - stored.range.start) as usize + suffix_bytes;
         requests.suffix_bytes += suffix_bytes;
-        requests.begin_job(read.requester, self.id, context.now);
+        let cancellation =
+            requests.begin_cancellable_job(read.requester, self.id, context.now, read.deadline);
         context.page_windows.begin_stored_read(read.requester.node, page_bytes);
         self.subscribe_reader(&read, stream_id, context);
         read.request_context = read.request_context.limit_remaining_time(read.deadline - context.now);
-        let ticket = ReadTicket { group: self.id, stream_id, read, page_bytes, suffix_bytes };
+        let ticket = ReadTicket { group: self.id, stream_id, read, page_bytes, suffix_bytes, cancellation };
         context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
     }
 
@@ -249,7 +253,8 @@ impl Group {
 impl Shard {
     /// Completes a [`Job::ReadStored`].
     pub fn complete_stored_read(&mut self, ticket: ReadTicket, result: Result<ReadPage, StoredReadFailure>) {
-        let ReadTicket { group, stream_id, mut read, page_bytes, suffix_bytes } = ticket;
+        let ReadTicket { group, stream_id, mut read, page_bytes, suffix_bytes, cancellation } = ticket;
+        let result = if cancellation.is_cancelled() { Err(StoredReadFailure::Overloaded) } else { result };
         let context = &mut self.context;
         context.stored_requests.suffix_bytes -= suffix_bytes;
         context.stored_requests.end_job(read.requester);

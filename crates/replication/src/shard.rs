@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use tailwater_raft::{Replica, requires_saved_state};
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
 use tailwater_types::{
-    GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request,
+    AttemptId, GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request,
     RequestClass, RequestContext, Term, Unavailability,
 };
 
@@ -146,6 +146,10 @@ impl Shard {
                     group.record_delayed_requests(&names, is_write, &mut self.context);
                 }
             }
+            Message::Cancel(AttemptId { worker, request_id, .. }) => {
+                let requester = Requester { node: from, worker, request_id, is_low_rate: false };
+                self.context.stored_requests.cancel_attempt(requester);
+            }
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat),
             _ => {}
         }
@@ -189,7 +193,7 @@ impl Shard {
                 self.context.send_reply(requester, Reply::Refused(Unavailability::ClusterSuperseded));
             }
             Request::Write(command) => self.admit_write(id, requester, command),
-            Request::Query(query) => group.handle_query(requester, query, &mut self.context),
+            Request::Query(query) => group.handle_query(requester, query, request_context, &mut self.context),
             Request::Read(request) => {
                 group.handle_read(requester, request, request_context, &mut self.context)
             }

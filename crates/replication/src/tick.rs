@@ -22,6 +22,7 @@ impl Shard {
         context.transfer_budget.handle_tick();
         context.catch_up_budget.handle_tick(context.condition.limits.catch_up_bytes_per_second);
         context.parking_budget.handle_tick();
+        context.query_limits.handle_tick();
         context.postponement_budget.handle_tick();
         context.admission.handle_tick(context.condition.limits.cycle_length);
         // The duration of a stored read proves nothing, because it may wait for the object store.

@@ -13,7 +13,7 @@ type Task = Box<dyn FnOnce() + Send>;
 
 /// Niceness of checkpoint work: it yields to requests, but memory is held until it finishes.
 const CHECKPOINT_NICENESS: i32 = 5;
-/// Niceness of uploads, snapshots and compaction.
+/// Niceness of uploads, snapshots, compaction and long scans.
 pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 
 /// Wakes one thread for each task. Threads that share a channel's receiver through a mutex need two wake-ups.
@@ -56,6 +56,7 @@ pub(crate) struct ThreadPools {
     background: Arc<TaskQueue>,
     compaction: Arc<TaskQueue>,
     cold_read: Arc<TaskQueue>,
+    long_scan: Arc<TaskQueue>,
 }
 
 impl ThreadPools {
@@ -68,14 +69,15 @@ impl ThreadPools {
             background: start_pool("background", (worker_count / 2).clamp(2, 8), BACKGROUND_NICENESS)?,
             // Decoding frees the budget of cold reads, so it must not yield to the planning of further ones.
             cold_read: start_pool("cold-read", worker_count.div_ceil(2).min(8), 0)?,
+            long_scan: start_pool("long-scan", worker_count.div_ceil(2).min(8), BACKGROUND_NICENESS)?,
             compaction: start_pool("compaction", 1, BACKGROUND_NICENESS)?,
         })
     }
 
     /// Makes each thread run `function` before its next task, instead of the function of an earlier call.
     pub fn run_on_each_thread(&self, function: fn()) {
-        let Self { row_load, foreground, checkpoint, background, compaction, cold_read } = self;
-        for pool in [row_load, foreground, checkpoint, background, compaction, cold_read] {
+        let Self { row_load, foreground, checkpoint, background, compaction, cold_read, long_scan } = self;
+        for pool in [row_load, foreground, checkpoint, background, compaction, cold_read, long_scan] {
             pool.tasks.lock().by_thread.fill(Some(function));
             pool.task_added.notify_all();
         }
@@ -90,6 +92,7 @@ impl BlockingExecutor for ThreadPools {
             Priority::Checkpoint => &self.checkpoint,
             Priority::Background => &self.background,
             Priority::ColdRead => &self.cold_read,
+            Priority::LongScan => &self.long_scan,
             Priority::Compaction => &self.compaction,
         };
         pool.push_task(task);
@@ -131,8 +134,8 @@ mod tests {
 
     #[test]
     fn run_a_function_on_each_idle_thread() {
-        // With one worker, the pools have 13 threads.
-        static BARRIER: Barrier = Barrier::new(13 + 1);
+        // With one worker, the pools have 14 threads.
+        static BARRIER: Barrier = Barrier::new(14 + 1);
         ThreadPools::start(1).unwrap().run_on_each_thread(|| _ = BARRIER.wait());
         let (sender, receiver) = std::sync::mpsc::channel();
         std::thread::spawn(move || sender.send(BARRIER.wait()));

@@ -54,6 +54,16 @@ impl RowWrites {
         }
     }
 
+    pub fn get_length(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns the key and the value of the write at `index`. The value is empty for a deletion.
+    pub fn get_row(&self, index: usize) -> (&[u8], &[u8]) {
+        let (key, end) = &self.entries[index];
+        (&self.buffer[key.clone()], &self.buffer[key.end..*end])
+    }
+
     /// Returns the key and value of each write that is not a deletion, oldest first.
     pub fn iter_puts(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let puts = self.entries.iter().filter(|(key, end)| *end > key.end);

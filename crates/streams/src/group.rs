@@ -4,6 +4,7 @@ mod archive;
 mod checksum;
 mod feeds;
 mod metadata;
+mod unsaved_rows;
 
 use std::mem;
 
@@ -15,6 +16,7 @@ use tailwater_types::{
 };
 
 use self::archive::Resolution;
+use self::unsaved_rows::UnsavedIndexes;
 use crate::archive::ArchiveLookup;
 use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
@@ -89,6 +91,7 @@ pub(crate) struct Group {
     /// Whether a command that changes no cached row was accepted since the last capture.
     is_header_changed: bool,
     capture: Option<Capture>,
+    unsaved_indexes: Option<Box<UnsavedIndexes>>,
     /// The index of the entry that is being applied.
     entry_index: LogIndex,
 }
@@ -106,6 +109,7 @@ impl Group {
             dirty_key_bytes: 0,
             is_header_changed: false,
             capture: None,
+            unsaved_indexes: None,
             entry_index: LogIndex::ZERO,
         }
     }
@@ -344,12 +348,14 @@ impl Group {
         self.header.add_write_hash(writes.sum_new_hashes());
         self.header.add_value_change(cache.capture_rows(&slots, &mut writes));
         self.capture = Some(Capture { slots, task_writes, byte_count });
+        self.unsaved_indexes.iter_mut().for_each(|indexes| indexes.handle_capture());
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
     }
 
     pub fn finish_checkpoint(&mut self, cache: &mut RowCache) {
         if let Some(capture) = self.capture.take() {
             capture.slots.into_iter().for_each(|slot| cache.unpin_row(slot));
+            self.unsaved_indexes.iter_mut().for_each(|indexes| indexes.release_capture());
             self.buffers.release_captured_buffers();
             cache.evict_rows();
         }

@@ -67,7 +67,7 @@ pub use lookup::{RowSource, find_object, has_stream, list_tombstone_segments, lo
 pub use machines::{MachineConfig, StateMachines};
 pub use manifest::{ErasurePhase, ErasureProgress, QueuedDeletion, Replacement};
 pub use prefetch::PREFETCH_BATCH_LENGTH;
-pub use query::{QueryPlan, StoredQuery};
+pub use query::{QueryPlan, RowVisits, StoredQuery};
 pub use read::{ReadPlan, StoredRead};
 pub use removals::RemovalHistory;
 pub use restore::{RestoreProgress, RestoredRun};

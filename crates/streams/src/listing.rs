@@ -8,7 +8,7 @@ use bytes::Bytes;
 use bytestring::ByteString;
 use tailwater_types::{
     Answer, ListedStream, MAX_QUERY_ENTRY_COUNT, MAX_SORTED_STREAM_COUNT, MetadataVersion, StreamError,
-    StreamName, Visibility,
+    StreamName, UpdateTime, Visibility,
 };
 
 use crate::keys;
@@ -99,11 +99,13 @@ impl RowScan {
         limit: usize,
     ) -> io::Result<Answer> {
         let limit = limit.min(MAX_QUERY_ENTRY_COUNT);
-        let unsaved_rows = BTreeMap::from_iter(mem::take(&mut self.unsaved_rows).into_sorted_rows());
+        let mut unsaved_rows = BTreeMap::from_iter(mem::take(&mut self.unsaved_rows).into_sorted_rows());
         let mut page: Vec<_> =
             unsaved_rows.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect();
         let mut next_key = Some(self.key_range.start.to_vec()).filter(|key| key[..] < self.key_range.end[..]);
-        let (mut candidates, mut row_count, mut stream_count) = (Vec::new(), 0, 0);
+        let (mut candidates, mut row_count, mut stream_count) =
+            (Vec::new(), self.older_streams.get_length(), 0);
+        unsaved_rows.append(&mut BTreeMap::from_iter(mem::take(&mut self.older_streams).into_sorted_rows()));
         loop {
             row_count += page.len();
             if row_count > MAX_SORTED_STREAM_COUNT {
@@ -116,7 +118,10 @@ impl RowScan {
             }
             retain_newest(&mut candidates, limit);
             let Some(start) = next_key else { break };
-            page = rows.scan(&start..&self.key_range.end, MAX_QUERY_ENTRY_COUNT)?;
+            page = match self.first_page.take() {
+                Some(page) => page,
+                None => rows.scan(&start..&self.key_range.end, MAX_QUERY_ENTRY_COUNT)?,
+            };
             next_key = page.get(MAX_QUERY_ENTRY_COUNT - 1).map(|(key, _)| [key, &[0][..]].concat());
             page.retain(|(key, _)| !unsaved_rows.contains_key(key));
         }
@@ -128,32 +133,26 @@ impl RowScan {
         Ok(Answer::Streams { streams, last_visited })
     }
 
-    /// Returns the time by which the listing sorts the stream with this row, unless it omits the stream.
-    pub(crate) fn find_update_time(
-        &self,
-        key: &[u8],
-        value: &[u8],
-    ) -> io::Result<Option<tailwater_types::UpdateTime>> {
-        Ok(self.decode_candidate(key, value)?.map(|candidate| candidate.stream.update_time))
-    }
-
-    /// Returns `None` for a stream that the listing omits.
-    fn decode_candidate(&self, key: &[u8], value: &[u8]) -> io::Result<Option<Candidate>> {
-        let row: StreamRow = decode_value(value)?;
+    /// Returns the time by which the listing sorts the stream with `row`, unless it omits the stream.
+    pub(crate) fn find_listed_time(&self, row: &StreamRow) -> Option<UpdateTime> {
         let is_listed = match row.get_visibility() {
             Visibility::Visible => self.includes_deleted || !row.is_expired(self.time, None),
             Visibility::SoftDeleted => self.includes_deleted,
             Visibility::Copying => false,
         };
-        if !is_listed {
-            return Ok(None);
-        }
         // The service clock is the wall clock minus its pauses. A conversion would add every later pause too.
         let estimate_time = || row.lifecycle.last_append_time.into();
+        is_listed.then(|| row.lifecycle.update_time.unwrap_or_else(estimate_time))
+    }
+
+    /// Returns `None` for a stream that the listing omits.
+    fn decode_candidate(&self, key: &[u8], value: &[u8]) -> io::Result<Option<Candidate>> {
+        let row: StreamRow = decode_value(value)?;
+        let Some(update_time) = self.find_listed_time(&row) else { return Ok(None) };
         let stream = ListedStream {
             name: decode_name(key)?,
             info: row.get_current_info(self.last_regressed_id),
-            update_time: row.lifecycle.update_time.unwrap_or_else(estimate_time),
+            update_time,
             metadata_version: row.get_metadata_version(self.epoch_base),
             attributes: ByteString::new(),
         };

@@ -16,7 +16,7 @@ use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::invariants::HeaderProgress;
 use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
-use crate::query::QueryPlan;
+use crate::query::{QueryPlan, RowVisits};
 use crate::read::ReadPlan;
 use crate::time::GroupTime;
 use crate::time::ServiceMillis;
@@ -251,7 +251,7 @@ impl StateMachines {
         query: &Query,
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
-        self.plan_query_after_lookup(group, query, None, time)
+        self.plan_query_after_lookup(group, query, None, time, &mut RowVisits { count: 0, limit: usize::MAX })
     }
 
     /// Like [`Self::plan_query`], with the answer to [`QueryPlan::NeedsArchive`] if there is one.
@@ -261,8 +261,9 @@ impl StateMachines {
         query: &Query,
         lookup: Option<&ArchiveLookup>,
         time: GroupTime,
+        visits: &mut RowVisits,
     ) -> Result<QueryPlan, RowMiss> {
-        get_group(&mut self.groups, group).plan_query(&mut self.cache, query, lookup, time)
+        get_group(&mut self.groups, group).plan_query(&mut self.cache, query, lookup, time, visits)
     }
 
     /// Returns the loads queued since the last call, at most one for each row.

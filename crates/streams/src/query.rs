@@ -34,6 +34,17 @@ pub enum QueryPlan {
     NeedsArchive(tailwater_types::StreamName),
     /// The query's stream has expired. Commit this command, then plan again.
     Propose(crate::Command),
+    /// The query must visit more unsaved rows than its limit. Plan it again with a higher one.
+    NeedsVisits,
+}
+
+/// The unsaved rows that the planning of a query visits.
+#[derive(Debug, Clone, Copy)]
+pub struct RowVisits {
+    /// How many it has visited.
+    pub count: usize,
+    /// How many it may visit.
+    pub limit: usize,
 }
 
 /// What a [`StoredQuery`] makes of the rows that it scans.
@@ -77,17 +88,22 @@ pub(crate) struct RowScan {
     pub(crate) includes_deleted: bool,
     /// The keys that the query scans.
     pub(crate) key_range: Range<RowKey>,
-    /// The rows in `key_range` that were in no finished checkpoint.
+    /// The rows in `key_range` that were in no finished checkpoint, as far as they can be in the answer.
     pub(crate) unsaved_rows: RowWrites,
+    /// The other unsaved streams of a newest-first listing, whose checkpointed rows are outdated. Their values are
+    /// placeholders.
+    pub(crate) older_streams: RowWrites,
+    /// The first checkpointed rows of such a listing, if they are read already.
+    pub(crate) first_page: Option<Vec<(Bytes, Bytes)>>,
     /// The extent pages of an inspected stream that were in no finished checkpoint.
     pub(crate) unsaved_pages: RowWrites,
-    /// The attributes of the streams in `key_range` that were in no finished checkpoint.
+    /// The attributes of the streams in `unsaved_rows` that were in no finished checkpoint.
     pub(crate) unsaved_attributes: RowWrites,
     pub(crate) archive: ArchiveScan,
 }
 
 /// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
-fn build_prefix_range(prefix: RowKey) -> Range<RowKey> {
+pub(crate) fn build_prefix_range(prefix: RowKey) -> Range<RowKey> {
     let end = prefix.build_upper_bound();
     prefix..end
 }
@@ -181,6 +197,8 @@ pub(crate) fn plan_query(
         includes_deleted: matches!(query, Query::ListStreams { includes_deleted: true, .. }),
         key_range,
         unsaved_rows: RowWrites::default(),
+        older_streams: RowWrites::default(),
+        first_page: None,
         unsaved_pages: RowWrites::default(),
         unsaved_attributes: RowWrites::default(),
         archive: ArchiveScan::new(query, header),
@@ -274,17 +292,64 @@ impl StoredQuery {
         }
     }
 
-    /// Returns the answer to a [`Query::ReadOutbox`] if none of its entries is checkpointed, which is usual.
-    pub(crate) fn find_unsaved_entries(&self) -> Option<Answer> {
-        let entries = self.scan.unsaved_rows.iter_puts().map(|(_, value)| decode_value(value).ok());
-        let entries: Vec<_> = entries.collect::<Option<_>>()?;
-        matches!(self.kind, StoredQueryKind::ReadOutbox(entry_count) if entry_count == entries.len())
-            .then_some(Answer::OutboxEntries(entries))
+    /// Returns the memory of the unsaved rows that the query holds.
+    pub fn get_byte_count(&self) -> usize {
+        let RowScan { unsaved_rows, older_streams, unsaved_pages, unsaved_attributes, archive, .. } =
+            &self.scan;
+        let markers = archive.listing.as_ref().map(|listing| &listing.unsaved_markers);
+        let copies =
+            [unsaved_rows, older_streams, unsaved_pages, unsaved_attributes].into_iter().chain(markers);
+        size_of::<Self>() + copies.map(RowWrites::get_byte_count).sum::<usize>()
     }
 
-    /// Returns whether this is a [`Query::FindRemoval`] that `writes` already answers.
-    pub(crate) fn finds_removal(&self, writes: &RowWrites) -> bool {
-        matches!(&self.kind, StoredQueryKind::FindRemoval(filter) if filter.matches_writes(writes, &self.scan.key_range))
+    /// Begins a newest-first listing on the `rows` that [`Self::execute`] gets, so that [`Self::is_long_scan`] can tell.
+    pub fn read_first_page(&mut self, rows: &(impl RowSource + ?Sized)) -> io::Result<()> {
+        let Range { start, end } = &self.scan.key_range;
+        if matches!(self.kind, StoredQueryKind::ListStreams { order: ListingOrder::NewestFirst, .. })
+            && self.scan.first_page.is_none()
+            && start[..] < end[..]
+        {
+            self.scan.first_page = Some(rows.scan(start..end, MAX_QUERY_ENTRY_COUNT)?);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the query is known to sort more rows than the largest answer has.
+    pub fn is_long_scan(&self) -> bool {
+        let RowScan { first_page, older_streams, archive, .. } = &self.scan;
+        first_page.as_ref().is_some_and(|page| {
+            page.len() + older_streams.get_length() + archive.get_visited_count() >= MAX_QUERY_ENTRY_COUNT
+        })
+    }
+
+    /// Returns how many rows of the key range can affect the answer.
+    pub(crate) fn get_row_limit(&self) -> usize {
+        match self.kind {
+            // One more shows that the answer is incomplete.
+            StoredQueryKind::ListStreams { limit, order: ListingOrder::NewestFirst } => limit + 1,
+            StoredQueryKind::Inspect(_, _, limit)
+            | StoredQueryKind::ListStreams { limit, .. }
+            | StoredQueryKind::ListPins { limit }
+            | StoredQueryKind::ReadOutbox(limit) => limit,
+            StoredQueryKind::ReadMetadata => 1,
+            StoredQueryKind::ListPendingTasks { .. } | StoredQueryKind::ListReleases => {
+                MAX_PENDING_TASK_COUNT
+            }
+            StoredQueryKind::FindForkRelease(_) | StoredQueryKind::FindRemoval(_) => usize::MAX,
+        }
+    }
+
+    /// Returns the answer to a [`Query::ReadOutbox`] if none of its entries is checkpointed, which is usual.
+    pub(crate) fn find_unsaved_entries(&self) -> Option<Answer> {
+        let StoredQueryKind::ReadOutbox(entry_count) = self.kind else { return None };
+        let entries = self.scan.unsaved_rows.iter_puts().map(|(_, value)| decode_value(value).ok());
+        let entries: Vec<_> = entries.collect::<Option<_>>()?;
+        (entry_count == entries.len()).then_some(Answer::OutboxEntries(entries))
+    }
+
+    /// Returns whether this is a [`Query::FindRemoval`] that the encoded `tombstone` already answers.
+    pub(crate) fn finds_removal(&self, tombstone: &[u8]) -> bool {
+        matches!(&self.kind, StoredQueryKind::FindRemoval(filter) if filter.matches_value(tombstone))
     }
 }
 
@@ -293,10 +358,9 @@ impl RowScan {
         (&self.key_range.start[..]..&self.key_range.end[..]).contains(&key)
     }
 
-    /// Returns whether `key` is that of the attributes of a stream in `key_range`.
-    pub(crate) fn covers_attributes(&self, key: &[u8]) -> bool {
-        key[0] == keys::ATTRIBUTES_TAG
-            && (&self.key_range.start[1..]..&self.key_range.end[1..]).contains(&&key[1..])
+    /// Notes that the stream with `key` is unsaved, and too old for the answer.
+    pub(crate) fn add_older_stream(&mut self, key: &[u8]) {
+        self.older_streams.put_encoded_row(key, &[0]);
     }
 
     /// Returns the first `limit` rows of `key_range`.

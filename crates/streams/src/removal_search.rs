@@ -11,7 +11,6 @@ use tailwater_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::changes::RowWrites;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, scan_values};
@@ -62,12 +61,9 @@ impl RemovalFilter {
             }
     }
 
-    /// Returns whether `writes` adds a matching tombstone in `key_range`.
-    pub fn matches_writes(&self, writes: &RowWrites, key_range: &Range<RowKey>) -> bool {
-        let key_range = &key_range.start[..]..&key_range.end[..];
-        let mut values =
-            writes.iter_puts().filter(|(key, _)| key_range.contains(key)).map(|(_, value)| value);
-        values.any(|value| decode_value(value).map_or(true, |tombstone| self.matches_tombstone(&tombstone)))
+    /// Returns whether the encoded tombstone `value` may match.
+    pub fn matches_value(&self, value: &[u8]) -> bool {
+        decode_value(value).map_or(true, |tombstone| self.matches_tombstone(&tombstone))
     }
 
     /// Visits one page of the checkpointed tombstones in `key_range`.

@@ -17,6 +17,8 @@ pub enum Priority {
     Compaction,
     /// Decoding of fetched objects. It has few threads, which bounds its share of the CPUs.
     ColdRead,
+    /// Listings that sort many streams. Like [`Self::ColdRead`], it has few threads.
+    LongScan,
 }
 
 /// A thread pool in production; a seeded scheduler in simulation.
@@ -32,8 +34,30 @@ impl dyn BlockingExecutor {
         priority: Priority,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.run_with_sender(priority, move |sender| drop(sender.send(task()))).await
+    }
+
+    /// Like [`Self::run`], but skips `task` if the future is dropped before a thread starts it.
+    pub async fn run_unless_dropped<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let run_task = move |sender: oneshot::Sender<T>| {
+            if !sender.is_canceled() {
+                drop(sender.send(task()));
+            }
+        };
+        self.run_with_sender(priority, run_task).await
+    }
+
+    async fn run_with_sender<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl FnOnce(oneshot::Sender<T>) + Send + 'static,
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.spawn(priority, Box::new(move || drop(sender.send(task()))));
+        self.spawn(priority, Box::new(move || task(sender)));
         match receiver.await {
             Ok(result) => result,
             Err(oneshot::Canceled) => std::future::pending().await,

@@ -204,6 +204,17 @@ pub struct Heartbeat {
     pub binary_id: u32,
 }
 
+/// Identifies one attempt of a request among those of its node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// The request's `group`.
+    pub group: GroupId,
+    /// The request's `worker`.
+    pub worker: WorkerIndex,
+    /// The request's `request_id`.
+    pub request_id: u64,
+}
+
 // A message is moved about eight times on its way. A larger one is moved by calls of `memcpy`.
 const _: () = assert!(size_of::<Message>() <= 120);
 
@@ -302,6 +313,8 @@ pub enum Message {
     },
     /// To the forwarding of the worker that it names.
     Forwarded(crate::ForwardedMessage),
+    /// To the shard that owns the attempt's group: the router no longer waits for the reply to this read or query.
+    Cancel(#[serde(with = "crate::extensible")] AttemptId),
 }
 
 impl Message {

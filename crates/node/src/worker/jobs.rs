@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use tailwater_replica_store::ReplicaStore;
-use tailwater_replication::{FetchedSnapshot, Job};
-use tailwater_streams::RowLoad;
+use tailwater_replica_store::{GroupView, ReplicaStore};
+use tailwater_replication::{FetchedSnapshot, Job, QueryTicket, StoredReadFailure};
+use tailwater_streams::{RowLoad, StoredQuery};
 use tailwater_tiering::ImmediateReader;
-use tailwater_types::Priority;
+use tailwater_types::{BlockingExecutor, GroupId, Priority};
 
 use super::context::ShardContext;
 use crate::NodeError;
 use crate::local_node::LocalNode;
 use crate::shared::{MaintenanceJob, ReadJob, Shared};
+use crate::worker_client::Workers;
 use crate::worker_request::JobResult;
 
 /// Row loads are split into tasks of this size, so that several threads share a burst of cache misses.
@@ -37,18 +38,13 @@ pub(super) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
             }
             Job::LookUpArchive(ticket) => drop(shared.read_jobs.send(ReadJob::LookUpArchive(ticket))),
             Job::RunQuery { group, query, ticket } => {
-                let (workers, view) = (node.workers.clone(), shared.store.open_view(group));
+                let view = shared.store.open_view(group);
                 if query.needs_archive(view.get_header()) {
                     drop(shared.read_jobs.send(ReadJob::QueryArchive(group, view, query, ticket)));
                     continue;
                 }
-                let run_query = move || {
-                    let answer = query.execute(&view, |segment_id| view.is_segment_local(segment_id));
-                    let answer =
-                        answer.inspect_err(|error| tracing::warn!(%group, %error, "query failed")).ok();
-                    workers.send_job_result(worker, JobResult::Query(ticket, answer));
-                };
-                node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
+                let (workers, executor) = (node.workers.clone(), node.environment.executor.clone());
+                LocalQuery { group, view, query, ticket, workers, executor }.spawn(Priority::Foreground);
             }
             Job::FetchSnapshot { group, source, accepts_delta, may_use_reserve, divergence_index } => {
                 drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot {
@@ -68,6 +64,47 @@ pub(super) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, 
         }
     }
     pages.into_iter().for_each(|(ticket, page)| context.shard.complete_stored_read(ticket, Ok(page)));
+}
+
+/// A query that needs only the group's last checkpoint.
+struct LocalQuery {
+    group: GroupId,
+    view: GroupView,
+    query: Box<StoredQuery>,
+    ticket: QueryTicket,
+    workers: Workers,
+    executor: Arc<dyn BlockingExecutor>,
+}
+
+impl LocalQuery {
+    fn spawn(self, priority: Priority) {
+        self.executor.clone().spawn(priority, Box::new(move || self.run(priority)));
+    }
+
+    /// A long scan continues on other threads, so that timers, lookups and reads do not wait for it.
+    fn run(mut self, priority: Priority) {
+        if self.ticket.is_cancelled() {
+            return self.refuse();
+        }
+        let result = self.query.read_first_page(&self.view);
+        if priority != Priority::LongScan && self.query.is_long_scan() {
+            return if self.ticket.try_begin_long_scan() {
+                self.spawn(Priority::LongScan)
+            } else {
+                self.refuse()
+            };
+        }
+        let Self { group, view, query, ticket, workers, .. } = self;
+        let answer =
+            result.and_then(|()| query.execute(&view, |segment_id| view.is_segment_local(segment_id)));
+        let answer = answer.inspect_err(|error| tracing::warn!(%group, %error, "query failed")).ok();
+        workers.send_job_result(workers.get_owner(group), JobResult::Query(ticket, answer));
+    }
+
+    fn refuse(self) {
+        let result = JobResult::QueryFailed(self.ticket, StoredReadFailure::Overloaded);
+        self.workers.send_job_result(self.workers.get_owner(self.group), result);
+    }
 }
 
 fn start_row_loads(node: &LocalNode, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {

@@ -13,6 +13,7 @@ mod memory;
 mod packet_loss;
 mod parking;
 mod proposal_permits;
+mod queries;
 mod state_checks;
 mod stored_requests;
 mod subscriptions;

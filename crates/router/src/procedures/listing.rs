@@ -1,5 +1,5 @@
 //! Lists streams by prefix. A partition key is in one group. For any other prefix, a page merges a few names from
-//! every group.
+//! every group, and then asks for more only in the groups that can still add to it.
 
 use std::collections::BTreeMap;
 
@@ -11,15 +11,22 @@ use tailwater_types::{
 };
 
 use super::results::{FromAnswer, GroupListing};
+use crate::config::Millis;
 use crate::{RouteError, RouterHandle, UnavailableCause};
 
 /// Most streams in a page.
 pub const MAX_LISTING_COUNT: usize = 1000;
 /// Most groups that one page waits for at a time.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 256;
-/// Each group is asked for twice its expected share of a page, plus this many names. Among 3,072 groups,
-/// one then has more names in the page about once in 10^5 pages, which only makes that page shorter.
+/// Each group is first asked for twice its expected share of a page, plus this many names. Without partition keys and
+/// with 3,072 groups, one then has more names in the page about once in 10^5 pages.
 const SPARE_NAME_COUNT: usize = 7;
+/// Each further round asks a group for this many times more names. It fetches about that many pages at most.
+const SHARE_GROWTH_FACTOR: usize = 4;
+/// These suffice for the largest page, unless most rows are those of deleted or expired streams.
+const MAX_ROUND_COUNT: usize = 6;
+/// No further round starts after this long, so that a slow object store shortens a page instead of failing it.
+const MAX_ROUND_START: Millis = 2_000;
 
 /// One page of streams.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -57,31 +64,40 @@ pub enum SortError {
 struct Merge {
     limit: usize,
     streams: BTreeMap<StreamName, ListedStream>,
-    /// Names above this one may be missing.
-    bound: Option<StreamName>,
+    /// Whether the limit has excluded a stream.
+    is_truncated: bool,
+    /// The last visited name of each group that has more.
+    last_visited_names: BTreeMap<GroupId, StreamName>,
 }
 
 impl Merge {
-    fn add_group(&mut self, GroupListing { streams, last_visited }: GroupListing) {
+    fn add_group(&mut self, group: GroupId, GroupListing { streams, last_visited }: GroupListing) {
         let streams = streams.into_iter().filter(|stream| stream.name.as_str() != FEED_REGISTRY_NAME);
         self.streams.extend(streams.map(|stream| (stream.name.clone(), stream)));
-        self.lower_bound(last_visited);
-        if self.streams.len() > self.limit {
-            while self.streams.len() > self.limit {
-                self.streams.pop_last();
-            }
-            self.lower_bound(self.streams.keys().next_back().cloned());
+        match last_visited {
+            Some(name) => self.last_visited_names.insert(group, name),
+            None => self.last_visited_names.remove(&group),
+        };
+        while self.streams.len() > self.limit {
+            self.streams.pop_last();
+            self.is_truncated = true;
         }
     }
 
-    fn lower_bound(&mut self, name: Option<StreamName>) {
-        self.bound = self.bound.take().into_iter().chain(name).min();
+    /// Returns the groups that may have further names for the page, each with its last visited one.
+    fn list_incomplete_groups(&self) -> Vec<(GroupId, Option<StreamName>)> {
+        let last_name = self.streams.keys().next_back().filter(|_| self.streams.len() == self.limit);
+        let groups =
+            self.last_visited_names.iter().filter(|(_, name)| last_name.is_none_or(|last| *name < last));
+        groups.map(|(&group, name)| (group, Some(name.clone()))).collect()
     }
 
     fn into_listing(self) -> Listing {
-        let Self { streams, bound, .. } = self;
+        let last_name = self.streams.keys().next_back().filter(|_| self.is_truncated).cloned();
+        // Names above this one may be missing.
+        let bound = self.last_visited_names.into_values().chain(last_name).min();
         let is_known = |stream: &ListedStream| bound.as_ref().is_none_or(|bound| stream.name <= *bound);
-        Listing { streams: streams.into_values().take_while(is_known).collect(), next_after: bound }
+        Listing { streams: self.streams.into_values().take_while(is_known).collect(), next_after: bound }
     }
 }
 
@@ -116,7 +132,7 @@ impl RouterHandle {
 
     /// Returns up to `limit` streams whose names start with `prefix` and are above `after`.
     ///
-    /// Each group is read linearizably at its own moment. The page fails if any group that can hold
+    /// Each name is read linearizably, with its neighbors in the same group. The page fails if any group that can hold
     /// such names is unavailable.
     pub async fn list_streams(
         &self,
@@ -129,44 +145,69 @@ impl RouterHandle {
         if group_count == 0 {
             return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
         }
-        let (mut waiting_groups, share) = match self.get_partitioning().find_prefix_group(&prefix) {
+        let (groups, mut share) = match self.get_partitioning().find_prefix_group(&prefix) {
             // One more row shows whether the page is the last.
-            Some(group) => (vec![group], limit + 1),
-            None => (
-                (0..group_count).map(GroupId).collect(),
-                (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT,
-            ),
+            Some(group) => (group.0..group.0 + 1, limit + 1),
+            None => (0..group_count, (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT),
         };
-        let query = Query::ListStreams {
-            prefix,
+        let build_query = |after, share: usize| Query::ListStreams {
+            prefix: prefix.clone(),
             after,
             includes_deleted,
             order: ListingOrder::Name,
             limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16,
         };
-        let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };
+        let get_time = || self.inspect_router(|router| router.requests.now);
+        let (start_time, has_partition_key) = (get_time(), groups.len() == 1);
+        let mut merge = Merge {
+            limit,
+            streams: BTreeMap::new(),
+            is_truncated: false,
+            last_visited_names: BTreeMap::new(),
+        };
+        let groups = groups.map(|group| (GroupId(group), after.clone())).collect();
+        self.merge_groups(&mut merge, groups, |after| build_query(after, share)).await?;
+        for _ in 1..MAX_ROUND_COUNT {
+            let groups = merge.list_incomplete_groups();
+            if has_partition_key || groups.is_empty() || get_time() >= start_time + MAX_ROUND_START {
+                break;
+            }
+            share = (share * SHARE_GROWTH_FACTOR).min(limit + 1);
+            // The page is valid without these answers.
+            if self.merge_groups(&mut merge, groups, |after| build_query(after, share)).await.is_err() {
+                break;
+            }
+        }
+        Ok(merge.into_listing())
+    }
+
+    /// Adds the names of each of `waiting_groups` that follow its name.
+    async fn merge_groups(
+        &self,
+        merge: &mut Merge,
+        mut waiting_groups: Vec<(GroupId, Option<StreamName>)>,
+        build_query: impl Fn(Option<StreamName>) -> Query,
+    ) -> Result<(), RouteError> {
         let mut queries = FuturesUnordered::new();
         let mut max_query_count = MAX_CONCURRENT_QUERY_COUNT.min(waiting_groups.len());
         loop {
             while queries.len() < max_query_count
-                && let Some(group) = waiting_groups.pop()
+                && let Some((group, after)) = waiting_groups.pop()
             {
                 let is_alone = max_query_count == 1;
-                queries.push(
-                    self.submit_query(group, query.clone()).map(move |answer| (group, is_alone, answer)),
-                );
+                let query = self.submit_query(group, build_query(after.clone()));
+                queries.push(query.map(move |answer| (group, after, is_alone, answer)));
             }
-            let Some((group, is_alone, answer)) = queries.next().await else { break };
+            let Some((group, after, is_alone, answer)) = queries.next().await else { return Ok(()) };
             match answer {
-                Ok(answer) => merge.add_group(GroupListing::from_answer(answer)?),
+                Ok(answer) => merge.add_group(group, GroupListing::from_answer(answer)?),
                 // The page's own queries may have filled the budget.
                 Err(RouteError::Unavailable(UnavailableCause::Overloaded)) if !is_alone => {
                     max_query_count = max_query_count.div_ceil(2);
-                    waiting_groups.push(group);
+                    waiting_groups.push((group, after));
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(merge.into_listing())
     }
 }

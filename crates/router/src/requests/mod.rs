@@ -20,8 +20,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 use tailwater_types::{
-    ClientId, GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest, ReadResult,
-    Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName, UnixMillis,
+    AttemptId, ClientId, GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest,
+    ReadResult, Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName, UnixMillis,
 };
 
 pub use self::credits::ClientClass;
@@ -404,6 +404,20 @@ impl Requests {
             request: Box::new(entry.request.clone()),
         };
         self.outgoing.push((node, message));
+    }
+
+    /// Tells the node of the current attempt of a read or a query that its work is no longer needed. An older release
+    /// ignores that.
+    fn cancel_attempt(&mut self, slot: usize) {
+        let entry = &self.entries[slot];
+        if let State::InFlight(attempt) = entry.state
+            && !matches!(entry.request, Request::Write(_))
+            && !matches!(entry.owner, Owner::Probe(_))
+        {
+            let (worker, request_id) = (self.config.worker, build_request_id(attempt.number, slot));
+            self.outgoing
+                .push((attempt.node, Message::Cancel(AttemptId { group: entry.group, worker, request_id })));
+        }
     }
 
     /// Stops waiting for the reply to the current attempt, if there is one.

@@ -124,6 +124,7 @@ impl Requests {
     /// Handles [`tailwater_types::Reply::ColdPage`]: the read keeps only the memory for `page_bytes`, or is refused.
     pub(super) fn handle_cold_page(&mut self, slot: usize, page_bytes: usize) {
         if !self.admits_cold_read(self.entries[slot].context) {
+            self.cancel_attempt(slot);
             self.abandon_attempt(slot);
             return self.fail_request(slot, RouteError::Unavailable(UnavailableCause::ColdReadsOverloaded));
         }

@@ -87,6 +87,7 @@ impl Requests {
     /// Abandons a client's request, finished or not, and frees its slot.
     pub fn cancel_request<T: RequestOutput>(&mut self, slot: usize) {
         T::get_table(&mut self.results).remove(&slot);
+        self.cancel_attempt(slot);
         self.remove_entry(slot);
     }
 

@@ -267,6 +267,7 @@ impl Requests {
                 self.fail_request(slot, RouteError::Unavailable(cause));
             } else {
                 entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
+                self.cancel_attempt(slot);
                 self.retry_lost_attempt(slot);
             }
         }

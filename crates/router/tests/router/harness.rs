@@ -92,6 +92,8 @@ pub struct Harness {
     pub run_id: RunId,
     pub ping_counts: [usize; 4],
     pub delay_reports: Vec<(NodeId, Vec<StreamName>)>,
+    /// The request ID of each cancelled attempt.
+    pub cancelled_ids: Vec<u64>,
     messages: Vec<(NodeId, Message)>,
 }
 
@@ -117,6 +119,7 @@ impl Harness {
             run_id: RunId(1),
             ping_counts: [0; 4],
             delay_reports: Vec::new(),
+            cancelled_ids: Vec::new(),
             messages: Vec::new(),
         }
     }
@@ -132,6 +135,8 @@ impl Harness {
                 }
             } else if let Message::DelayedRequests { names, .. } = message {
                 self.delay_reports.push((node, names));
+            } else if let Message::Cancel(attempt) = message {
+                self.cancelled_ids.push(attempt.request_id);
             } else {
                 self.messages.push((node, message));
             }
@@ -147,7 +152,7 @@ impl Harness {
         }
     }
 
-    /// Returns everything but pings and reports of delays.
+    /// Returns everything but pings, cancellations and reports of delays.
     pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         self.flush_router();
         std::mem::take(&mut self.messages)

@@ -3,6 +3,7 @@
 mod delays;
 mod forks;
 mod harness;
+mod listings;
 mod model;
 mod overload;
 mod pending_tasks;

@@ -110,3 +110,17 @@ fn keep_small_responses_in_one_page_when_reads_fill_their_share() {
     assert!(requests.iter().all(|request| request.get_read().max_bytes >= 64 << 10));
     assert!((256..2000).contains(&requests.len()), "{} reads have started", requests.len());
 }
+
+#[test]
+fn cancel_the_attempts_of_refused_and_abandoned_reads() {
+    let mut harness = Harness::with_config(1, 1 << 20, 1);
+    let reads = fill_cold_share(&mut harness, std::iter::repeat(1), RequestClass::InitialRead);
+    harness.flush_router();
+    assert_eq!(harness.cancelled_ids.len(), 1);
+    let read = start_read(&harness, 2, RequestClass::InitialRead);
+    let request_id = harness.take_request().request_id;
+    drop(read);
+    harness.flush_router();
+    assert_eq!(harness.cancelled_ids[1..], [request_id]);
+    drop(reads);
+}

@@ -89,6 +89,10 @@ impl ArchiveScan {
         };
         Self { eviction_count: get_eviction_count(header), listing }
     }
+
+    pub fn get_visited_count(&self) -> usize {
+        self.listing.as_ref().map_or(0, |listing| listing.visited_count)
+    }
 }
 
 impl StoredQuery {
@@ -121,10 +125,14 @@ impl StoredQuery {
         record: &[u8],
     ) -> io::Result<bool> {
         let (key, archived) = (keys::build_stream_key(&name), ArchivedStream::decode(name.clone(), record)?);
-        let update_time = self.scan.find_update_time(&key, &archived.stream_value)?;
+        let update_time = self.scan.find_listed_time(&archived.stream);
         let listing = self.scan.archive.listing.as_mut().expect("only a listing has archived streams");
         let unsaved_rows = listing.unsaved_rows.get_or_insert_with(|| {
-            let writes = [self.scan.unsaved_rows.clone(), std::mem::take(&mut listing.unsaved_markers)];
+            let writes = [
+                self.scan.unsaved_rows.clone(),
+                self.scan.older_streams.clone(),
+                std::mem::take(&mut listing.unsaved_markers),
+            ];
             writes.into_iter().flat_map(RowWrites::into_sorted_rows).collect()
         });
         let has_row = |key: &[u8]| match unsaved_rows.get(key) {

@@ -218,7 +218,8 @@ impl Simulation<'_> {
         let (time, mut lookup, mut attempt) = (self.replica.time, None, 0);
         let mut stored = loop {
             let plan = self.replica.retry_until_loaded(|machines| {
-                machines.plan_query_after_lookup(GROUP, query, lookup.as_ref(), time)
+                let visits = &mut RowVisits { count: 0, limit: usize::MAX };
+                machines.plan_query_after_lookup(GROUP, query, lookup.as_ref(), time, visits)
             });
             match plan {
                 QueryPlan::Ready(answer) => return answer,
@@ -226,6 +227,7 @@ impl Simulation<'_> {
                 QueryPlan::NeedsArchive(name) => {
                     (lookup, attempt) = (Some(self.look_up_name(&name, attempt)), attempt + 1)
                 }
+                QueryPlan::NeedsVisits => panic!("the visits have no limit"),
                 QueryPlan::Propose(Command::Archive(command)) => {
                     assert!(self.execute_archive_command(*command))
                 }

@@ -6,7 +6,7 @@ use tailwater_streams::*;
 use tailwater_types::*;
 
 use crate::commands::*;
-use crate::replica::{ApplyResult, Replica};
+use crate::replica::{ApplyResult, GROUP, Replica};
 
 fn create_replica() -> Replica {
     let mut replica = Replica::new(0);
@@ -89,9 +89,12 @@ fn list_attributes_in_both_orders_like_a_model() {
             let plan = plan_listing(&mut replica, ListingOrder::NewestFirst, limit as u16);
             let expected = (newest_first.iter().take(limit).cloned().collect(), newest_first.len() > limit);
             assert_eq!(finish_listing(&replica, plan), expected, "seed {seed}, step {step}");
+            let first_page = plan_listing(&mut replica, ListingOrder::Name, limit as u16);
             let (plan, mut by_name) =
                 (plan_listing(&mut replica, ListingOrder::Name, 100), newest_first.clone());
             by_name.sort();
+            let expected = (by_name.iter().take(limit).cloned().collect(), by_name.len() >= limit);
+            assert_eq!(finish_listing(&replica, first_page), expected, "seed {seed}, step {step}");
             assert_eq!(finish_listing(&replica, plan), (by_name, false), "seed {seed}, step {step}");
         }
         replica.write_checkpoint();
@@ -242,5 +245,39 @@ fn keep_update_time_of_earlier_release_constant_and_before_later_updates() {
         let Answer::Streams { streams, .. } = finish_query(&replica, plan) else { panic!("no listing") };
         let times: Vec<_> = streams.iter().map(|stream| (stream.name.as_str(), stream.update_time)).collect();
         assert_eq!(times, [("user/new", UnixMillis(51_000).into()), ("user/old", UnixMillis(50_000).into())]);
+    }
+}
+
+#[test]
+fn copy_only_the_unsaved_rows_that_can_be_in_the_answer() {
+    const STREAM_COUNT: usize = 2000;
+    let mut replica = create_replica();
+    for index in 0..STREAM_COUNT {
+        let name = format!("user/{index}");
+        replica.execute_command(build_create(&name, Expiry::Retention));
+        execute_operation(&mut replica, &name, build_update(0, "{\"title\":\"trip\"}", Expiry::Retention));
+        if index == STREAM_COUNT / 2 {
+            replica.advance_checkpoint();
+        }
+    }
+    let build_listing = |prefix: &str, order| Query::ListStreams {
+        prefix: prefix.into(),
+        after: None,
+        includes_deleted: false,
+        limit: 10,
+        order,
+    };
+    for (query, expected_visit_count, max_bytes) in [
+        (build_listing("user/", ListingOrder::Name), 10, 4 << 10),
+        (build_listing("user/199", ListingOrder::NewestFirst), 11, 4 << 10),
+        // Only the keys of the older streams are copied.
+        (build_listing("user/", ListingOrder::NewestFirst), STREAM_COUNT, 40 * STREAM_COUNT),
+        (Query::ReadMetadata(StreamName::parse("user/7").unwrap()), 0, 1 << 10),
+    ] {
+        let (time, mut visits) = (replica.time, RowVisits { count: 0, limit: STREAM_COUNT });
+        let plan = replica.machines.plan_query_after_lookup(GROUP, &query, None, time, &mut visits);
+        let Ok(QueryPlan::Stored(stored)) = plan else { panic!("{query:?} has the plan {plan:?}") };
+        assert_eq!(visits.count, expected_visit_count, "{query:?}");
+        assert!(stored.get_byte_count() <= max_bytes, "{query:?} holds {} bytes", stored.get_byte_count());
     }
 }

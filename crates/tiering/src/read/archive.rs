@@ -26,6 +26,10 @@ const MAX_LISTING_DURATION: Duration = Duration::from_secs(1);
 /// Queries carry no client. All listings together get the turns of one, so they cannot delay the lookups of writes.
 const LISTING_CLIENT_ID: ClientId = ClientId(1);
 
+fn select_priority(query: &StoredQuery) -> Priority {
+    if query.is_long_scan() { Priority::LongScan } else { Priority::Foreground }
+}
+
 impl StoredReader {
     /// Returns the newest record of `name` in the last checkpoint, which must have reached `min_version`.
     pub async fn look_up_name(
@@ -112,22 +116,29 @@ impl StoredReader {
             RunScan::new(header.get_archive_runs(), listing.prefix, listing.start, read_ahead_bytes, 1);
         loop {
             let (view, cold) = (listing_view.clone(), self.cold.clone());
+            let (priority, was_long_scan) = (select_priority(&query), query.is_long_scan());
             let continue_scan = move || {
+                query.read_first_page(&view)?;
                 let chunks = loop {
+                    if query.is_long_scan() != was_long_scan {
+                        break None;
+                    }
                     match scan.take_step(&view, &|key, block| cold.find_cached_block(group, key, block))? {
                         ScanStep::Record(name, record)
                             if query.add_archived_stream(&view, name.clone(), &record)? => {}
-                        ScanStep::Record(..) | ScanStep::Finished => break Vec::new(),
-                        ScanStep::NeedsChunks(chunks) => break chunks,
+                        ScanStep::Record(..) | ScanStep::Finished => break Some(Vec::new()),
+                        ScanStep::NeedsChunks(chunks) => break Some(chunks),
                     }
                 };
                 Ok((scan, query, chunks))
             };
             let chunks;
-            (scan, query, chunks) = self.run_archive_task(group, continue_scan).await?;
+            (scan, query, chunks) = self.run_task_with_priority(group, priority, continue_scan).await?;
+            let Some(chunks) = chunks else { continue };
             if chunks.is_empty() || (Instant::now() >= deadline && query.truncate_archive_listing()) {
+                let priority = select_priority(&query);
                 let execute = move || query.execute(&listing_view, |_| true);
-                return self.run_archive_task(group, execute).await;
+                return self.run_task_with_priority(group, priority, execute).await;
             }
             let needed_chunks: Vec<_> = chunks.iter().map(|(_, chunk)| chunk).collect();
             let contents = self.read_chunks(group, &needed_chunks, LISTING_CLIENT_ID).await?;
@@ -186,7 +197,16 @@ impl StoredReader {
         group: GroupId,
         task: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoredReadError> {
-        let result = self.context.executor.run(Priority::Foreground, task).await;
+        self.run_task_with_priority(group, Priority::Foreground, task).await
+    }
+
+    async fn run_task_with_priority<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        priority: Priority,
+        task: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoredReadError> {
+        let result = self.context.executor.run_unless_dropped(priority, task).await;
         result.map_err(|error| classify_storage_error(&self.context, group, error.into()))
     }
 }

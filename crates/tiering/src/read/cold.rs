@@ -319,7 +319,7 @@ impl ColdReader {
             let _slot = slot;
             decode(bytes)
         };
-        let result = self.context.executor.run(Priority::ColdRead, task).await;
+        let result = self.context.executor.run_unless_dropped(Priority::ColdRead, task).await;
         result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
     }
 

@@ -266,7 +266,7 @@ impl StoredReader {
         let context = self.context.clone();
         self.context
             .executor
-            .run(Priority::Foreground, move || task(LocalReader::open(&context, group)))
+            .run_unless_dropped(Priority::Foreground, move || task(LocalReader::open(&context, group)))
             .await
     }
 

@@ -13,11 +13,11 @@ use crate::run_state::{get_path_count, verify};
 use crate::settings::Settings;
 use crate::workloads::{append_record, retry_until_answered};
 
-const STREAM_COUNT: usize = 64;
+const STREAM_COUNT: usize = 100;
 /// A page decodes one block of each of at most 32 objects.
 const OBJECT_COUNT: usize = 40;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(250);
-/// Admits a few cold reads. The leader continues the others after their refusal.
+/// Admits a few cold reads. The router cancels the others, which the leader has begun.
 const ROUTER_BYTES: usize = 70 << 10;
 
 /// The final read-back requests all streams at once, and repeats each refused read. All of them must be answered.
