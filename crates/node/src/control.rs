@@ -13,6 +13,7 @@ use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, NodeDescr
 use tailwater_replica_store::ScrubCursor;
 use tailwater_storage::WalPosition;
 use tailwater_tiering::OwnerHeartbeat;
+use tailwater_trust::RunGenerations;
 use tailwater_types::{
     Bytes, ClusterId, ClusterVersion, GroupId, LogIndex, MemberGeneration, NodeId, ObjectDescriptor,
     SegmentId, VersionRange, codec, extensible,
@@ -82,7 +83,7 @@ pub(crate) enum ControlRequest {
     FindObject { cluster_id: ClusterId, group: GroupId, object: ObjectDescriptor },
     /// Answered with an `Option<ActiveRun>`.
     GetActiveRun { cluster_id: ClusterId, node: NodeId, state: RunState },
-    /// Answered with an `Option<WalPosition>`: the last one that `node` has sent to the receiver since that admission.
+    /// Answered with the `ObservedPositions` that `node` has sent to the receiver since that admission.
     GetObservedPosition { cluster_id: ClusterId, node: NodeId, admission_version: MapVersion },
     /// Answered with a `Vec<(GroupId, MemberGeneration)>`.
     ListGenerations { cluster_id: ClusterId, node: NodeId },
@@ -164,6 +165,8 @@ pub(crate) struct ClaimRequest {
 pub(crate) struct DiskEvidence {
     pub published_positions: Vec<WalPosition>,
     pub generations: Vec<(GroupId, MemberGeneration)>,
+    /// What the object of each of `published_positions` lists.
+    pub published_generations: Vec<Option<RunGenerations>>,
 }
 
 /// Answered with an `Option<ManifestPage>`, which only that node of that cluster fills.

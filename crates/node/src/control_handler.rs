@@ -123,7 +123,8 @@ impl Node {
             }
             ControlRequest::GetObservedPosition { cluster_id, node, admission_version } => codec::encode(
                 &find_cluster(cluster_id)
-                    .and_then(|cluster| cluster.find_observed_position(node, admission_version)),
+                    .and_then(|cluster| cluster.find_observed_position(node, admission_version))
+                    .unwrap_or_default(),
             ),
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {

@@ -1,4 +1,6 @@
 //! Collects the [`Evidence`] about the data directory while the node runs, and applies each [`Verdict`] to its replicas.
+//!
+//! A verdict against a replica is saved before this run replaces any evidence, and lasts until the replica has rejoined.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -11,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tailwater_replication::{DependentCounts, GroupStatus};
 use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_trust::{
-    BucketEvidence, DirectoryOrigin, DirectoryState, Evidence, PositionComparison, ReplicaGenerations,
-    Successor, Verdict, decide_replica_trust,
+    BucketEvidence, DirectoryOrigin, DirectoryState, Evidence, PositionComparison, PublishedGenerations,
+    RunPosition, Successor, Verdict, decide_replica_trust,
 };
 use tailwater_types::{GroupId, Trust, WalPosition};
 use tokio::time::{Instant, sleep, timeout};
@@ -44,13 +46,29 @@ pub(crate) struct SuspectedReplicas {
 /// The effect of the last verdict.
 #[derive(Default)]
 struct Progress {
-    /// [`DirectoryState::Current`] if no replica depends on the directory.
-    state: DirectoryState,
     dependents: DependentCounts,
-    /// See [`SuspectedReplicas::branch_ids`]. Absent while a replica depends on the bucket's first answer.
+    /// See [`SuspectedReplicas::branch_ids`]. Absent until the bucket's first answer.
     branch_ids: Option<Vec<BranchId>>,
-    /// Whether the next run will know that no replica depends on the directory.
+    /// Whether the last query has missed an observer.
+    has_silent_observer: bool,
+    /// Whether this run has written [`Evidence::saved_successors`].
+    has_saved: bool,
+    /// Whether no replica needs a verdict any more.
     is_finished: bool,
+}
+
+impl Progress {
+    fn get_state(&self) -> DirectoryState {
+        self.dependents.state.unwrap_or(DirectoryState::Current)
+    }
+
+    fn needs_bucket(&self) -> bool {
+        self.dependents.state.is_some() || self.dependents.provisional_count > 0
+    }
+}
+
+fn has_saved_successor(evidence: &Evidence) -> bool {
+    evidence.known_successor != Successor::None || !evidence.saved_successors.is_empty()
 }
 
 pub(crate) struct DirectoryCheck {
@@ -63,8 +81,6 @@ pub(crate) struct DirectoryCheck {
     run_history: Arc<RunHistory>,
     evidence: Mutex<Evidence>,
     progress: Mutex<Progress>,
-    /// The result of [`Self::check_lost_replicas`].
-    successor_at_start: Mutex<Option<Successor>>,
     /// Held from a decision until the workers have applied it, so that they receive the verdicts in order.
     verdict_lock: tokio::sync::Mutex<()>,
 }
@@ -81,6 +97,12 @@ impl DirectoryCheck {
         run_history: &Arc<RunHistory>,
         evidence: Evidence,
     ) -> Self {
+        // Until the workers have reported, every replica may depend on the directory.
+        let dependents = DependentCounts {
+            state: Some(DirectoryState::Unchecked),
+            has_successor: has_saved_successor(&evidence),
+            ..DependentCounts::default()
+        };
         Self {
             node: node.clone(),
             cluster: cluster.clone(),
@@ -89,11 +111,8 @@ impl DirectoryCheck {
             fingerprints: fingerprints.clone(),
             tiering: tiering.clone(),
             run_history: run_history.clone(),
-            successor_at_start: Mutex::new(
-                Some(evidence.known_successor).filter(|&known| known == Successor::Voter),
-            ),
             evidence: Mutex::new(evidence),
-            progress: Mutex::default(),
+            progress: Mutex::new(Progress { dependents, ..Progress::default() }),
             verdict_lock: Default::default(),
         }
     }
@@ -102,82 +121,153 @@ impl DirectoryCheck {
         decide_replica_trust(&self.evidence.lock())
     }
 
-    /// Returns once the directory is current, or no replica depends on that.
+    /// Returns once every replica has rejoined, has lost its log, or is verified and current.
     pub(crate) async fn check_directory(&self) {
-        let initial = match self.run_history.outdated_generations.clone() {
-            Some(generations) => generations,
-            None => self.position_records.list_own_generations().await,
-        };
-        self.evidence.lock().initial_generations = initial.clone();
-        // A request continues across polls, so that a slow store only delays it.
-        let mut request = pin!(self.collect_evidence(Duration::ZERO));
-        let (mut max_duration, mut branch_ids) = (FIRST_ANSWER_TIMEOUT, None);
-        while self.apply_verdict().await {
-            self.progress.lock().branch_ids.clone_from(&branch_ids);
-            if let Ok((comparison, lacked_branch_ids)) = timeout(max_duration, &mut request).await {
-                self.evidence.lock().bucket = BucketEvidence::Answered(comparison);
-                branch_ids = Some(lacked_branch_ids);
-                request.set(self.collect_evidence(POLL_INTERVAL));
-            } else if branch_ids.is_none() {
-                self.evidence.lock().bucket = BucketEvidence::Overdue;
-            }
-            max_duration = POLL_INTERVAL;
-            let has_claimant_voted =
-                self.has_known_successor() && self.get_successor() == Some(Successor::Voter);
-            if has_claimant_voted || self.get_verdict().successor == Successor::Voter {
-                self.record_successor().await;
-            }
+        let initial_generations = self.position_records.list_own_generations().await;
+        self.evidence.lock().initial_generations = initial_generations;
+        self.apply_verdict().await;
+        // The query would delay the votes of verified replicas, which other voters refuse if they are superseded.
+        let DependentCounts { unverified_count, suspended_count, .. } = self.progress.lock().dependents;
+        self.evidence.lock().awaits_observers =
+            unverified_count + suspended_count > 0 && !self.is_initial_voter();
+        tokio::select! {
+            biased;
+            () = self.poll_bucket() => {}
+            never = self.poll_observers() => match never {},
         }
-        self.progress.lock().branch_ids = Some(Vec::new());
-        self.record_obsolete_positions(&initial).await;
-        if std::mem::take(&mut self.evidence.lock().known_successor) != Successor::None {
-            RunHistory::save_outdated(&self.node, None).await;
-        }
+        self.record_obsolete_positions().await;
+        self.remove_unused_verdicts().await;
         self.progress.lock().is_finished = true;
     }
 
-    /// Sends the current verdict to the workers. Returns whether it applies to a replica.
+    fn is_initial_voter(&self) -> bool {
+        self.evidence.lock().startup.is_initial_voter
+    }
+
+    /// Returns once no replica needs a verdict.
+    async fn poll_bucket(&self) {
+        // A request continues across polls, so that a slow store only delays it.
+        let mut request = pin!(self.collect_evidence(Duration::ZERO));
+        let mut max_duration = FIRST_ANSWER_TIMEOUT;
+        while self.apply_verdict().await {
+            self.remove_unused_verdicts().await;
+            if !self.progress.lock().needs_bucket() {
+                sleep(POLL_INTERVAL).await;
+            } else if let Ok((comparison, branch_ids)) = timeout(max_duration, &mut request).await {
+                self.evidence.lock().bucket = BucketEvidence::Answered(comparison);
+                self.apply_verdict().await;
+                self.progress.lock().branch_ids = Some(branch_ids);
+                request.set(self.collect_evidence(POLL_INTERVAL));
+            } else if self.progress.lock().branch_ids.is_none() {
+                self.evidence.lock().bucket = BucketEvidence::Overdue;
+            }
+            max_duration = POLL_INTERVAL;
+        }
+    }
+
+    /// Asks the observers while the bucket has not answered, and until all of them have answered one query.
+    async fn poll_observers(&self) -> Infallible {
+        if self.evidence.lock().awaits_observers {
+            self.query_observers().await;
+        }
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let is_needed = {
+                let progress = self.progress.lock();
+                progress.branch_ids.is_none() || progress.has_silent_observer
+            };
+            if is_needed {
+                self.query_observers().await;
+            }
+        }
+    }
+
+    /// Adds the observers' positions to the evidence. A silent observer does not retract its earlier answer.
+    async fn query_observers(&self) {
+        let (positions, has_silent_observer) = self.cluster.collect_lacked_positions(&self.run_history).await;
+        self.progress.lock().has_silent_observer = has_silent_observer;
+        for lacked in positions {
+            let known_positions = &mut self.evidence.lock().lacked_positions;
+            let get_rank = |known: &RunPosition| (known.position.sequence, known.generations.is_some());
+            match known_positions.iter_mut().find(|known| known.position.run_id == lacked.position.run_id) {
+                Some(known) if get_rank(known) < get_rank(&lacked) => *known = lacked,
+                Some(_) => {}
+                None => known_positions.push(lacked),
+            }
+        }
+        self.evidence.lock().awaits_observers = false;
+        self.apply_verdict().await;
+    }
+
+    /// Sends the current verdict to the workers, and saves it. Returns whether a replica needs one.
     async fn apply_verdict(&self) -> bool {
         let _guard = self.verdict_lock.lock().await;
-        let Verdict { state, restriction, .. } = self.get_verdict();
-        let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
+        let verdicts = self.get_verdict().replicas;
+        let build_request = |sender| WorkerRequest::SetDirectoryState(verdicts.clone(), sender);
         let mut dependents = DependentCounts::default();
         for counts in self.node.workers.call_all(build_request).await {
-            dependents.replica_count += counts.replica_count;
-            dependents.verified_count += counts.verified_count;
-            dependents.suspended_count += counts.suspended_count;
-            dependents.suspected_groups.extend(counts.suspected_groups);
+            dependents.add_counts(counts);
         }
-        let mut progress = self.progress.lock();
-        progress.state = if dependents.replica_count > 0 { state } else { DirectoryState::Current };
-        progress.dependents = dependents;
-        progress.state != DirectoryState::Current
+        let mut successors = self.evidence.lock().saved_successors.clone();
+        successors.merge_entries(&dependents.successors);
+        // A lost claim may have replaced the file since it was read.
+        let is_saved = self.progress.lock().has_saved && successors == self.evidence.lock().saved_successors;
+        if !dependents.successors.is_empty() && !is_saved {
+            if !dependents.successors.voter.is_empty() {
+                tracing::warn!("this node has served from a later data directory");
+            }
+            self.progress.lock().dependents.has_successor |= dependents.has_successor;
+            RunHistory::save_outdated(&self.node, &successors).await;
+            self.evidence.lock().saved_successors = successors;
+            self.progress.lock().has_saved = true;
+        }
+        let is_needed = dependents.state.is_some() || dependents.unverified_count > 0;
+        self.progress.lock().dependents = dependents;
+        is_needed
     }
 
-    /// Saves for later runs that the node has voted on a later directory.
-    async fn record_successor(&self) {
-        if std::mem::replace(&mut self.evidence.lock().known_successor, Successor::Voter) != Successor::Voter
+    /// Removes the saved verdicts once their replicas have rejoined, or their successor was discarded.
+    async fn remove_unused_verdicts(&self) {
+        let _guard = self.verdict_lock.lock().await;
+        if self.progress.lock().dependents.successors.is_empty() && has_saved_successor(&self.evidence.lock())
         {
-            tracing::warn!("this node has served from a later data directory");
-            let generations = self.evidence.lock().initial_generations.clone();
-            RunHistory::save_outdated(&self.node, Some(&generations)).await;
+            RunHistory::save_outdated(&self.node, &Default::default()).await;
+            let mut evidence = self.evidence.lock();
+            (evidence.known_successor, evidence.saved_successors) = Default::default();
         }
     }
 
-    /// Observers keep the positions of a replaced directory for about a second after a rejoin. If each replica is lost
-    /// or has rejoined since `initial`, they must not count against the next run.
-    async fn record_obsolete_positions(&self, initial: &ReplicaGenerations) {
+    /// Observers keep the positions of a replaced directory for about a second after a rejoin. If each replica is empty
+    /// or has rejoined, those without generations must not count against the next run either.
+    async fn record_obsolete_positions(&self) {
         let statuses = self.node.workers.list_group_statuses().await;
         let generations = self.position_records.list_own_generations().await;
+        let initial = self.evidence.lock().initial_generations.clone();
         let is_replaced = |status: &GroupStatus| {
             status.trust == Trust::Lost || generations.get(&status.group) > initial.get(&status.group)
         };
         // No other voter has vouched for the generation of a single replica.
         if statuses.iter().all(|status| self.cluster.has_other_replicas() && is_replaced(status)) {
-            let positions = self.list_observed_positions().await;
+            self.query_observers().await;
+            let positions: Vec<_> =
+                self.evidence.lock().lacked_positions.iter().map(|lacked| lacked.position).collect();
             if !positions.is_empty() {
                 RunHistory::save_obsolete_positions(&self.node, &positions).await;
             }
+        }
+    }
+
+    /// Returns once each replica is current, or has its final verdict on disk and is lost anyway.
+    pub(crate) async fn wait_for_verdicts(&self) {
+        while self.progress.lock().needs_bucket() {
+            sleep(LOCAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once [`Self::check_directory`] has.
+    pub(crate) async fn wait_for_rejoins(&self) {
+        while !self.progress.lock().is_finished {
+            sleep(LOCAL_POLL_INTERVAL).await;
         }
     }
 
@@ -190,7 +280,7 @@ impl DirectoryCheck {
                 let statuses = self.node.workers.list_group_statuses().await;
                 statuses.is_empty() || statuses.iter().any(|status| status.trust != Trust::Lost)
             } else {
-                self.progress.lock().state == DirectoryState::Current
+                self.progress.lock().get_state() == DirectoryState::Current
             };
             if is_resolved { self.accept_origin().await } else { sleep(LOCAL_POLL_INTERVAL).await }
         }
@@ -205,7 +295,8 @@ impl DirectoryCheck {
 
     /// Returns whether the next run would find evidence against the directory. Also starts to replace that evidence.
     pub(crate) async fn has_remaining_evidence(&self) -> bool {
-        if !self.progress.lock().is_finished || self.is_copy() {
+        if self.progress.lock().needs_bucket() || has_saved_successor(&self.evidence.lock()) || self.is_copy()
+        {
             return true;
         }
         // A start has no coordinator's heartbeat yet, so even the positions of a discarded copy count.
@@ -218,23 +309,17 @@ impl DirectoryCheck {
 
     /// Starts after `delay`, and waits until the bucket answers. Also returns [`SuspectedReplicas::branch_ids`].
     async fn collect_evidence(&self, delay: Duration) -> (PositionComparison, Vec<BranchId>) {
-        if self.evidence.lock().startup.is_initial_voter {
+        if self.is_initial_voter() {
             return Default::default();
         }
         if !delay.is_zero() {
             sleep(delay).await;
-        } else if self.check_observers_at_start().await {
-            self.record_successor().await;
         }
-        let (comparison, records) = tokio::select! {
-            biased;
-            result = self.compare_positions() => result,
-            never = self.poll_observers() => match never {},
-        };
+        let (comparison, records) = self.compare_positions().await;
         let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
         let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
         let branch_ids = records.iter().map(|record| record.branch_id).collect();
-        (PositionComparison { generations: generations.ok().flatten(), ..comparison }, branch_ids)
+        (PositionComparison { generations: generations.unwrap_or_default(), ..comparison }, branch_ids)
     }
 
     /// Waits until the bucket answers. Returns the comparison without its generations, and the lacked valid positions.
@@ -269,78 +354,51 @@ impl DirectoryCheck {
         (PositionComparison { lacks_valid_position: !records.is_empty(), ..comparison }, records)
     }
 
-    /// Collects the evidence against `cluster resume` while the bucket's first answer is outstanding.
-    async fn poll_observers(&self) -> Infallible {
-        while self.progress.lock().branch_ids.is_none() {
-            sleep(POLL_INTERVAL).await;
-            self.check_observers(&[]).await;
-        }
-        std::future::pending().await
-    }
-
-    /// Checks the observers for sole voters and unverified replicas. The latter ignore the positions since which
-    /// they have rejoined.
-    async fn check_observers_at_start(&self) -> bool {
-        if self.progress.lock().dependents.suspended_count > 0 {
-            return self.check_observers(&[]).await;
-        }
-        !self.has_known_successor()
-            && self.has_unverified_dependents()
-            && self.check_observers(&self.run_history.obsolete_positions).await
-    }
-
-    /// Updates and returns [`Evidence::is_stale_by_observer`].
-    async fn check_observers(&self, ignored_positions: &[WalPosition]) -> bool {
-        let is_stale = self.is_stale_by_observer()
-            || self
-                .list_observed_positions()
-                .await
-                .iter()
-                .any(|position| !ignored_positions.contains(position));
-        self.evidence.lock().is_stale_by_observer |= is_stale;
-        is_stale
-    }
-
     /// Returns the positions of this node's other directories that its observers know.
-    pub(crate) async fn list_observed_positions(&self) -> Vec<WalPosition> {
-        self.cluster.collect_lacked_positions(&self.run_history).await
-    }
-
-    fn has_unverified_dependents(&self) -> bool {
-        let dependents = &self.progress.lock().dependents;
-        dependents.verified_count < dependents.replica_count
+    pub(crate) async fn list_observed_positions(&self) -> Vec<RunPosition> {
+        self.cluster.collect_lacked_positions(&self.run_history).await.0
     }
 
     pub(crate) fn get_suspected_replicas(&self) -> Option<SuspectedReplicas> {
         let progress = self.progress.lock();
         let groups = progress.dependents.suspected_groups.iter().copied().collect();
-        Some(SuspectedReplicas { groups, branch_ids: progress.branch_ids.clone()? })
+        let branch_ids = match progress.dependents.state {
+            None => Vec::new(),
+            Some(DirectoryState::Unchecked) => return None,
+            Some(_) => progress.branch_ids.clone()?,
+        };
+        Some(SuspectedReplicas { groups, branch_ids })
     }
 
-    /// Returns once this run may replace the position that its observers know: the directory is current, no replica
-    /// depends on that, or the bucket is silent and the observers have no evidence to lose.
+    /// Returns once this run may add its position to those that its observers know: its replicas are current, none
+    /// depends on that, or the bucket is silent and the observers have no evidence against them.
     pub(crate) async fn wait_until_not_stale(&self) {
         loop {
-            let state = self.progress.lock().state;
+            if self.progress.lock().get_state() == DirectoryState::Unknown {
+                self.query_observers().await;
+            }
+            let state = self.progress.lock().get_state();
             match state {
-                DirectoryState::Current => return,
-                DirectoryState::Unknown if self.list_observed_positions().await.is_empty() => return,
+                DirectoryState::Current | DirectoryState::Unknown => return,
                 DirectoryState::Unchecked => sleep(LOCAL_POLL_INTERVAL).await,
-                DirectoryState::Unknown | DirectoryState::Outdated => sleep(POLL_INTERVAL).await,
+                DirectoryState::Outdated => sleep(POLL_INTERVAL).await,
             }
         }
     }
 
-    /// Returns whether an unverified replica or a sole voter depends on an answer that the bucket has not given yet.
-    /// Briefly waits for a check that has only begun.
+    /// Returns whether the verdict on an unverified or lost replica or on a sole voter depends on an answer that the
+    /// bucket has not given yet. Briefly waits for a check that has only begun.
     pub(crate) async fn is_pending(&self) -> bool {
         let deadline = Instant::now() + POLL_INTERVAL;
-        while self.progress.lock().state == DirectoryState::Unchecked && Instant::now() < deadline {
+        let has_begun = || {
+            let (progress, evidence) = (self.progress.lock(), self.evidence.lock());
+            progress.needs_bucket()
+                && (evidence.awaits_observers || matches!(evidence.bucket, BucketEvidence::Pending))
+        };
+        while has_begun() && Instant::now() < deadline {
             sleep(LOCAL_POLL_INTERVAL).await;
         }
-        matches!(self.progress.lock().state, DirectoryState::Unchecked | DirectoryState::Unknown)
-            && self.apply_verdict().await
-            && self.has_unverified_dependents()
+        self.apply_verdict().await && self.progress.lock().dependents.provisional_count > 0
     }
 
     pub(crate) fn get_origin(&self) -> DirectoryOrigin {
@@ -352,66 +410,58 @@ impl DirectoryCheck {
         self.get_origin() != DirectoryOrigin::Original
     }
 
-    /// Returns whether the unverified replicas count as lost, because the directory is or may be outdated.
+    /// Returns whether a replica counts as lost only because it is or may be outdated.
     pub(crate) fn is_outdated(&self) -> bool {
         self.has_known_successor() || self.get_origin() == DirectoryOrigin::UnconfirmedMove
     }
 
-    fn get_known_successor(&self) -> Successor {
-        self.evidence.lock().known_successor
-    }
-
-    /// Returns whether [`Evidence::known_successor`] is present.
+    /// Returns whether a replica that depends on the directory has a [`Successor`].
     pub(crate) fn has_known_successor(&self) -> bool {
-        self.get_known_successor() != Successor::None
+        self.progress.lock().dependents.has_successor
     }
 
-    /// Returns [`Evidence::is_stale_by_observer`].
+    /// Returns whether an observer has reported a position that the directory lacks.
     pub(crate) fn is_stale_by_observer(&self) -> bool {
-        self.evidence.lock().is_stale_by_observer
+        !self.evidence.lock().lacked_positions.is_empty()
     }
 
-    /// Returns whether an observer reports the directory as stale, and a replica still waits for the bucket's first answer.
-    pub(crate) fn is_stale_without_bucket(&self) -> bool {
-        self.is_stale_by_observer() && self.progress.lock().branch_ids.is_none()
+    /// Returns whether `evidence` gives a successor to any replica that is not lost, even one that follows a leader.
+    /// Returns `None` if there is no such replica.
+    async fn has_successor(&self, evidence: &Evidence) -> Option<bool> {
+        let verdicts = decide_replica_trust(evidence).replicas;
+        let successors =
+            self.node.workers.call_all(|sender| WorkerRequest::FindSuccessor(verdicts.clone(), sender)).await;
+        successors.into_iter().flatten().max().map(|successor| successor != Successor::None)
+    }
+
+    /// Returns one of `lacked_positions` that is not of a directory which this one has replaced.
+    pub(crate) async fn find_outdating_position(
+        &self,
+        lacked_positions: Vec<RunPosition>,
+    ) -> Option<WalPosition> {
+        let Evidence { startup, initial_generations, obsolete_positions, .. } = self.evidence.lock().clone();
+        let mut evidence =
+            Evidence { startup, initial_generations, obsolete_positions, ..Evidence::default() };
+        for lacked in lacked_positions {
+            let position = lacked.position;
+            evidence.lacked_positions = vec![lacked];
+            if self.has_successor(&evidence).await != Some(false) {
+                return Some(position);
+            }
+        }
+        None
     }
 
     /// Returns whether there is evidence of a later directory. Waits until the bucket answers.
     pub(crate) async fn find_outdated(&self) -> bool {
-        self.find_successor().await != Successor::None
-    }
-
-    async fn find_successor(&self) -> Successor {
-        let bucket = BucketEvidence::Answered(self.compare_positions().await.0);
-        decide_replica_trust(&Evidence { bucket, ..self.evidence.lock().clone() }).successor
-    }
-
-    /// Collects the evidence for [`Self::get_successor`]. [`Self::check_directory`] does not ask the bucket about
-    /// replicas that are lost anyway, as those of a copy are.
-    pub(crate) async fn check_lost_replicas(&self) {
-        let known_successor = self.get_known_successor();
-        let replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
-        let is_needed = known_successor == Successor::Claimant
-            || self.is_copy()
-            || replicas.iter().any(|replica| replica.evidence.is_only_suspected());
-        let is_lacked = |position: &WalPosition| !self.run_history.obsolete_positions.contains(position);
-        let successor = if !is_needed {
-            Successor::None
-        } else if self.list_observed_positions().await.iter().any(is_lacked) {
-            Successor::Voter
-        } else {
-            self.find_successor().await
-        };
-        self.successor_at_start.lock().get_or_insert(successor.max(known_successor));
-    }
-
-    /// Returns the evidence that the node has run on a later directory than the one that this run started from.
-    /// Returns `None` until the bucket has answered.
-    pub(crate) fn get_successor(&self) -> Option<Successor> {
-        match self.get_known_successor() {
-            Successor::Voter => Some(Successor::Voter),
-            known => self.successor_at_start.lock().map(|successor| successor.max(known)),
+        let (comparison, _) = self.collect_evidence(Duration::ZERO).await;
+        let lacks_position = comparison.lacks_valid_position;
+        if lacks_position && matches!(comparison.generations, PublishedGenerations::Unreadable) {
+            return true;
         }
+        let evidence =
+            Evidence { bucket: BucketEvidence::Answered(comparison), ..self.evidence.lock().clone() };
+        self.has_successor(&evidence).await.unwrap_or(lacks_position || has_saved_successor(&evidence))
     }
 
     /// Returns whether the directory is a copy, or this node has no serving permit and its directory is outdated.
@@ -460,10 +510,12 @@ impl DirectoryCheck {
 
     pub(crate) fn describe_remedy(&self) -> Option<String> {
         let id = self.node.config.node_id;
+        if let Some(remedy) = self.describe_copy() {
+            return Some(remedy);
+        }
         let progress = self.progress.lock();
         let has_no_position = progress.branch_ids.as_ref().is_some_and(Vec::is_empty);
-        match (progress.state, progress.dependents.suspended_count > 0) {
-            _ if let Some(remedy) = self.describe_copy() => Some(remedy),
+        match (progress.get_state(), progress.dependents.suspended_count > 0) {
             (DirectoryState::Outdated, _) if has_no_position && !self.is_stale_by_observer() => {
                 Some(format!(
                     "Node {id} has served from a later data directory, or a copy has claimed its clean stop. Start it on \
@@ -474,10 +526,12 @@ impl DirectoryCheck {
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."
             )),
-            (DirectoryState::Unknown, _) if self.is_stale_by_observer() => Some(format!(
-                "A peer has heard node {id} on a later data directory, so `tailwater cluster resume` is refused. Start \
+            (DirectoryState::Outdated, _) if progress.branch_ids.is_none() && self.is_stale_by_observer() => {
+                Some(format!(
+                    "A peer has heard node {id} on a later data directory, so `tailwater cluster resume` is refused. Start \
                  it on its latest data, or wait for the object store."
-            )),
+                ))
+            }
             (DirectoryState::Unknown, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and only the bucket can show whether its directory is \
                  outdated. If the object store stays unavailable, and node {id} runs on its latest data, run \

@@ -5,7 +5,7 @@ use tailwater_placement::{ClusterDescriptor, ClusterMap, MemberChangeError, Node
 use tailwater_replication::UncommittedPage;
 use tailwater_storage::{FileFingerprint, WalPosition};
 use tailwater_tiering::{HeartbeatChain, ManifestPage, OwnerHeartbeat};
-use tailwater_trust::ReplicaGenerations;
+use tailwater_trust::{ReplicaGenerations, SuccessorGenerations};
 use tailwater_types::{GroupId, Heartbeat, LoadSample, MemberGeneration, Message, VersionRange};
 
 use crate::active_runs::ActiveRun;
@@ -46,6 +46,7 @@ fn match_golden_layouts() {
         .trace_type::<OwnerHeartbeat>("file last-heartbeat")
         .trace_type::<Vec<WalPosition>>("file obsolete-positions")
         .trace_type::<ReplicaGenerations>("file outdated")
+        .trace_type::<SuccessorGenerations>("file outdated, version 2")
         .trace_type::<HeartbeatChain>("heartbeat chain");
     crate::clean_stop::trace_layouts(&mut tracer);
     crate::cluster::trace_layouts(&mut tracer);

@@ -43,13 +43,11 @@ pub(crate) async fn run_maintenance(
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
         running.retention.adopt_configured_retention().map(Ok),
         joined.duplicate_detector.watch_for_duplicate(&running.shared.active_runs),
+        running.directory_check.check_directory().map(Ok),
         // A publication deletes the positions that the check looks for.
-        futures::future::join(
-            running.directory_check.check_directory(),
-            running.directory_check.check_lost_replicas()
-        )
-        .then(|_| running.position_publisher.publish_wal_positions())
-        .map(Ok),
+        (running.directory_check.wait_for_verdicts())
+            .then(|()| running.position_publisher.publish_wal_positions())
+            .map(Ok),
         running.directory_check.resolve_origin().map(Ok),
         joined.fingerprints.delete_stop_objects(&joined.binding).map(Ok),
         joined.fingerprints.rotate_periodically(&shared.wal).map(Ok),

@@ -14,8 +14,8 @@ use object_store::{ObjectStoreExt, PutPayload};
 use tailwater_placement::MemberState;
 use tailwater_storage::WalPosition;
 use tailwater_tiering::{BranchId, Ownership, WriteAccess, get_transfer_timeout, retry_with_limit};
-use tailwater_trust::ReplicaGenerations;
-use tailwater_types::{NodeId, Priority, RunId, Trust};
+use tailwater_trust::{PublishedGenerations, ReplicaGenerations, RunGenerations, merge_generations};
+use tailwater_types::{Bytes, NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::ClusterView;
@@ -128,15 +128,10 @@ impl PositionRecords {
         self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await.into_iter().flatten().collect()
     }
 
-    /// A lost replica has acknowledged nothing that outdates another directory's, so it is omitted.
-    async fn list_intact_generations(&self) -> ReplicaGenerations {
-        // A replica that rejoins between the two calls is omitted, and not listed with its earlier generation.
-        let statuses = self.node.workers.list_group_statuses().await;
-        let mut generations = self.list_own_generations().await;
-        for status in statuses.iter().filter(|status| status.trust == Trust::Lost) {
-            generations.remove(&status.group);
-        }
-        generations
+    pub(crate) async fn list_run_generations(&self) -> RunGenerations {
+        let lists = self.node.workers.call_all(WorkerRequest::ListIntactGenerations).await;
+        let replicas = lists.into_iter().flatten().collect();
+        RunGenerations { is_complete: !self.has_pending_rejoin(&replicas), replicas }
     }
 
     /// Returns whether `generations` lacks a replica that has yet to rejoin. Until then, only the position of an
@@ -156,12 +151,11 @@ impl PositionRecords {
         position: WalPosition,
         branch_id: BranchId,
     ) -> object_store::Result<(Path, bool)> {
-        let generations = self.list_intact_generations().await;
+        let RunGenerations { replicas: generations, is_complete } = self.list_run_generations().await;
         // An empty list would look like the result of a claim. An empty object counts against every replica.
         let is_empty_disk = generations.is_empty() && self.list_own_generations().await.is_empty();
         let content =
             if is_empty_disk { PutPayload::new() } else { GENERATIONS_FORMAT.encode(&generations).into() };
-        let is_complete = !self.has_pending_rejoin(&generations);
         let path =
             self.put_position(self.node.config.node_id, position, branch_id, content, is_complete).await?;
         Ok((path, !is_complete))
@@ -214,18 +208,25 @@ impl PositionRecords {
         Ok(keeps_earlier_runs)
     }
 
-    /// Returns the highest generation of each replica in `records`, unless one is unreadable. Those of removed
-    /// nodes, of empty disks and of earlier releases are empty.
-    pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> Option<ReplicaGenerations> {
+    /// The objects of removed nodes, of empty disks and of earlier releases have no list.
+    pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> PublishedGenerations {
         let mut highest_generations = ReplicaGenerations::new();
         for record in records {
-            let generations = retry_with_limit(|| self.load_record_generations(record)).await.ok()??;
-            for (group, generation) in generations {
-                let highest = highest_generations.entry(group).or_default();
-                *highest = generation.max(*highest);
+            match retry_with_limit(|| self.load_record_generations(record)).await {
+                Ok(Some(generations)) => merge_generations(&mut highest_generations, &generations),
+                Ok(None) => return PublishedGenerations::Absent,
+                // A damaged object must not keep `cluster recover` waiting.
+                Err(_) => {
+                    return match self.read_record(record).await {
+                        Ok(content) if GENERATIONS_FORMAT.decode::<ReplicaGenerations>(&content).is_err() => {
+                            PublishedGenerations::Absent
+                        }
+                        _ => PublishedGenerations::Unreadable,
+                    };
+                }
             }
         }
-        Some(highest_generations)
+        PublishedGenerations::Listed(highest_generations)
     }
 
     /// Returns `None` if the object of `record` is empty.
@@ -233,9 +234,12 @@ impl PositionRecords {
         &self,
         record: &PositionRecord,
     ) -> Result<Option<ReplicaGenerations>, String> {
-        let request = async { self.node.environment.object_store.get(&record.path).await?.bytes().await };
-        let content = request.await.map_err(|error| error.to_string())?;
+        let content = self.read_record(record).await.map_err(|error| error.to_string())?;
         (!content.is_empty()).then(|| GENERATIONS_FORMAT.decode(&content)).transpose()
+    }
+
+    async fn read_record(&self, record: &PositionRecord) -> object_store::Result<Bytes> {
+        self.node.environment.object_store.get(&record.path).await?.bytes().await
     }
 
     async fn list_position_records(&self) -> object_store::Result<Vec<PositionRecord>> {
@@ -281,7 +285,7 @@ impl PositionRecords {
 pub(crate) struct PositionPublisher {
     node: Arc<LocalNode>,
     ownership: Arc<BucketOwnership>,
-    position_records: Arc<PositionRecords>,
+    pub position_records: Arc<PositionRecords>,
     wal: Arc<SharedWal>,
     run_history: Arc<RunHistory>,
     /// Whether this run has tried to publish a position.
@@ -335,9 +339,7 @@ impl PositionPublisher {
                     while !keeps_earlier_runs && !is_requested.load(Ordering::Relaxed) {
                         sleep(POLL_INTERVAL).await;
                     }
-                    while keeps_earlier_runs
-                        && records.has_pending_rejoin(&records.list_intact_generations().await)
-                    {
+                    while keeps_earlier_runs && !records.list_run_generations().await.is_complete {
                         sleep(POLL_INTERVAL).await;
                     }
                 };

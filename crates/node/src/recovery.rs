@@ -209,8 +209,13 @@ impl JoinedNode {
             saved_origin: record.origin,
         };
         let claimant = if claim == StopClaim::Lost { Successor::Claimant } else { Successor::None };
-        let known_successor = run_history.known_successor.max(claimant);
-        let evidence = Evidence { startup, known_successor, ..Evidence::default() };
+        let evidence = Evidence {
+            startup,
+            saved_successors: run_history.saved_successors.clone(),
+            known_successor: run_history.known_successor.max(claimant),
+            obsolete_positions: run_history.obsolete_positions.clone(),
+            ..Evidence::default()
+        };
         let Verdict { trust, is_lost_by_fingerprint, origin, .. } = decide_replica_trust(&evidence);
         let may_be_refused =
             trust == Trust::Lost || (trust == Trust::Unverified && marker.load_position().is_none());

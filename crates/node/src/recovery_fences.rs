@@ -91,6 +91,11 @@ impl RecoveryFences {
         (epochs.last_copy > epochs.accepted).then_some(epochs.last_copy)
     }
 
+    /// Returns whether a recovery from copied or outdated directories may have fenced a replica of `group` in `epoch`.
+    pub(crate) fn is_fenced_by_copy(&self, group: GroupId, epoch: u32) -> bool {
+        self.group_epochs.lock().get(&group) > Some(&epoch) && self.epochs.lock().last_copy > epoch
+    }
+
     /// Returns whether the originals of recovered copies may exist, and refer to this cluster's objects.
     pub(crate) fn may_share_objects(&self) -> bool {
         self.has_unread_epoch() || self.find_unaccepted_copy_epoch().is_some()

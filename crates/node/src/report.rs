@@ -237,13 +237,9 @@ impl Reporter {
         // Every worker has received this map before it handles the call.
         let map = self.cluster.get_map();
         let summaries = self.node.workers.call_all(WorkerRequest::SummarizeShard).await;
-        let mut unverified_replica_count: usize =
+        let unverified_replica_count: usize =
             summaries.iter().map(|summary| summary.unverified_replica_count).sum();
         let mut lost_replica_count: usize = summaries.iter().map(|summary| summary.lost_replica_count).sum();
-        let is_outdated = self.directory_check.is_outdated();
-        if is_outdated {
-            lost_replica_count += std::mem::take(&mut unverified_replica_count);
-        }
         let replica_count = summaries.iter().map(|summary| summary.replica_count).sum();
         // No leader creates a sole voter's replica on an empty disk.
         let is_sole_voter = |placement: &&GroupPlacement| {
@@ -274,7 +270,7 @@ impl Reporter {
         let leaderless_groups = list_leaderless_groups(self.node.config.node_id, &map, &summaries);
         let mut intact_groups = Vec::new();
         for summary in summaries.iter().filter(|_| lost_replica_count > 0) {
-            intact_groups.extend(if is_outdated { &summary.verified_groups } else { &summary.intact_groups });
+            intact_groups.extend(&summary.intact_groups);
         }
         intact_groups.sort_unstable();
         let sole_voter_groups = (summaries.iter().flat_map(|summary| &summary.leaderless_memberships))

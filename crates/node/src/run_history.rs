@@ -4,21 +4,23 @@ use std::io;
 
 use parking_lot::Mutex;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
-use tailwater_trust::{ReplicaGenerations, Successor};
-use tailwater_types::{Priority, RunId};
+use tailwater_trust::{Successor, SuccessorGenerations};
+use tailwater_types::{ClusterVersion, Priority, RunId};
 
 use crate::local_node::LocalNode;
 use crate::stop_record::is_stop_record;
 
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
-/// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
-/// After such a discovery, it has the generations with which that run started, and before it the lost stop record.
+/// The saved verdicts. It exists while a replica that has not rejoined has a [`Successor`]. An empty file or a lost stop
+/// record takes the place of the list on a full disk, and applies to every replica.
 pub(crate) const OUTDATED_PATH: &str = "outdated";
 /// The positions that observers knew, and the directory lacked, when none of its replicas was as old as them any more.
 pub(crate) const OBSOLETE_POSITIONS_PATH: &str = "obsolete-positions";
 const OBSOLETE_POSITIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWOP", ..FORMAT };
 pub(crate) const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
+/// Has [`SuccessorGenerations`], since [`ClusterVersion::RELEASE_0_4`]. The earlier format has only those of a voter.
+const SUCCESSORS_FORMAT: FileFormat = FileFormat { version: 2, ..GENERATIONS_FORMAT };
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
 /// A [`FORMAT`] value of two fixed-width numbers.
@@ -34,9 +36,9 @@ pub(crate) struct RunHistory {
     tips: Mutex<Vec<WalPosition>>,
     /// The content of [`OBSOLETE_POSITIONS_PATH`] at the start of this run.
     pub obsolete_positions: Vec<WalPosition>,
-    /// The content of [`OUTDATED_PATH`] at the start of this run.
-    pub outdated_generations: Option<ReplicaGenerations>,
-    /// What [`OUTDATED_PATH`] showed at the start of this run.
+    /// The list in [`OUTDATED_PATH`] at the start of this run.
+    pub saved_successors: SuccessorGenerations,
+    /// What that file showed if it had no list.
     pub known_successor: Successor,
 }
 
@@ -62,6 +64,26 @@ fn decode_slot(slot: &[u8]) -> Option<WalPosition> {
     Some(WalPosition { run_id: RunId(run_id), sequence })
 }
 
+fn decode_outdated(content: &[u8]) -> (SuccessorGenerations, Successor) {
+    let earlier =
+        GENERATIONS_FORMAT.decode(content).map(|voter| SuccessorGenerations { voter, ..Default::default() });
+    match earlier.or_else(|_| SUCCESSORS_FORMAT.decode(content)) {
+        Ok(successors) => (successors, Successor::None),
+        Err(_) if is_stop_record(content) => (Default::default(), Successor::Claimant),
+        Err(_) => (Default::default(), Successor::Voter),
+    }
+}
+
+/// Returns `None` if only the lost stop record can represent `successors` at `version`.
+fn encode_outdated(successors: &SuccessorGenerations, version: ClusterVersion) -> Option<Vec<u8>> {
+    if version >= ClusterVersion::RELEASE_0_4 {
+        return Some(SUCCESSORS_FORMAT.encode(successors));
+    }
+    let mut generations = successors.voter.clone();
+    tailwater_trust::merge_generations(&mut generations, &successors.claimant);
+    (!successors.voter.is_empty()).then(|| GENERATIONS_FORMAT.encode(&generations))
+}
+
 impl RunHistory {
     /// Adds the recovered `tip` to the file. Blocks on disk.
     ///
@@ -77,18 +99,15 @@ impl RunHistory {
                 vec![None; MAX_RUN_COUNT]
             }
         };
-        let flag = disk.read_file(OUTDATED_PATH)?;
+        let (saved_successors, known_successor) =
+            disk.read_file(OUTDATED_PATH)?.map(|content| decode_outdated(&content)).unwrap_or_default();
         let history = Self {
             tips: Mutex::default(),
             obsolete_positions: (disk.read_file(OBSOLETE_POSITIONS_PATH)?)
                 .and_then(|content| OBSOLETE_POSITIONS_FORMAT.decode(&content).ok())
                 .unwrap_or_default(),
-            known_successor: match &flag {
-                None => Successor::None,
-                Some(content) if is_stop_record(content) => Successor::Claimant,
-                Some(_) => Successor::Voter,
-            },
-            outdated_generations: flag.and_then(|content| GENERATIONS_FORMAT.decode(&content).ok()),
+            saved_successors,
+            known_successor,
         };
         if tip.sequence == 0 {
             return Ok(history);
@@ -112,14 +131,22 @@ impl RunHistory {
         Ok(Self { tips, ..Self::default() })
     }
 
-    /// Saves for later runs that the replicas with `generations` are outdated, or that none is.
-    pub async fn save_outdated(node: &LocalNode, generations: Option<&ReplicaGenerations>) {
+    /// Saves `successors` for later runs, or removes the file if there is none.
+    pub async fn save_outdated(node: &LocalNode, successors: &SuccessorGenerations) {
         let disk = node.environment.disk.clone();
-        let content = generations.map(|generations| GENERATIONS_FORMAT.encode(generations));
+        let content = encode_outdated(successors, node.versions.get_cluster_version());
+        let (is_empty, has_voter) = (successors.is_empty(), !successors.voter.is_empty());
         let save = move || {
-            // An empty file still fits on a full disk.
-            if content.as_ref().is_none_or(|content| disk.replace_file(OUTDATED_PATH, content).is_err()) {
-                set_flag_file(&*disk, OUTDATED_PATH, content.is_some());
+            if is_empty {
+                return set_flag_file(&*disk, OUTDATED_PATH, false);
+            }
+            let is_saved = |content: &Vec<u8>| {
+                disk.read_file(OUTDATED_PATH).ok().flatten().as_ref() == Some(content)
+                    || disk.replace_file(OUTDATED_PATH, content).is_ok()
+            };
+            // An empty file still fits on a full disk. A claimant already has the lost stop record.
+            if !content.as_ref().is_some_and(is_saved) && has_voter {
+                set_flag_file(&*disk, OUTDATED_PATH, true);
             }
         };
         node.environment.executor.run(Priority::Checkpoint, save).await;
@@ -157,6 +184,7 @@ impl RunHistory {
 #[cfg(test)]
 mod tests {
     use tailwater_storage::MemoryDisk;
+    use tailwater_types::{GroupId, LogIndex};
 
     use super::*;
 
@@ -176,6 +204,20 @@ mod tests {
         let lacks_tip = |run_index| history.lacks_position(CURRENT_RUN, build_tip(run_index));
         assert_eq!([1, 2, 3].map(lacks_tip), [false, false, true]);
         assert!(history.lacks_position(CURRENT_RUN, WalPosition { sequence: 11, ..build_tip(1) }));
+    }
+
+    #[test]
+    fn save_claimant_with_generations_only_at_version_7() {
+        let build_generations = |group| [(GroupId(group), (0, LogIndex(5)))].into();
+        let claimed = SuccessorGenerations { claimant: build_generations(1), ..Default::default() };
+        let mixed = SuccessorGenerations { voter: build_generations(2), ..claimed.clone() };
+        let content = encode_outdated(&mixed, ClusterVersion::RELEASE_0_4).unwrap();
+        assert_eq!(decode_outdated(&content), (mixed.clone(), Successor::None));
+
+        assert_eq!(encode_outdated(&claimed, ClusterVersion::FIRST_GATED), None);
+        let content = encode_outdated(&mixed, ClusterVersion::FIRST_GATED).unwrap();
+        assert_eq!(decode_outdated(&content).0.voter.into_keys().collect::<Vec<_>>(), [1, 2].map(GroupId));
+        assert_eq!(decode_outdated(&[]), (Default::default(), Successor::Voter));
     }
 
     #[test]

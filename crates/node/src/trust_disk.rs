@@ -1,6 +1,7 @@
 //! `cluster trust-disk`: the operator states that a node's unverified disk is current.
 //!
-//! The statement is refused if the node, a reachable peer or the bucket has evidence of another directory.
+//! The statement is refused if the node, a reachable peer or the bucket has evidence of a later state of one
+//! of its replicas.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_storage::WalPosition;
-use tailwater_trust::DirectoryOrigin;
+use tailwater_trust::{DirectoryOrigin, PublishedGenerations, RunGenerations};
 use tailwater_types::{GroupId, MemberGeneration, NodeId};
+use tokio::time::timeout;
 
-use crate::cluster::ClusterView;
+use crate::cluster::{ClusterView, pair_generations};
 use crate::control::{ControlRequest, DiskEvidence};
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
@@ -72,6 +74,19 @@ impl TrustRequester {
                 Err(_) if skips_bucket_check => Vec::new(),
                 result => result.map_err(TrustDiskError::StoreUnavailable)?,
             };
+        let mut published_generations = Vec::new();
+        for record in published_positions.chunks(1) {
+            let result = timeout(READ_TIMEOUT, self.position_records.load_generations(record)).await;
+            published_generations.push(match result.unwrap_or_default() {
+                PublishedGenerations::Listed(replicas) => {
+                    Some(RunGenerations { replicas, is_complete: true })
+                }
+                PublishedGenerations::Unreadable if !skips_bucket_check => {
+                    return Err(TrustDiskError::StoreUnavailable("cannot read a WAL position".into()));
+                }
+                PublishedGenerations::Unreadable | PublishedGenerations::Absent => None,
+            });
+        }
         let (cluster_id, peers) =
             (self.cluster.descriptor.cluster_id, self.node.addresses.list_peer_addresses(node));
         let answers = self
@@ -81,6 +96,7 @@ impl TrustRequester {
         let evidence = DiskEvidence {
             published_positions: published_positions.iter().map(|record| record.position).collect(),
             generations: answers.into_iter().flatten().flatten().collect(),
+            published_generations,
         };
         let request = ControlRequest::TrustDisk { cluster_id, node, evidence };
         let result = self.node.call_node::<Option<Result<usize, String>>>(&address, &request).await;
@@ -131,9 +147,16 @@ impl DiskTrust {
     pub(crate) async fn trust_own_disk(&self, evidence: DiskEvidence) -> Result<usize, String> {
         let is_foreign =
             |position: &WalPosition| self.run_history.lacks_position(self.node.environment.run_id, *position);
-        let position = evidence.published_positions.into_iter().find(is_foreign);
+        let published = pair_generations(evidence.published_positions, evidence.published_generations);
+        let lacked_positions = published.filter(|published| is_foreign(&published.position)).collect();
+        let position = self.directory_check.find_outdating_position(lacked_positions).await;
         let mut causes = Vec::from_iter(position.map(|WalPosition { sequence, run_id }| {
             format!("it lacks WAL batch {sequence} of run {run_id}, which the bucket records")
+        }));
+        let observed_positions = self.directory_check.list_observed_positions().await;
+        let position = self.directory_check.find_outdating_position(observed_positions).await;
+        causes.extend(position.map(|WalPosition { sequence, run_id }| {
+            format!("it lacks WAL batch {sequence} of run {run_id}, which a peer has heard of")
         }));
         if self.directory_check.get_origin() == DirectoryOrigin::Copy {
             causes.push("its files are a copy, and not the only successor of a clean stop".into());
@@ -167,11 +190,6 @@ impl DiskTrust {
             {
                 return Err(format!("a peer knows a later generation of its replica of group {group}"));
             }
-        }
-        if let Some(WalPosition { sequence, run_id }) =
-            self.directory_check.list_observed_positions().await.first()
-        {
-            return Err(format!("it lacks WAL batch {sequence} of run {run_id}, which a peer has heard of"));
         }
         if self.directory_check.is_copy() {
             self.directory_check.accept_origin().await;

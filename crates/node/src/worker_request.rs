@@ -14,7 +14,7 @@ use tailwater_router::RouterStats;
 use tailwater_streams::archive::ArchiveLookup;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime, RowLoad};
 use tailwater_tiering::{LedGroup, ProposalResult};
-use tailwater_trust::{DirectoryState, ReplicaGenerations, VoteRestriction};
+use tailwater_trust::{ReplicaGenerations, ReplicaVerdicts, Successor};
 use tailwater_types::{
     Answer, Bytes, GroupId, LatencyHistogram, LogIndex, MemberGeneration, Membership, NodeId, Outcome,
     QuorumTime, ReadPage, RouteMap, SegmentId, Term, VersionRange,
@@ -40,8 +40,10 @@ pub enum WorkerRequest {
     ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
     FindSupersededGroup(Vec<(GroupId, MemberGeneration)>, Sender<Option<GroupId>>),
     TrustDisk(Sender<usize>),
-    SetDirectoryState(DirectoryState, VoteRestriction, Sender<DependentCounts>),
+    SetDirectoryState(ReplicaVerdicts, Sender<DependentCounts>),
+    FindSuccessor(ReplicaVerdicts, Sender<Option<Successor>>),
     ListOwnGenerations(Sender<ReplicaGenerations>),
+    ListIntactGenerations(Sender<ReplicaGenerations>),
 
     FindLedClusterMetadata(Sender<Option<(Term, ClusterMetadata)>>),
     ReportLedGroups(Sender<LedGroupReport>),

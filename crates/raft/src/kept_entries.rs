@@ -109,6 +109,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether [`LogEvidence::last_counted`] is present, so that a forced recovery may rely on the log.
+    pub fn has_counted_log(&self) -> bool {
+        self.hard_state.find_last_counted(self.log.get_last()).is_some()
+    }
+
     /// If the replica leads, records before it steps down that it has not committed its remaining proposals.
     pub(crate) fn exclude_uncommitted_proposals(&mut self) {
         let Role::Leader(leader) = &self.role else { return };

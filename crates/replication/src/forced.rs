@@ -64,7 +64,7 @@ pub struct ReplicaReport {
     pub last: LogPosition,
     /// The replica's trust, and what it shows about the commit of entries.
     pub evidence: LogEvidence,
-    /// The trust that the replica has without the state of its directory.
+    /// The trust that the replica has without the state of its directory. Its node may also omit a fence.
     pub saved_trust: Trust,
     /// What its log holds after its commit index.
     pub uncommitted: OperationCounts,
@@ -136,6 +136,8 @@ impl Shard {
             last: group.replica.get_log().get_last(),
             evidence: LogEvidence {
                 trust: group.get_effective_trust(&self.context),
+                is_outdated: (group.get_verdict(&self.context).successor)
+                    .outdates_replica(group.replica.get_hard_state().trust),
                 ..group.replica.collect_log_evidence()
             },
             saved_trust: group.replica.get_hard_state().trust,

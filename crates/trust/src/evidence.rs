@@ -1,8 +1,9 @@
 //! The inputs of [`crate::decide_replica_trust`].
 
+use serde::{Deserialize, Serialize};
 use tailwater_types::{Trust, WalPosition};
 
-use crate::{DirectoryOrigin, ReplicaGenerations};
+use crate::{DirectoryOrigin, ReplicaGenerations, SuccessorGenerations};
 
 /// Everything that one run of a node knows about its data directory.
 #[derive(Debug, Clone, Default)]
@@ -11,16 +12,40 @@ pub struct Evidence {
     pub startup: StartupEvidence,
     /// What the bucket shows about the WAL positions that the node has published.
     pub bucket: BucketEvidence,
-    /// The generations before any rejoin that has followed evidence of a later directory.
+    /// The generations at the start of this run.
     pub initial_generations: ReplicaGenerations,
-    /// What an earlier verdict, a lost claim or an observer has shown about a later directory, in any run.
+    /// The saved verdicts. They outlast the positions that they were derived from.
+    pub saved_successors: SuccessorGenerations,
+    /// Applies to all `initial_generations`: a lost claim, or a saved verdict without a list of replicas.
     pub known_successor: Successor,
-    /// Whether an observer knows a position that the directory lacks. The run with that position has voted.
-    pub is_stale_by_observer: bool,
+    /// The positions that the directory lacks and that another node has reported. Their runs have voted.
+    pub lacked_positions: Vec<RunPosition>,
+    /// Whether the first query for them is outstanding.
+    pub awaits_observers: bool,
+    /// The lacked positions that an earlier run knew of when each replica was empty or had rejoined.
+    pub obsolete_positions: Vec<WalPosition>,
     /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
     pub is_resumed: bool,
     /// Whether [`crate::Verdict::origin`] no longer applies, after a rejoin, a recovery or `cluster trust-disk`.
     pub is_origin_resolved: bool,
+}
+
+/// A WAL position of one of a node's runs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RunPosition {
+    /// The position.
+    pub position: WalPosition,
+    /// Absent if they have not reached the source of `position`.
+    pub generations: Option<RunGenerations>,
+}
+
+/// The generations of one run's replicas.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RunGenerations {
+    /// Omits the lost replicas.
+    pub replicas: ReplicaGenerations,
+    /// Whether the run had rejoined every group of its node, so that the other groups have left the node.
+    pub is_complete: bool,
 }
 
 /// The evidence that a node has run on a later directory, from the weakest to the strongest.
@@ -108,6 +133,18 @@ pub struct PositionComparison {
     pub lacks_valid_position: bool,
     /// Whether the bucket also has a position of this directory, and no complete one of another.
     pub has_own_position: bool,
-    /// The highest generations that the lacked valid positions list, unless one list is unavailable.
-    pub generations: Option<ReplicaGenerations>,
+    /// What the lacked valid positions list.
+    pub generations: PublishedGenerations,
+}
+
+/// The generations in the objects of some published positions.
+#[derive(Debug, Clone, Default)]
+pub enum PublishedGenerations {
+    /// The bucket has not returned one of the objects.
+    #[default]
+    Unreadable,
+    /// One object has no list, so its position counts against every replica.
+    Absent,
+    /// The highest generation of each replica.
+    Listed(ReplicaGenerations),
 }

@@ -6,10 +6,8 @@
 
 use stateright::{Model, Property};
 use tailwater_raft::SavedReplica;
-use tailwater_trust::{
-    BucketEvidence, Evidence, StartupEvidence, StopClaim, VoteRestriction, decide_replica_trust,
-};
-use tailwater_types::{NodeId, Trust, WalPosition};
+use tailwater_trust::{BucketEvidence, Evidence, StartupEvidence, StopClaim, decide_replica_trust};
+use tailwater_types::{GroupId, NodeId, Trust, WalPosition};
 
 use crate::cluster::Cluster;
 
@@ -85,7 +83,9 @@ impl CopyModel {
         let evidence =
             Evidence { startup, bucket: BucketEvidence::Overdue, is_resumed: true, ..Evidence::default() };
         let verdict = decide_replica_trust(&evidence);
-        if matches!(verdict.restriction, VoteRestriction::None) { verdict.trust } else { Trust::Lost }
+        let votes_as_lost =
+            verdict.replicas.judge_replica(GroupId(0), Default::default(), false).votes_as_lost;
+        if votes_as_lost { Trust::Lost } else { verdict.trust }
     }
 
     /// A restored bucket has lost the claim of the original directory.

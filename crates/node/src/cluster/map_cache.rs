@@ -113,6 +113,7 @@ impl ClusterView {
             unanswered_report_count: Default::default(),
             coordination: Mutex::default(),
             observed_positions: Mutex::default(),
+            informed_observers: Mutex::default(),
         }
     }
 

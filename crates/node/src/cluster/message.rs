@@ -28,6 +28,8 @@ pub(crate) enum ClusterMessage {
     /// The coordinator's changes to the route table.
     Routes(RouteTable),
     Presence(Presence),
+    /// From an observer that lacks the generations which a `Presence` refers to.
+    GenerationsRequest,
 }
 
 /// What one node can tell another about the map.

@@ -14,14 +14,13 @@ mod route_table;
 mod routes;
 pub(crate) mod service;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterDescriptor, ClusterMap, MapChanges, MapVersion, get_report_interval};
-use tailwater_storage::WalPosition;
 use tailwater_streams::ClusterMetadata;
 use tailwater_types::{Bytes, Message, NodeId, Term, codec};
 use tokio::sync::Notify;
@@ -31,6 +30,7 @@ use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::{CachedMap, load_saved_map};
 pub(crate) use self::members::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
 pub(crate) use self::message::{CheckResult, ClusterMessage, MapUpdate, OwnershipMessage};
+pub(crate) use self::presence::pair_generations;
 pub(crate) use self::routes::RoutePublisher;
 use crate::local_node::LocalNode;
 use crate::worker_request::WorkerRequest;
@@ -55,7 +55,9 @@ pub(crate) struct ClusterView {
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
     /// The last WAL position that each node has sent to this one, with the sender's admission version.
-    observed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<WalPosition>)>>,
+    observed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<presence::ObservedRun>)>>,
+    /// The observers to which this node has sent its latest generations, and that have not asked for them since.
+    informed_observers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl ClusterView {
@@ -136,4 +138,5 @@ pub(crate) fn get_silence_timeout(map: &ClusterMap) -> Duration {
 #[cfg(test)]
 pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
     tracer.trace_type::<ClusterMessage>("Message::Control");
+    tracer.trace_type::<presence::ObservedPositions>("response to GetObservedPosition");
 }

@@ -1,7 +1,8 @@
 //! Each node tells its *observers* which run it is, and where its WAL ends.
 //!
 //! The observers are its replication peers or, without any, its two neighbors in the order of IDs. They keep the last
-//! position in memory, which reveals a copy from after the last publication in the bucket. Without replication
+//! position in memory, which reveals a copy from after the last publication in the bucket. The
+//! generations of the node's replicas show which replicas of that copy have rejoined since. Without replication
 //! peers, the message also takes the place of the heartbeats by which [`crate::duplicates`] finds a second process.
 
 use std::collections::BTreeSet;
@@ -11,10 +12,11 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{MapVersion, MemberState};
 use tailwater_storage::WalPosition;
+use tailwater_trust::{RunGenerations, RunPosition};
 use tailwater_types::{NodeId, RunId};
 use tokio::time::timeout;
 
-use super::ClusterView;
+use super::{ClusterMessage, ClusterView};
 use crate::active_runs::ActiveRuns;
 use crate::control::ControlRequest;
 use crate::run_history::RunHistory;
@@ -23,16 +25,43 @@ use crate::run_history::RunHistory;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_OBSERVED_RUN_COUNT: usize = 16;
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Presence {
     pub(super) run_id: RunId,
     pub(super) admission_version: MapVersion,
     /// Absent until the run votes, so that an old directory does not replace the evidence against itself.
     /// Also absent for a node that is no observer.
     pub(super) position: Option<WalPosition>,
-    /// False while a replica is unverified. Until then, an earlier run's position may show that it is a copy.
+    /// False until every replica has rejoined. Until then, an earlier run's position may show that it is a copy.
     pub(super) replaces_earlier_runs: bool,
     pub(super) replaces_heartbeat: bool,
+    /// Counts the changes of the run's generations. Zero without a position, and in earlier releases.
+    pub(super) generations_version: u64,
+    /// Present after a change, and after a [`ClusterMessage::GenerationsRequest`].
+    pub(super) generations: Option<RunGenerations>,
+}
+
+/// The last position that an observer has of one run.
+pub(super) struct ObservedRun {
+    position: RunPosition,
+    generations_version: u64,
+}
+
+/// Answers [`ControlRequest::GetObservedPosition`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ObservedPositions {
+    positions: Option<Vec<WalPosition>>,
+    /// Those of each position.
+    generations: Vec<Option<RunGenerations>>,
+}
+
+/// `generations` is empty if it comes from an earlier release.
+pub(crate) fn pair_generations(
+    positions: Vec<WalPosition>,
+    generations: Vec<Option<RunGenerations>>,
+) -> impl Iterator<Item = RunPosition> {
+    let pairs = positions.into_iter().zip(generations.into_iter().chain(std::iter::repeat(None)));
+    pairs.map(|(position, generations)| RunPosition { position, generations })
 }
 
 impl ClusterView {
@@ -66,42 +95,58 @@ impl ClusterView {
         }
         if let Some(position) = presence.position {
             let mut observed_positions = self.observed_positions.lock();
-            let (version, positions) = observed_positions.entry(source).or_default();
+            let (version, runs) = observed_positions.entry(source).or_default();
+            let index = runs.iter().position(|run| run.position.position.run_id == position.run_id);
+            let generations_version = presence.generations_version;
+            let earlier = index.map(|index| runs.remove(index));
+            let generations = (presence.generations).or(earlier
+                .filter(|run| run.generations_version == generations_version)
+                .and_then(|run| run.position.generations));
+            if generations.is_none() && generations_version > 0 {
+                self.send_cluster_message(source, &ClusterMessage::GenerationsRequest);
+            }
             if std::mem::replace(version, presence.admission_version) != presence.admission_version
                 || presence.replaces_earlier_runs
             {
-                positions.clear();
+                runs.clear();
             }
-            positions.retain(|earlier| earlier.run_id != position.run_id);
-            positions.truncate(MAX_OBSERVED_RUN_COUNT - 1);
-            positions.push(position);
+            runs.truncate(MAX_OBSERVED_RUN_COUNT - 1);
+            runs.push(ObservedRun { position: RunPosition { position, generations }, generations_version });
         } else if presence.replaces_earlier_runs {
             self.observed_positions.lock().remove(&source);
         }
     }
 
-    /// Answers [`ControlRequest::GetObservedPosition`].
     pub(crate) fn find_observed_position(
         &self,
         node: NodeId,
         admission_version: MapVersion,
-    ) -> Option<Vec<WalPosition>> {
-        let (sender_version, positions) = self.observed_positions.lock().get(&node)?.clone();
-        (sender_version >= admission_version).then_some(positions)
+    ) -> Option<ObservedPositions> {
+        let observed_positions = self.observed_positions.lock();
+        let (sender_version, runs) = observed_positions.get(&node)?;
+        let (positions, generations) =
+            runs.iter().map(|run| (run.position.position, run.position.generations.clone())).unzip();
+        (*sender_version >= admission_version)
+            .then_some(ObservedPositions { positions: Some(positions), generations })
     }
 
-    /// Returns the positions of this node that a reachable observer knows, and that `history` lacks.
-    pub(crate) async fn collect_lacked_positions(&self, history: &RunHistory) -> Vec<WalPosition> {
+    /// Returns the positions of this node that a reachable observer knows, and that `history` lacks. Also returns
+    /// whether an observer has not answered.
+    pub(crate) async fn collect_lacked_positions(&self, history: &RunHistory) -> (Vec<RunPosition>, bool) {
         let request = ControlRequest::GetObservedPosition {
             cluster_id: self.descriptor.cluster_id,
             node: self.node.config.node_id,
             admission_version: self.node.get_admission_version(),
         };
         let addresses = self.list_observer_addresses();
-        let calls = addresses.iter().map(|address| {
-            timeout(QUERY_TIMEOUT, self.node.call_node::<Option<Vec<WalPosition>>>(address, &request))
+        let calls = (addresses.iter()).map(|address| {
+            timeout(QUERY_TIMEOUT, self.node.call_node::<ObservedPositions>(address, &request))
         });
-        let positions = join_all(calls).await.into_iter().flatten().flatten().flatten().flatten();
-        positions.filter(|&position| history.lacks_position(self.node.environment.run_id, position)).collect()
+        let answers: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
+        let has_silent_observer = answers.len() < addresses.len();
+        let positions = (answers.into_iter())
+            .flat_map(|answer| pair_generations(answer.positions.unwrap_or_default(), answer.generations))
+            .filter(|lacked| history.lacks_position(self.node.environment.run_id, lacked.position));
+        (positions.collect(), has_silent_observer)
     }
 }

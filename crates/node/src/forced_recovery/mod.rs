@@ -21,7 +21,7 @@ use tailwater_raft::{get_epoch, has_quorum};
 use tailwater_replication::{ForcedEpoch, ReplicaReport};
 use tailwater_streams::{MAX_EPOCH, choose_epoch_start_id};
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
-use tailwater_types::{EpochStart, GroupId, LogIndex, NodeId};
+use tailwater_types::{EpochStart, GroupId, LogIndex, NodeId, Trust};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
@@ -477,12 +477,16 @@ impl ForcedRecovery {
                 .send_to_owner(planned.group, WorkerRequest::ForceRecovery(planned.group, forced));
         }
         let mut replicas = self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat();
-        if replicas.iter().any(|replica| replica.evidence.is_only_suspected()) {
-            let Some(successor) = self.directory_check.get_successor() else {
-                return RecoveryResponse::Starting;
-            };
-            for replica in &mut replicas {
-                replica.evidence.is_outdated = successor.outdates_replica(replica.saved_trust);
+        // The copies may have been a drill. Their positions of a later epoch do not show that these logs lack anything,
+        // and a fence is no loss. No directory restricts a vote in the metadata group, so its fence must stay visible.
+        let is_fenced_original = |replica: &&mut ReplicaReport| {
+            replica.evidence.is_only_suspected()
+                && replica.group.0 < group_count
+                && self.ownership.fences.is_fenced_by_copy(replica.group, replica.epoch)
+        };
+        if !self.directory_check.is_copy() {
+            for replica in replicas.iter_mut().filter(is_fenced_original) {
+                (replica.saved_trust, replica.evidence.is_outdated) = (Trust::Unverified, false);
             }
         }
         let members = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();

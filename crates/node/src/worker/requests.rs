@@ -47,9 +47,11 @@ impl WorkerRequest {
                 send_reply(sender, shard.find_superseded_group(&members))
             }
             Self::TrustDisk(sender) => send_reply(sender, shard.trust_disk()),
-            Self::SetDirectoryState(state, restriction, sender) => {
-                send_reply(sender, shard.set_directory_state(state, restriction))
+            Self::SetDirectoryState(verdicts, sender) => {
+                send_reply(sender, shard.set_directory_state(verdicts))
             }
+            Self::FindSuccessor(verdicts, sender) => send_reply(sender, shard.find_successor(&verdicts)),
+            Self::ListIntactGenerations(sender) => send_reply(sender, shard.list_intact_generations()),
             Self::ListOwnGenerations(sender) => send_reply(sender, shard.list_own_generations()),
 
             Self::FindLedClusterMetadata(sender) => send_reply(sender, shard.find_led_cluster_metadata()),

@@ -3,6 +3,7 @@
 mod corrupt_rows;
 mod evidence;
 mod lost_claims;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -95,6 +95,9 @@ impl ClusterAgent {
                 Ok(ClusterMessage::Presence(presence)) => {
                     self.cluster.record_presence(source, presence, active_runs)
                 }
+                Ok(ClusterMessage::GenerationsRequest) => {
+                    _ = self.cluster.informed_observers.lock().remove(&source)
+                }
                 Err(error) => tracing::debug!(%source, %error, "ignoring an unknown control message"),
             }
         }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tailwater_trust::RunGenerations;
 use tailwater_types::Trust;
 use tokio::time::{Instant, sleep};
 
@@ -27,12 +29,32 @@ pub(crate) async fn send_presence(
     position_publisher: &PositionPublisher,
 ) {
     let (run_id, admission_version) = (node.environment.run_id, node.get_admission_version());
-    let (has_voted, is_verified) = (AtomicBool::new(false), AtomicBool::new(false));
+    let is_verified = AtomicBool::new(false);
+    // The version and the list. The version is zero until the run votes.
+    let generations = Mutex::new((0, RunGenerations::default()));
+    let update_generations = async || {
+        let current = position_publisher.position_records.list_run_generations().await;
+        let (version, earlier) = &mut *generations.lock();
+        if *version == 0 || current != *earlier {
+            (*version, *earlier) = (*version + 1, current);
+            cluster.informed_observers.lock().clear();
+        }
+    };
+    let poll_generations = async {
+        loop {
+            sleep(TRUST_POLL_INTERVAL).await;
+            if generations.lock().0 > 0 {
+                update_generations().await;
+            }
+        }
+    };
     let wait_for_vote = async {
         directory_check.wait_until_not_stale().await;
         position_publisher.wait_until_voting().await;
-        has_voted.store(true, Ordering::Relaxed);
-        while node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Unverified)
+        update_generations().await;
+        directory_check.wait_for_rejoins().await;
+        while !generations.lock().1.is_complete
+            || node.workers.list_group_statuses().await.iter().any(|status| status.trust == Trust::Unverified)
         {
             sleep(TRUST_POLL_INTERVAL).await;
         }
@@ -48,6 +70,8 @@ pub(crate) async fn send_presence(
             position: None,
             replaces_earlier_runs: true,
             replaces_heartbeat: false,
+            generations_version: 0,
+            generations: None,
         });
         let observers = cluster.collect_observers();
         for member in node.addresses.list_nodes().into_iter().filter(|_| !earlier_positions.is_empty()) {
@@ -65,22 +89,32 @@ pub(crate) async fn send_presence(
                 observers = cluster.collect_observers();
                 replaces_heartbeat = cluster.collect_replication_peers().is_empty();
             }
-            let position = has_voted.load(Ordering::Relaxed).then(|| wal.get_synced_position(run_id));
+            let generations_version = generations.lock().0;
+            let position = (generations_version > 0).then(|| wal.get_synced_position(run_id));
             let replaces_earlier_runs = is_verified.load(Ordering::Relaxed);
             let state = (position, replaces_earlier_runs);
-            if replaces_heartbeat || state != sent_state || sent_time.elapsed() >= REPEAT_INTERVAL {
-                let message = ClusterMessage::Presence(Presence {
-                    run_id,
-                    admission_version,
-                    position,
-                    replaces_earlier_runs,
-                    replaces_heartbeat,
-                });
-                observers.iter().for_each(|&observer| cluster.send_cluster_message(observer, &message));
+            let is_due = replaces_heartbeat || state != sent_state || sent_time.elapsed() >= REPEAT_INTERVAL;
+            for &observer in &observers {
+                let needs_generations =
+                    position.is_some() && cluster.informed_observers.lock().insert(observer);
+                if is_due || needs_generations {
+                    let message = ClusterMessage::Presence(Presence {
+                        run_id,
+                        admission_version,
+                        position,
+                        replaces_earlier_runs,
+                        replaces_heartbeat,
+                        generations_version,
+                        generations: needs_generations.then(|| generations.lock().1.clone()),
+                    });
+                    cluster.send_cluster_message(observer, &message);
+                }
+            }
+            if is_due {
                 (sent_state, sent_time) = (state, Instant::now());
             }
             sleep(SEND_INTERVAL).await;
         }
     };
-    futures::join!(notify_former_observers, send_messages);
+    futures::join!(notify_former_observers, poll_generations, send_messages);
 }

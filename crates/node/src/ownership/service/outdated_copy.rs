@@ -20,7 +20,7 @@ use crate::retry::RETRY_INTERVAL;
 /// What the published WAL positions show about a node's data directory, and the recoveries that the node knows.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryReport {
-    /// Whether the directory lacks a position, and this run has had no permit or a replica still depends on it.
+    /// Whether a replica is outdated, and this run has had no permit or that replica still depends on the directory.
     pub(super) is_outdated: bool,
     is_copy: bool,
     /// Absent while a replica depends on an answer that the bucket has not given yet.
@@ -35,8 +35,7 @@ impl OwnershipService {
     pub(crate) fn build_directory_report(&self) -> DirectoryReport {
         DirectoryReport {
             is_outdated: self.ownership.knowledge.lock().is_directory_outdated == Some(true)
-                || self.directory_check.is_outdated()
-                || self.directory_check.is_stale_without_bucket(),
+                || self.directory_check.is_outdated(),
             is_copy: self.directory_check.is_copy(),
             suspected_replicas: self.directory_check.get_suspected_replicas(),
             group_epochs: self.ownership.fences.get_group_epochs(),
