@@ -141,7 +141,7 @@ producer that you have replaced. If the other producer was independent, append t
 A read stores the values with an unknown outcome first, so you can continue from it whether or not you resume the producer afterwards.
 To exclude those values instead, drop the producer before you read.
 
-A cancellation is the `signal` in TypeScript, the client's `close` in Python, and dropping the producer or one of its futures in Rust.
+A cancellation is the `signal` in TypeScript, the client's `close` or [the cancellation of a producer's call](bugs/python-cancelled-append-stored-twice.md) in Python, and dropping the producer or one of its futures in Rust.
 After a cancelled `submit_bytes` or `flush_appends` whose appends have not failed, any further call also resumes a Rust producer.
 
 A stopped producer needs no barrier if it never sent its first unacknowledged append, or if every attempt got `token_missing` or

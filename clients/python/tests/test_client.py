@@ -202,6 +202,16 @@ def test_refuse_invalid_arguments(endpoints, stream):
     assert read_text(stream) == "valid"
 
 
+def test_close_as_failed_after_content_type_mismatch(stream):
+    stream.create()
+    with (
+        pytest.raises(TailwaterError, match="content_type_mismatch"),
+        stream.create_producer("text/html") as producer,
+    ):
+        producer.append("a")
+    assert stream.get_info().close_reason == "failed"
+
+
 def test_close_as_cancelled_after_task_cancellation(endpoints, stream):
     async def cancel_append():
         async with (

@@ -33,6 +33,8 @@ def test_update_list_and_purge_the_streams_of_a_user(endpoints, stream):
         first.update_metadata({"attributes": None}, if_unchanged=listing[0])
         with pytest.raises(TailwaterError, match="stale_metadata_version"):
             first.update_metadata({"attributes": {"title": "stale"}}, if_unchanged=listing[0])
+        with pytest.raises(ValueError, match="if_unchanged is None"):
+            first.update_metadata({"attributes": {"title": "absent"}}, if_unchanged=None)
         assert first.get_metadata().attributes == {}
 
         second.delete()

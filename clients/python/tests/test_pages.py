@@ -51,6 +51,21 @@ def test_read_whole_characters(stream):
     assert stream.read_byte_page(offset=2, before=5).data == b"\x82\xacb"
 
 
+@pytest.mark.parametrize("byte_count", range(1, 8))
+def test_read_whole_characters_from_other_media_type(stream, byte_count):
+    text = "😀a€é😀😀b€"
+    stream.create("application/x-ndjson")
+    stream.create_producer("application/x-ndjson").append(text)
+    pages = [stream.read_text_page(tail_bytes=byte_count)]
+    while pages[0].has_earlier_data:
+        pages.insert(0, stream.read_text_page(tail_bytes=byte_count, before=pages[0].first_offset))
+    assert "".join(page.data for page in pages) == text
+    pages = [stream.read_text_page(max_bytes=byte_count)]
+    while pages[-1].data and not pages[-1].is_up_to_date:
+        pages.append(stream.read_text_page(max_bytes=byte_count, offset=pages[-1].offset))
+    assert "".join(page.data for page in pages) == text
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_concatenate_text_pages_of_invalid_utf8(stream, seed):
     generator = random.Random(seed)

@@ -75,10 +75,22 @@ export const BYTE_ENCODING: Encoding<string | Uint8Array> = {
   overlapBytes: 0,
 };
 
+/** A replacer that refuses the values that `JSON.stringify` would turn into `null` or `{}`. */
+export function refuseInvalidValue(this: Record<string, unknown>, key: string, value: unknown): unknown {
+  const source = this[key] instanceof Date ? this[key] : value;
+  const isNumeric = typeof source === "number" || source instanceof Date;
+  const hasEntries = (source instanceof Map || source instanceof Set) && source.size > 0;
+  if (hasEntries || (isNumeric && !Number.isFinite(Number(source))))
+    throw new TypeError(`${key || "the value"} is ${source}, which has no JSON form`);
+  return value;
+}
+
 export const JSON_ENCODING: Encoding<unknown> = {
   encodeValue(value) {
     const text: string | undefined = JSON.stringify(value);
     if (text === undefined) throw new TypeError(`a message of type ${typeof value} has no JSON form`);
+    // A replacer disables the fast path of `JSON.stringify`, so it runs only if a value may have been replaced.
+    if (/null|\{\}/.test(text)) JSON.stringify(value, refuseInvalidValue);
     return `[${text}]`;
   },
   joinValues: (values) => `[${values.map((value) => value.slice(1, -1)).join()}]`,

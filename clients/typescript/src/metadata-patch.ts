@@ -1,7 +1,7 @@
 /** Changes of a stream's metadata. Each attempt names a version, so that a late one changes nothing. */
 
 import type { Connection } from "./connection.js";
-import { encodeContents } from "./encoding.js";
+import { encodeContents, refuseInvalidValue } from "./encoding.js";
 import { hasErrorCode, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { fetchNameState, getIncarnationId, requireIncarnation } from "./incarnation.js";
 import type { StreamEntry } from "./metadata.js";
@@ -25,24 +25,18 @@ export interface UpdateOptions {
   /**
    * From `getEntry` or a listing. The patch is then applied at most once, and fails with `stale_metadata_version`
    * after any other, or with `outcome_unknown` if that other patch may be an attempt of this call.
+   * `undefined`, which `getEntry` returns for an absent stream, is refused.
    */
   ifUnchanged?: StreamEntry | undefined;
   signal?: AbortSignal | undefined;
 }
 
-/** `JSON.stringify` would turn these values into `null`, which removes a key. */
-function refuseInvalidValue(this: Record<string, unknown>, key: string, value: unknown): unknown {
-  const source = this[key];
-  if ((typeof source === "number" || source instanceof Date) && !Number.isFinite(Number(source)))
-    throw new TypeError(`the patch's ${key} is ${source}`);
-  return value;
-}
-
 export async function sendPatch(
   connection: Connection,
   { attributes, ttlSeconds, expiresAt, ...otherKeys }: MetadataPatch,
-  { ifUnchanged, signal }: UpdateOptions,
+  options: UpdateOptions,
 ): Promise<void> {
+  const { ifUnchanged, signal } = options;
   const { name, transport } = connection;
   const [otherKey] = Object.keys(otherKeys);
   if (otherKey)
@@ -62,7 +56,11 @@ export async function sendPatch(
     return connection.sendRequest({ ...request, signal, expectedStatus: 204 }, () => {}, retryState);
   };
 
-  if (ifUnchanged) {
+  if ("ifUnchanged" in options) {
+    if (!ifUnchanged)
+      throw new TypeError(
+        `ifUnchanged is ${ifUnchanged}, as for a stream that did not exist; omit it for an unconditional update`,
+      );
     if (ifUnchanged.metadataVersion === undefined)
       throw new TypeError("ifUnchanged must come from getEntry or a listing, not from getMetadata");
     return sendToVersion(getIncarnationId(ifUnchanged.nextOffset), ifUnchanged.metadataVersion).catch(

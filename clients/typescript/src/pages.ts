@@ -45,6 +45,8 @@ export interface Page<T> {
   closeReason: CloseReason | undefined;
 }
 
+const MAX_CHARACTER_BYTES = 4;
+
 const QUERY_NAMES: Record<string, string> = {
   offset: "offset",
   tailBytes: "tail_bytes",
@@ -74,7 +76,7 @@ export async function readRawChunk(response: HttpResponse, attempt: Attempt): Pr
 async function readPage<T>(
   connection: Connection,
   { signal, ...options }: PageOptions,
-  decodePayloads: (payloads: Payload[]) => T,
+  decodePayloads: (payloads: Payload[], contentType: string) => T,
 ): Promise<Page<T>> {
   // With `before`, a node reports the first offset also if there is no other bound.
   const query: Record<string, string> = { before: "now" };
@@ -90,7 +92,8 @@ async function readPage<T>(
     const { payloads, ...end } = await readRawChunk(response, attempt);
     const firstOffset = parseFirstOffset(response.headers);
     const hasEarlierData = payloads.length > 0 && firstOffset !== parseStartOffset(response.headers);
-    return { ...end, data: decodePayloads(payloads), firstOffset, hasEarlierData };
+    const data = decodePayloads(payloads, response.headers.get("content-type") ?? "");
+    return { ...end, data, firstOffset, hasEarlierData };
   });
 }
 
@@ -98,16 +101,39 @@ export function readBytePage(connection: Connection, options: PageOptions): Prom
   return readPage(connection, options, decodeBytes);
 }
 
-/** Leaves an incomplete last character to the next page, unless no later byte can continue it. */
+const isContinuationByte = (byte: number) => (byte & 0xc0) === 0x80;
+
+/** Returns the number of bytes at the start of `bytes` that can belong to an earlier character. */
+function countContinuationBytes(bytes: Uint8Array): number {
+  const prefix = bytes.subarray(0, MAX_CHARACTER_BYTES - 1);
+  const index = prefix.findIndex((byte) => !isContinuationByte(byte));
+  return index < 0 ? prefix.length : index;
+}
+
+/**
+ * Leaves an incomplete last character to the next page, unless no later byte can continue it. A node aligns
+ * `tailBytes` and `maxBytes` with characters only in `text/*` streams, so this does that for the other types.
+ */
 export async function readTextPage(connection: Connection, options: PageOptions): Promise<Page<string>> {
-  const page = await readBytePage(connection, options);
-  let [data, remainder] = decodeText([page.data], page.closeReason !== undefined);
+  const { tailBytes, maxBytes, before, signal } = options;
+  const page = await readPage(connection, options, (payloads, contentType) => ({
+    bytes: decodeBytes(payloads),
+    isAligned: /^text\//i.test(contentType),
+  }));
+  const { isAligned, bytes: allBytes } = page.data;
+  const skippedCount = !isAligned && tailBytes && page.hasEarlierData ? countContinuationBytes(allBytes) : 0;
+  const bytes = allBytes.subarray(skippedCount);
+  if (tailBytes && tailBytes < MAX_CHARACTER_BYTES && skippedCount > 0 && bytes.length === 0)
+    return readTextPage(connection, { ...options, tailBytes: tailBytes + 1 });
+  const firstOffset = rewindOffset(page.firstOffset, -skippedCount);
+  let [data, remainder] = decodeText([bytes], page.closeReason !== undefined);
   if (remainder.length > 0 && !page.isUpToDate) {
-    const nextOptions = { offset: page.offset, maxBytes: 1, signal: options.signal };
-    const [nextByte = 0x80] = (await readBytePage(connection, nextOptions)).data;
-    if ((nextByte & 0xc0) !== 0x80) [data, remainder] = decodeText([page.data], true);
+    const [nextByte] = (await readBytePage(connection, { offset: page.offset, maxBytes: 1, signal })).data;
+    if (!isContinuationByte(nextByte ?? 0x80)) [data, remainder] = decodeText([bytes], true);
+    else if (!isAligned && !data && allBytes.length === maxBytes)
+      return readTextPage(connection, { offset: firstOffset, maxBytes: bytes.length + 1, before, signal });
   }
-  return { ...page, data, offset: rewindOffset(page.offset, remainder.length) };
+  return { ...page, data, firstOffset, offset: rewindOffset(page.offset, remainder.length) };
 }
 
 export function readMessagePage<T>(connection: Connection, options: PageOptions): Promise<Page<T[]>> {

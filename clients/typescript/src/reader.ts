@@ -80,7 +80,7 @@ class Reader {
   constructor(
     private readonly connection: Connection,
     private readonly options: ReadOptions,
-    private readonly isJson: boolean,
+    private readonly format: "bytes" | "text" | "messages",
   ) {
     this.#offset = `${options.offset ?? "-1"}`;
     this.#retryState = new RetryState(connection, options.signal);
@@ -166,13 +166,13 @@ class Reader {
   async *#sendRequest(kind: RequestKind, endpoint: Endpoint): AsyncGenerator<RawChunk> {
     const [{ transport }, { signal }, { timeoutCount }] = [this.connection, this.options, this.#retryState];
     if (kind === "shared")
-      return yield* transport.sharedReads.followStream(
-        this.connection,
-        this.#offset,
-        this.#partialMessage,
+      return yield* transport.sharedReads.followStream(this.connection, {
+        offset: this.#offset,
+        needsBase64: this.format === "bytes",
+        partialMessage: this.#partialMessage,
         timeoutCount,
         signal,
-      );
+      });
     this.#partialMessage = [];
     const attempt = transport.startAttempt(timeoutCount, 0, signal);
     try {
@@ -198,13 +198,14 @@ class Reader {
   }
 
   async *#fetchEvents(endpoint: Endpoint, attempt: Attempt): AsyncGenerator<RawChunk> {
+    const isJson = this.format === "messages";
     // Text events would turn CR into LF.
-    const query = { ...EVENT_STREAM_QUERY, ...(!this.isJson && { encoding: "base64" }) };
+    const query = { ...EVENT_STREAM_QUERY, ...(!isJson && { encoding: "base64" }) };
     const response = await this.#fetchResponse(endpoint, attempt, query);
     const payloads: Payload[] = [];
     for await (const events of readEvents(response, attempt, this.connection.transport.maxIdleTimeoutMs)) {
       for (const { type, data } of events) {
-        if (type === "data") payloads.push(this.isJson ? data : decodeBase64(data));
+        if (type === "data") payloads.push(isJson ? data : decodeBase64(data));
         if (type !== "control") continue;
         const control: ControlEvent = JSON.parse(data);
         yield {
@@ -237,13 +238,17 @@ export async function* readBytes(
   connection: Connection,
   options: ReadOptions,
 ): AsyncGenerator<Chunk<Uint8Array>> {
-  for await (const { payloads, offset, closeReason } of new Reader(connection, options, false).readChunks())
+  for await (const { payloads, offset, closeReason } of new Reader(connection, options, "bytes").readChunks())
     yield { data: decodeBytes(payloads), offset, closeReason };
 }
 
 export async function* readText(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<string>> {
   let [data, remainder]: [string, Uint8Array] = ["", new Uint8Array()];
-  for await (const { payloads, offset, closeReason } of new Reader(connection, options, false).readChunks()) {
+  for await (const { payloads, offset, closeReason } of new Reader(
+    connection,
+    options,
+    "text",
+  ).readChunks()) {
     [data, remainder] = decodeText([remainder, ...payloads], closeReason !== undefined);
     yield { data, offset: rewindOffset(offset, remainder.length), closeReason };
   }
@@ -253,6 +258,10 @@ export async function* readMessages<T>(
   connection: Connection,
   options: ReadOptions,
 ): AsyncGenerator<Chunk<T[]>> {
-  for await (const { payloads, offset, closeReason } of new Reader(connection, options, true).readChunks())
+  for await (const { payloads, offset, closeReason } of new Reader(
+    connection,
+    options,
+    "messages",
+  ).readChunks())
     yield { data: decodeMessages<T>(payloads), offset, closeReason };
 }

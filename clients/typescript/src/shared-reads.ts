@@ -37,6 +37,17 @@ interface TailEvent {
   problem?: Problem;
 }
 
+/** What a reader asks of the shared responses. */
+interface TailOptions {
+  offset: string;
+  /** Without Base64, a node withholds the last bytes of a text stream if they may start a character. */
+  needsBase64: boolean;
+  /** The received parts of the next message, from which a later call continues. */
+  partialMessage: Uint8Array[];
+  timeoutCount: number;
+  signal: AbortSignal | undefined;
+}
+
 /** One reader's part of the shared responses. */
 class Tail {
   /** The events that the reader has not taken yet, as one chunk. */
@@ -54,6 +65,7 @@ class Tail {
     public offset: string,
     readonly partialMessage: Uint8Array[],
     public timeoutCount: number,
+    readonly needsBase64: boolean,
   ) {}
 
   buildLine(): string {
@@ -141,7 +153,9 @@ class SharedRequest {
     const [transport, tails] = [this.transport, [...this.tails]];
     const endpoint = transport.endpoints.current;
     const lines = tails.map((tail) => tail.buildLine());
-    const request = { method: "POST", path: "/v1/read", query: EVENT_STREAM_QUERY, body: decodeBytes(lines) };
+    const needsBase64 = tails.some((tail) => tail.needsBase64);
+    const query = { ...EVENT_STREAM_QUERY, ...(needsBase64 && { encoding: "base64" }) };
+    const request = { method: "POST", path: "/v1/read", query, body: decodeBytes(lines) };
     for (const tail of tails) tail.isUpToDate = false;
     const timeoutCount = Math.max(...tails.map((tail) => tail.timeoutCount));
     const attempt = transport.startAttempt(timeoutCount, request.body.length, permitSignal);
@@ -191,19 +205,13 @@ export class SharedReads {
 
   constructor(private readonly transport: Transport) {}
 
-  /**
-   * Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. It keeps the
-   * received parts of the next message in `partialMessage`, from which a later call continues.
-   */
+  /** Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. */
   async *followStream(
     { name, token }: { name: string; token: string | undefined },
-    offset: string,
-    partialMessage: Uint8Array[],
-    timeoutCount: number,
-    signal: AbortSignal | undefined,
+    { offset, needsBase64, partialMessage, timeoutCount, signal }: TailOptions,
   ): AsyncGenerator<RawChunk> {
     throwIfAborted(signal);
-    const tail = new Tail(name, offset, partialMessage, timeoutCount);
+    const tail = new Tail(name, offset, partialMessage, timeoutCount, needsBase64);
     const request = this.#joinRequest(tail, token);
     const leaveRequest = () => request.removeTail(tail, {});
     signal?.addEventListener("abort", leaveRequest);

@@ -94,6 +94,7 @@ test("metadata", TEST_OPTIONS, async (context) => {
     ])
       await assert.rejects(stream.updateMetadata(patch), expectedError);
     await assert.rejects(stream.updateMetadata({}, { ifUnchanged: await stream.getMetadata() }), /getEntry/);
+    await assert.rejects(stream.updateMetadata({ attributes: null }, { ifUnchanged: undefined }), /omit it/);
     assert.deepEqual(await stream.getEntry(), entry);
   });
 

@@ -153,3 +153,16 @@ test("a retained offset does not retain the response to its batch", TEST_OPTIONS
   assert.ok(addedBytes < (offsets.length * padding.length) / 3, `the heap grew by ${addedBytes} bytes`);
   assert.deepEqual(new Set(offsets), new Set([offset]));
 });
+
+test("a message producer refuses the values that JSON would replace", TEST_OPTIONS, async () => {
+  const bodies = [];
+  const producer = getStream((_, { body }) => {
+    bodies.push(Buffer.from(body).toString());
+    return new Response(null, { headers: { "Stream-Next-Offset": "1_1" } });
+  }).createMessageProducer();
+  const values = [Number.NaN, { a: [1 / 0] }, new Date("never"), new Map([[1, 2]]), { a: new Set([1]) }];
+  for (const value of [...values, { toJSON: () => Number.NaN }])
+    await assert.rejects(producer.append(value), /has no JSON form/);
+  await producer.append({ a: null, b: {}, c: undefined, d: new Date(0) });
+  assert.deepEqual(bodies, ['[{"a":null,"b":{},"d":"1970-01-01T00:00:00.000Z"}]']);
+});

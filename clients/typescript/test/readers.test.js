@@ -47,8 +47,37 @@ test("readers", TEST_OPTIONS, async (context) => {
     return stream;
   };
 
+  await context.test("text pages have whole characters in a stream whose type is not text/*", async () => {
+    const [options, text] = [{ contentType: "application/x-ndjson" }, "😀a€é😀😀b€"];
+    const stream = await createStream(options);
+    await stream.createProducer(options).append(text);
+    for (let byteCount = 1; byteCount <= 7; byteCount++) {
+      const earlierPages = [await stream.readTextPage({ tailBytes: byteCount })];
+      while (earlierPages[0].hasEarlierData)
+        earlierPages.unshift(
+          await stream.readTextPage({ tailBytes: byteCount, before: earlierPages[0].firstOffset }),
+        );
+      const laterPages = [await stream.readTextPage({ maxBytes: byteCount })];
+      while (laterPages.at(-1).data && !laterPages.at(-1).isUpToDate)
+        laterPages.push(await stream.readTextPage({ maxBytes: byteCount, offset: laterPages.at(-1).offset }));
+      for (const pages of [earlierPages, laterPages])
+        assert.equal(pages.map(({ data }) => data).join(""), text);
+    }
+  });
+
   for (const liveReadMode of ["sse", "shared", "long-poll"]) {
     const client = new Client({ endpoints, liveReadMode });
+
+    await context.test(
+      `${liveReadMode}: readBytes delivers a last byte that may start a character`,
+      async () => {
+        const [stream, bytes] = [await createStream(), Buffer.from("café", "latin1")];
+        await stream.createProducer().append(bytes);
+        const reader = client.getStream(stream.name).readBytes();
+        const data = await readNextData(reader).finally(() => reader.return());
+        assert.deepEqual(Buffer.from(data), bytes);
+      },
+    );
 
     await context.test(`${liveReadMode}: reads each byte once across cut connections`, async (subtest) => {
       const proxy = await FaultProxy.start(subtest, endpoints[0]);

@@ -20,7 +20,8 @@ const MAX_RANGE_BYTES: u64 = MAX_RESPONSE_BYTES as u64 / 2;
 pub enum RangeStart {
     /// At a position.
     Offset(ReadStart),
-    /// At most this many bytes before the end, at a whole character or JSON message. One larger message is included.
+    /// At most this many bytes before the end, at a whole JSON message, or a whole character of a `text/*` stream. One
+    /// larger message is included.
     TailBytes(u64),
     /// This many messages before the end of a JSON stream.
     TailMessages(u64),

@@ -148,7 +148,7 @@ impl Stream {
     }
 
     /// Returns once the stream exists, so that a reader can start before its producer. It checks at least once a
-    /// second, and has no timeout of its own.
+    /// second, and has no timeout of its own. The stream may have bytes by then, so read it from its start.
     pub async fn wait_for_creation(&self) -> Result<(), ClientError> {
         let mut interval = MIN_CREATION_POLL_INTERVAL;
         loop {

@@ -2,6 +2,8 @@
 
 A node may store such an attempt at any later time, so each read completes the stream's pending barriers
 first. All clients of the process share them, because an application may replace its client after a failure.
+
+A producer whose call was cancelled has a pending barrier too, until its values are acknowledged.
 """
 
 import asyncio
@@ -26,8 +28,11 @@ POLL_INTERVAL_SECONDS = 0.05
 @dataclass(frozen=True, eq=False)
 class PendingBarrier:
     stored_name: str
-    incarnation: Incarnation
-    """Has the highest barrier index of the failed producer's attempts."""
+    incarnation: Incarnation | None
+    """Has the highest barrier index of the failed producer's attempts.
+
+    `None` if a cancelled producer is not bound yet. It has sent nothing, so removing the barrier excludes it.
+    """
     token: str | None
     """The failed producer's last token."""
     cluster_id: str | None
@@ -39,7 +44,7 @@ class PendingBarrier:
 
 barriers_by_name: dict[str, frozenset[PendingBarrier]] = {}
 # Guards changes of `barriers_by_name`. Each blocking client has its own thread.
-barriers_lock = threading.Lock()
+barriers_lock = threading.RLock()
 
 
 def get_barriers(stored_name: str) -> frozenset[PendingBarrier]:
@@ -50,12 +55,15 @@ def is_pending(barrier: PendingBarrier) -> bool:
     return barrier in get_barriers(barrier.stored_name)
 
 
-def remove_barrier(barrier: PendingBarrier) -> None:
+def remove_barrier(barrier: PendingBarrier) -> bool:
+    """Returns whether `barrier` was pending."""
     with barriers_lock:
+        was_pending = is_pending(barrier)
         if remaining_barriers := get_barriers(barrier.stored_name) - {barrier}:
             barriers_by_name[barrier.stored_name] = remaining_barriers
         else:
             barriers_by_name.pop(barrier.stored_name, None)
+        return was_pending
 
 
 async def send_barrier(connection: Connection, name: str, incarnation: Incarnation) -> str:
@@ -65,8 +73,9 @@ async def send_barrier(connection: Connection, name: str, incarnation: Incarnati
     return await connection.send_request(request, lambda headers, _: parse_offset(headers))
 
 
-def start_barrier(connection: Connection, incarnation: Incarnation, delay_seconds: float) -> None:
-    """Registers a pending barrier, and sends it in the background after `delay_seconds`."""
+def register_barrier(
+    connection: Connection, incarnation: Incarnation | None, delay_seconds: float = 0
+) -> PendingBarrier:
     cluster, stored_name = connection.cluster, get_stored_name(connection.name)
     start_time = time.monotonic() + delay_seconds
     barrier = PendingBarrier(
@@ -74,7 +83,36 @@ def start_barrier(connection: Connection, incarnation: Incarnation, delay_second
     )
     with barriers_lock:
         barriers_by_name[stored_name] = get_barriers(stored_name) | {barrier}
-    if not cluster.is_closed:
+    return barrier
+
+
+def bind_barrier(
+    barrier: PendingBarrier, connection: Connection, incarnation: Incarnation
+) -> PendingBarrier | None:
+    """Replaces the `barrier` of a producer that has just been bound. Returns `None` if it is excluded."""
+    with barriers_lock:
+        if not is_pending(barrier):
+            return None
+        # Other threads must find one of the two at any time.
+        bound_barrier = register_barrier(connection, incarnation)
+        remove_barrier(barrier)
+        return bound_barrier
+
+
+async def exclude_unbound_producers(name: str, own_barrier: PendingBarrier | None = None) -> None:
+    """Removes the barriers without an incarnation, except for the caller's."""
+    # The caller may have just cancelled a task, whose producer registers its barrier in the next iteration.
+    await asyncio.sleep(0)
+    if get_barriers(stored_name := get_stored_name(name)):
+        with barriers_lock:
+            for barrier in get_barriers(stored_name):
+                if not barrier.incarnation and barrier is not own_barrier:
+                    remove_barrier(barrier)
+
+
+def start_barrier(connection: Connection, barrier: PendingBarrier) -> None:
+    """Sends `barrier` in the background, from its `earliest_time` on."""
+    if not (cluster := connection.cluster).is_closed:
         # Another connection keeps these retries out of the handle's `connection_state`.
         sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
         cluster.start_task(send_background_barrier(barrier, sender))
@@ -94,10 +132,13 @@ async def send_final_barriers(cluster: Cluster, timeout_seconds: float) -> None:
         await asyncio.wait_for(asyncio.gather(*requests, return_exceptions=True), timeout_seconds)
 
 
-async def complete_barriers(connection: Connection, name: str) -> None:
-    """Returns when no failed producer of this process can append to the stream `name`."""
+async def complete_barriers(
+    connection: Connection, name: str, own_barrier: PendingBarrier | None = None
+) -> None:
+    """Returns when no other failed or cancelled producer of this process can append to the stream `name`."""
+    await exclude_unbound_producers(name, own_barrier)
     for barrier in get_barriers(get_stored_name(name)):
-        if not await is_same_cluster(barrier, connection):
+        if not barrier.incarnation or not await is_same_cluster(barrier, connection):
             continue
         await send_pending_barrier(barrier, connection)
         # The producer's token must not go to endpoints that its client does not have.
@@ -110,6 +151,7 @@ async def complete_barriers(connection: Connection, name: str) -> None:
 
 async def complete_prefix_barriers(connection: Connection, prefix: str) -> None:
     """Like `complete_barriers`, for every stream whose stored name starts with `prefix`."""
+    await asyncio.sleep(0)
     with barriers_lock:
         stored_names = [name for name in barriers_by_name if name.startswith(prefix)]
     for stored_name in stored_names:
@@ -154,7 +196,8 @@ async def send_pending_barrier(barrier: PendingBarrier, sender: Connection) -> N
     if not is_pending(barrier):
         return
     try:
-        await send_barrier(sender, get_addressable_name(barrier.stored_name), barrier.incarnation)
+        if barrier.incarnation:
+            await send_barrier(sender, get_addressable_name(barrier.stored_name), barrier.incarnation)
     except ResponseError as error:
         if error.status == 401:
             return

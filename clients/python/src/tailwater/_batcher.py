@@ -12,7 +12,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from ._barriers import start_barrier
+from ._barriers import PendingBarrier, register_barrier, start_barrier
 from ._cluster import POOL_SIZE, Cluster
 from ._connection import Connection
 from ._errors import FINAL_REFUSAL_CODES, ResponseError, TailwaterError, build_response_error
@@ -51,6 +51,8 @@ class AppendHead:
 
     def __init__(self, connection: Connection, headers: dict[str, str]) -> None:
         self.connection = connection
+        self.cancellation_barrier: PendingBarrier | None = None
+        """Set from the cancellation of a producer's call until its values so far have an outcome."""
         self.set_headers(headers)
 
     def set_headers(self, headers: dict[str, str]) -> None:
@@ -95,12 +97,14 @@ class Append:
     def try_adopt_barrier(self, error: BaseException) -> bool:
         """Returns whether `error` reports a new barrier, whose index the next attempt then has.
 
-        A failed producer adopts no index, because its barrier must exclude all its attempts.
+        A failed or cancelled producer adopts no index, because its barrier must exclude all its attempts.
         """
         if self.is_abandoned or not isinstance(error, ResponseError) or error.code != "stale_barrier_index":
             return False
         index = parse_barrier_index(error.headers) or 0
         if index > (parse_barrier_index(self.head.headers) or 0):
+            if self.head.cancellation_barrier:
+                return False
             self.head.set_headers(self.head.headers | {"stream-barrier-index": str(index)})
         previous_index, self.reported_barrier_index = self.reported_barrier_index, index
         return index > previous_index
@@ -115,7 +119,7 @@ class Append:
         if state.is_outcome_unknown or state.may_have_accepted_copy:
             # The barrier for an append that a node may have received does not wait for `Retry-After`.
             delay = 0 if state.is_outcome_unknown else get_retry_after(error)
-            start_barrier(self.head.connection, incarnation, delay)
+            start_barrier(self.head.connection, register_barrier(self.head.connection, incarnation, delay))
 
 
 class Batcher:

@@ -6,12 +6,19 @@ import os.path
 import ssl
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from types import EllipsisType
 from typing import Any, Self, Unpack
 from urllib.parse import quote, urlencode
 
 import httpx
 
-from ._barriers import complete_barriers, complete_prefix_barriers, send_barrier, send_final_barriers
+from ._barriers import (
+    complete_barriers,
+    complete_prefix_barriers,
+    exclude_unbound_producers,
+    send_barrier,
+    send_final_barriers,
+)
 from ._batcher import Batcher
 from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
@@ -143,16 +150,19 @@ class AsyncStream:
         request = Request("GET", build_stream_path(self.name, "metadata"), {})
         return await self._fetch_info(request, lambda _, body: parse_entry(body))
 
-    async def update_metadata(self, patch: MetadataPatch, *, if_unchanged: StreamInfo | None = None) -> None:
+    async def update_metadata(
+        self, patch: MetadataPatch, *, if_unchanged: StreamInfo | EllipsisType | None = ...
+    ) -> None:
         """Changes the attributes or the expiry, also of a closed stream.
 
         With `if_unchanged`, from `get_metadata` or a listing, the patch is applied at most once, and fails
         with `stale_metadata_version` after any other patch. Otherwise it can be applied twice in the call.
+        `None`, which `get_metadata` returns for an absent stream, is refused.
         """
-        if if_unchanged:
-            await send_conditional_patch(self._connection, patch, if_unchanged)
-        else:
+        if isinstance(if_unchanged, EllipsisType):
             await send_patch(self._connection, patch)
+        else:
+            await send_conditional_patch(self._connection, patch, if_unchanged)
 
     async def _fetch_info(
         self, request: Request, parse_response: Callable[[Mapping[str, str], bytes], StreamInfo]
@@ -167,7 +177,10 @@ class AsyncStream:
             return None
 
     async def wait_for_creation(self, *, timeout_seconds: float | None = None) -> StreamInfo:
-        """Checks at least once a second until the stream exists, or raises `TimeoutError`."""
+        """Checks at least once a second until the stream exists, or raises `TimeoutError`.
+
+        The stream may have bytes by then, so read it from its start, and not from `"now"`.
+        """
         interval = MIN_CREATION_POLL_SECONDS
         async with asyncio.timeout(timeout_seconds):
             while (info := await self.get_info()) is None:
@@ -186,6 +199,7 @@ class AsyncStream:
         Call it before you read a stream in order to continue the work of another process. Producers that are
         still running repeat their appends, and do not fail. The token must allow writing.
         """
+        await exclude_unbound_producers(self.name)
         incarnation = await fetch_incarnation(self._connection, self.name)
         return await send_barrier(self._connection, self.name, incarnation)
 

@@ -60,8 +60,14 @@ async def send_patch(connection: Connection, patch: MetadataPatch) -> None:
         name_state = await fetch_name_state(connection, connection.name)
 
 
-async def send_conditional_patch(connection: Connection, patch: MetadataPatch, info: StreamInfo) -> None:
+async def send_conditional_patch(
+    connection: Connection, patch: MetadataPatch, info: StreamInfo | None
+) -> None:
     """Applies `patch` at most once, to the version in `info`."""
+    if info is None:
+        raise ValueError(
+            "if_unchanged is None, as for a stream that did not exist; omit it for an unconditional update"
+        )
     if info.metadata_version is None:
         raise ValueError("if_unchanged must come from get_metadata or a listing, not from get_info")
     request, state = build_patch(connection.name, patch), connection.create_retry_state()

@@ -2,20 +2,31 @@
 
 An append's body is final once it has been sent, so every retry repeats the same sequence number and bytes.
 Until then, later values merge into it. Outcomes are applied in sequence order, and the first failure is
-permanent. The cancellation of a caller interrupts no request.
+permanent.
+
+The cancellation of a call interrupts no request, but its caller may next read the stream and append the
+missing values. Until the values so far are acknowledged, the producer therefore has a pending barrier, which
+such a read sends, and fails at any barrier instead of adopting its index.
 """
 
 import asyncio
 import time
 import uuid
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Awaitable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
 
-from ._barriers import complete_barriers, get_barriers
+from ._barriers import (
+    bind_barrier,
+    complete_barriers,
+    get_barriers,
+    register_barrier,
+    remove_barrier,
+    start_barrier,
+)
 from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
@@ -29,6 +40,7 @@ from ._protocol import (
     build_stream_path,
     get_stored_name,
     parse_closure,
+    parse_incarnation,
     parse_offset,
 )
 from ._renewal import Creation, Renewer, build_renewal_request
@@ -45,6 +57,7 @@ YIELD_INTERVAL_SECONDS = 0.001
 VALUES_PER_YIELD = 32
 IDENTITY_HEADER_NAMES = ("producer-id", "producer-epoch", "stream-incarnation")
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
+CANCELLED_CODE = "producer_cancelled"
 
 
 @dataclass(frozen=True)
@@ -53,6 +66,11 @@ class ProducerIdentity:
 
     id: str
     epoch: int
+
+
+def build_cancellation_error() -> TailwaterError:
+    detail = "a call was cancelled, and a read or a barrier has since excluded the unacknowledged values"
+    return TailwaterError(CANCELLED_CODE, detail)
 
 
 class AsyncProducer(Generic[T]):
@@ -94,6 +112,8 @@ class AsyncProducer(Generic[T]):
         self._appends: deque[Append] = deque()
         self._started_count = 0
         self._acknowledged_count = 0
+        # The number of appends at the last cancellation of a call.
+        self._cancelled_count = 0
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
@@ -133,10 +153,10 @@ class AsyncProducer(Generic[T]):
         self._submitted_count += 1
         if self._batcher.unfinished_count < BUSY_APPEND_COUNT:
             if time.monotonic() >= self._next_yield_time:
-                await asyncio.sleep(0)
+                await self._wait_as_caller(asyncio.sleep(0))
                 self._next_yield_time = time.monotonic() + YIELD_INTERVAL_SECONDS
         elif self._submitted_count % VALUES_PER_YIELD == 0:
-            await asyncio.sleep(0)
+            await self._wait_as_caller(asyncio.sleep(0))
 
     async def flush(self) -> str | None:
         """Returns `acknowledged_offset` when all earlier values are durable.
@@ -203,6 +223,9 @@ class AsyncProducer(Generic[T]):
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
+        # No successor continues a stream that is being closed, so later reads need not exclude the values.
+        if (barrier := self._head.cancellation_barrier) and remove_barrier(barrier) and not self._is_bound:
+            self._head.cancellation_barrier = None
         # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
         task = asyncio.create_task(self._close_after_block(error))
         closing_tasks = self._head.connection.cluster.closing_tasks
@@ -218,15 +241,18 @@ class AsyncProducer(Generic[T]):
             await self.close(reason)
         except TailwaterError:
             if self._has_refused_value() or (self._gap_error and not self._error):
+                is_excluded = isinstance(self._error, TailwaterError) and self._error.code == CANCELLED_CODE
                 with suppress(TailwaterError):
-                    await self._send_closure("failed")
+                    await self._send_closure(reason if is_excluded and error else "failed")
             # The body's exception is the cause, so it takes precedence over an error of `close`.
             if error is None:
                 raise
 
     def _has_refused_value(self) -> bool:
-        """Whether only an append's content has failed the producer. Its sequence number is then unused."""
-        return isinstance(self._error, ResponseError) and self._error.status in (400, 413)
+        """Whether the refusal of one append has failed the producer. Its sequence number is then unused."""
+        if isinstance(self._error, ResponseError):
+            return self._error.status in (400, 413) or self._error.code == "content_type_mismatch"
+        return isinstance(self._error, TailwaterError) and self._error.code == CANCELLED_CODE
 
     def _enqueue_value(self, value: T) -> None:
         if self._error:
@@ -279,8 +305,12 @@ class AsyncProducer(Generic[T]):
     async def _select_incarnation(self) -> None:
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name)
-        await complete_barriers(connection, connection.name)
+        await complete_barriers(connection, connection.name, self._head.cancellation_barrier)
         self._set_incarnation(incarnation)
+        if barrier := self._head.cancellation_barrier:
+            self._head.cancellation_barrier = bind_barrier(barrier, connection, incarnation)
+            if not self._head.cancellation_barrier:
+                self._record_failure(build_cancellation_error())
 
     def _set_incarnation(self, incarnation: Incarnation) -> None:
         self._is_bound = True
@@ -325,8 +355,21 @@ class AsyncProducer(Generic[T]):
                 raise self._error
             future: asyncio.Future[None] = asyncio.Future()
             self._waiters.append((acknowledged_count, future))
-            await future
+            await self._wait_as_caller(future)
         return self.acknowledged_offset
+
+    async def _wait_as_caller(self, operation: Awaitable[None]) -> None:
+        """Registers a barrier for the unacknowledged values if the calling task is cancelled."""
+        try:
+            await operation
+        except asyncio.CancelledError:
+            if self._appends and not self._error:
+                head = self._head
+                self._cancelled_count = self._acknowledged_count + len(self._appends)
+                head.cancellation_barrier = head.cancellation_barrier or register_barrier(
+                    head.connection, parse_incarnation(head.headers)
+                )
+            raise
 
     def _start_appends(self) -> None:
         while self._started_count < len(self._appends) and self._can_send() and not self._error:
@@ -350,6 +393,9 @@ class AsyncProducer(Generic[T]):
             self.acknowledged_offset = appends.popleft().offset
             self._acknowledged_count += 1
             self._started_count -= 1
+        if (barrier := self._head.cancellation_barrier) and self._acknowledged_count >= self._cancelled_count:
+            remove_barrier(barrier)
+            self._head.cancellation_barrier = None
         if appends:
             if (error := appends[0].error) and not self._error:
                 self._apply_error(appends[0], error)
@@ -364,7 +410,10 @@ class AsyncProducer(Generic[T]):
             append.may_overtake, append.error, append.retry_state = False, None, state
             self._batcher.send_append(append)
         else:
-            self._record_failure(error)
+            is_excluded = isinstance(error, ResponseError) and error.code == "stale_barrier_index"
+            self._record_failure(
+                build_cancellation_error() if is_excluded and self._cancelled_count else error
+            )
             # If the first unacknowledged append can never be stored, neither can its successors.
             append.exclude_attempts()
 
@@ -373,6 +422,8 @@ class AsyncProducer(Generic[T]):
         self._stop_renewals()
         for append in self._appends:
             append.is_abandoned = True
+        if barrier := self._head.cancellation_barrier:
+            start_barrier(self._head.connection, barrier)
         self._wake_waiters()
 
     def _stop_renewals(self) -> None:

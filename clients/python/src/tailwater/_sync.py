@@ -4,7 +4,7 @@ import asyncio
 import ssl
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
-from types import TracebackType
+from types import EllipsisType, TracebackType
 from typing import Any, Generic, Self, TypeVar, Unpack
 
 import httpx
@@ -159,7 +159,9 @@ class Stream:
     def get_metadata(self) -> StreamInfo | None:
         return self._thread.run_operation(self._stream.get_metadata)
 
-    def update_metadata(self, patch: MetadataPatch, *, if_unchanged: StreamInfo | None = None) -> None:
+    def update_metadata(
+        self, patch: MetadataPatch, *, if_unchanged: StreamInfo | EllipsisType | None = ...
+    ) -> None:
         self._thread.run_operation(lambda: self._stream.update_metadata(patch, if_unchanged=if_unchanged))
 
     def renew_writer_timeout(self) -> None:

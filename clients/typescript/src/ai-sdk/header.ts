@@ -30,6 +30,8 @@ export function cloneJson<T>(value: T): T {
   return JSON.parse(JSON.stringify(value));
 }
 
+const isString = (value: unknown) => typeof value === "string";
+
 export function buildHeader({ messages, messageId, trigger }: ChatRequest): Header {
   const userMessages = messages.filter(({ role }) => role === "user");
   const message = messages.find(({ id }) => id === messageId) ?? messages.at(-1);
@@ -65,7 +67,8 @@ export async function* includeContinuedMessage(
       yield { type: FRAGMENT_TYPE, data: json.slice(index, index + MAX_FRAGMENT_LENGTH), transient: true };
     yield { type: FRAGMENT_TYPE, data: null, transient: true };
   }
-  yield* chunks;
+  // As with `DefaultChatTransport`, a `NaN` in a tool's output becomes `null`. A producer would refuse it.
+  for await (const chunk of chunks) yield Object.values(chunk).every(isString) ? chunk : cloneJson(chunk);
 }
 
 export function isHeaderChunk({ type }: UIMessageChunk): boolean {

@@ -179,8 +179,11 @@ export class ChatResponse {
   }
 }
 
+/** Whether the SDK writes the response's message to the chat after `chunk`. */
 function changesMessage(chunk: UIMessageChunk): boolean {
-  if (chunk.type === "finish") return chunk.messageMetadata != null;
+  if (chunk.type === "start" && chunk.messageId != null) return true;
+  if (chunk.type === "start" || chunk.type === "finish" || chunk.type === "message-metadata")
+    return chunk.messageMetadata != null;
   if ("transient" in chunk && chunk.transient) return false;
-  return !["finish-step", "abort", "error"].includes(chunk.type);
+  return !["start-step", "finish-step", "abort", "error"].includes(chunk.type);
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { Client, StreamClosedError } from "@tailwater/client";
-import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import { FaultProxy } from "../fault-proxy.js";
 import { createMemoryChat } from "../memory-chat.js";
 import { waitUntil } from "../support.js";
@@ -62,6 +62,26 @@ export async function testReads(context, { endpoints, ChatClass }) {
     await producer.close("failed");
     await completion;
     assert.deepEqual([chat.status, chat.error.message], ["error", "The response failed."]);
+  });
+
+  const readResponse = async (chunks) => {
+    const chatId = crypto.randomUUID();
+    const stream = new Client({ endpoints }).getStream(prefix + chatId);
+    await stream.create({ contentType: "application/json" });
+    await stream.createMessageProducer().pipeFrom(includeContinuedMessage({ messages: [] }, chunks));
+    const chat = createChat(chatId);
+    await chat.sendMessage({ text: "Hi" });
+    return chat.messages;
+  };
+
+  await context.test("a response that ends before its first part adds no message", async () => {
+    for (const lastChunk of [{ type: "error", errorText: "429" }, { type: "finish" }])
+      assert.equal((await readResponse([{ type: "start" }, { type: "start-step" }, lastChunk])).length, 1);
+  });
+
+  await context.test("NaN in a chunk becomes null, as with DefaultChatTransport", async () => {
+    const [, { parts }] = await readResponse([{ type: "data-score", data: { score: Number.NaN } }]);
+    assert.deepEqual(parts[0].data, { score: null });
   });
 
   await context.test("204 means that no response is active", async () => {

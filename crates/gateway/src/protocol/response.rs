@@ -207,10 +207,6 @@ impl ResponseHead {
         for &(header, value) in self.static_headers {
             sink.add_static(header, value);
         }
-        if let Some(origin) = &self.allowed_origin {
-            sink.add_bytes(Header::AllowOrigin, origin.as_bytes());
-            sink.add_static(Header::ExposeHeaders, &EXPOSED_HEADERS);
-        }
         match (self.allowed_origin.is_some(), self.varies_by_encoding) {
             (true, true) => sink.add_static(Header::Vary, "Origin, Accept-Encoding"),
             (true, false) => sink.add_static(Header::Vary, "Origin"),
@@ -231,6 +227,11 @@ impl ResponseHead {
                 );
             }
             _ => {}
+        }
+        // Over plain HTTP, Chromium accepts a head that ends early. Without its last header, it refuses the response.
+        if let Some(origin) = &self.allowed_origin {
+            sink.add_static(Header::ExposeHeaders, &EXPOSED_HEADERS);
+            sink.add_bytes(Header::AllowOrigin, origin.as_bytes());
         }
     }
 

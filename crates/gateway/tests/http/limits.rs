@@ -300,3 +300,20 @@ fn refuse_whole_streams_and_only_for_writes_while_the_process_is_nearly_out_of_m
         assert!((20..80).contains(&refusal_count), "{refusal_count} streams are refused");
     });
 }
+
+/// Chromium accepts a head that ends early, unless that lacks the allowed origin.
+#[test]
+fn send_allowed_origin_after_all_headers_that_a_page_reads() {
+    let mut config = GatewayConfig::default();
+    config.access.allowed_origins = "http://page".parse().unwrap();
+    run_test_with_config(config, async |server| {
+        let fields = "host: test\r\norigin: http://page\r\nconnection: close";
+        let request = format!("HEAD /v1/stream/s?incarnation=true HTTP/1.1\r\n{fields}\r\n\r\n");
+        let response = read_until_closed(server.send_raw(request).await).await;
+        let (earlier, later) = response.split_once("access-control-allow-origin:").unwrap();
+        assert!(
+            earlier.contains("access-control-expose-headers:") && !later.contains("stream-"),
+            "{response}"
+        );
+    });
+}

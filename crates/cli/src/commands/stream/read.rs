@@ -3,7 +3,9 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Context;
-use tailwater_client::{CloseReason, MediaType, OffsetToken, Page, RangeOptions, RangeStart, ReadStart};
+use tailwater_client::{
+    ClientError, CloseReason, MediaType, OffsetToken, Page, RangeOptions, RangeStart, ReadStart, Stream,
+};
 use tailwater_text::JsonText;
 
 use super::StreamArgs;
@@ -16,7 +18,7 @@ pub struct Args {
     /// Where to start: -1 for the first retained byte, now for the tail, a byte position or an offset token
     #[arg(long, default_value = "-1", allow_negative_numbers = true, value_parser = parse_offset)]
     offset: ReadStart,
-    /// Start at most this many bytes before the end, at a whole character or JSON message
+    /// Start at most this many bytes before the end, at a whole JSON message, or a whole character of a text/* stream
     #[arg(long, value_name = "COUNT", conflicts_with = "offset")]
     tail_bytes: Option<u64>,
     /// Start this many messages before the end of a JSON stream
@@ -28,7 +30,7 @@ pub struct Args {
     /// First exclude the unanswered appends of producers that have stopped, so that none follows the output. Needs a token that allows writing
     #[arg(long)]
     fence: bool,
-    /// If the stream does not exist, wait for its creation
+    /// If the stream does not exist, wait for its creation. The offset now then means its start
     #[arg(long)]
     wait: bool,
 }
@@ -72,14 +74,25 @@ pub fn print_tail(args: &Args) -> anyhow::Result<()> {
     print_stream(args, RangeOptions { is_live: true, ..Default::default() }, false)
 }
 
+/// Returns once `stream` exists, with whether it was absent at first.
+async fn wait_if_absent(stream: &Stream) -> Result<bool, ClientError> {
+    match stream.get_metadata().await {
+        Err(ClientError::Rejected { status: 404 | 410, .. }) => {
+            stream.wait_for_creation().await.map(|()| true)
+        }
+        result => result.map(|_| false),
+    }
+}
+
 fn print_stream(args: &Args, options: RangeOptions, prints_offsets: bool) -> anyhow::Result<()> {
     let tail_start =
         args.tail_bytes.map(RangeStart::TailBytes).or(args.tail_messages.map(RangeStart::TailMessages));
-    let start = tail_start.unwrap_or(RangeStart::Offset(args.offset));
     args.stream.run_operation(async |stream| {
-        if args.wait {
-            stream.wait_for_creation().await?;
-        }
+        let has_waited = args.wait && wait_if_absent(&stream).await?;
+        // The tail of a stream that did not exist yet is its start.
+        let offset =
+            if has_waited && args.offset == ReadStart::Tail { ReadStart::Beginning } else { args.offset };
+        let start = tail_start.unwrap_or(RangeStart::Offset(offset));
         if args.fence {
             stream.fence_appends().await.context("cannot fence its appends")?;
         }
