@@ -96,7 +96,7 @@ For fencing, pass `identity=ProducerIdentity(id, epoch)`, and never give two pro
 - Concurrent appends travel in batches of up to 512 KiB, one for each leader. An append usually waits up to 20 ms for
   others, and not at all on an idle client. If a proxy refuses a batch, appends are sent singly for a minute.
 - A producer's unsent values merge into one append, so a process that is behind sends fewer, larger appends.
-- Each endpoint has at most 32 requests with appends and 32 other requests in flight, plus a connection for each reader.
+- Each endpoint has at most 32 requests with appends and 32 of [each other class](bugs/cold-pages-block-renewals.md) in flight, plus a connection for each reader.
 - An active client reads `/v1/routes` once a second, if its token allows the operation `routes`. For a leader that
   is neither in `endpoints` nor allowed, it uses a configured endpoint with `?route=KEY`.
 

@@ -184,7 +184,7 @@ def test_refuse_invalid_arguments(endpoints, stream):
     with pytest.raises(ValueError, match="list of HTTP URLs"):
         Client(endpoints[0])
     with Client(endpoints) as client, pytest.raises(ValueError, match="dot segment"):
-        client.get_stream("a/../b")
+        client.get_stream("..")
     with pytest.raises(TailwaterError, match="client_closed"):
         client.get_stream("a").create()
     stream.create()

@@ -43,6 +43,26 @@ def test_update_list_and_purge_the_streams_of_a_user(endpoints, stream):
         second.create()
 
 
+def test_address_and_purge_names_with_dot_segments(endpoints):
+    names = ["dots/../a", "dots/./a", "dots/a", "dots/a/..", "dots/b/.//"]
+
+    def remove_dot_segments(request):
+        request.url = httpx.URL(str(request.url).replace("%2F", "/"))
+        return httpx.AsyncHTTPTransport().handle_async_request(request)
+
+    proxy_client = httpx.AsyncClient(transport=httpx.MockTransport(remove_dot_segments))
+    with Client(endpoints) as client, Client(endpoints, http_client=proxy_client) as proxied_client:
+        for name in names:
+            client.get_stream(name).create()
+            client.get_stream(name).create_producer().append(name)
+        listing = client.list_streams("dots/")
+        assert [client.get_stream(info.name).read_text_page().data for info in listing] == names
+        with pytest.raises(TailwaterError, match="name_changed_by_proxy"):
+            proxied_client.get_stream("dots/./a").delete()
+        client.purge_prefix("dots/")
+        assert list(client.list_streams("dots/")) == []
+
+
 class LossyTransport(httpx.AsyncHTTPTransport):
     """Records each `PATCH`, and loses the answers to the next `loss_count`."""
 

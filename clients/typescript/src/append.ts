@@ -82,7 +82,7 @@ export class AppendSource extends Abortable implements RoutedStream {
 
   async #selectIncarnation(): Promise<void> {
     const signal = this.callerSignal && this.signal;
-    const incarnation = await fetchIncarnation(this.connection, this.name, signal);
+    const incarnation = await fetchIncarnation(this.connection, this.name, signal, "producer");
     await completeBarriers(this.connection, signal);
     this.#setIncarnation(incarnation);
   }

@@ -199,6 +199,7 @@ export class Batcher {
       await attempt.readText(response);
       parseOffset(response.headers);
       source.recordActivity(startTime);
+      endpoint.acknowledgementTime = performance.now();
       this.#acknowledgeAppend(append, response.headers);
     } finally {
       attempt.release();
@@ -224,6 +225,7 @@ export class Batcher {
         for (const result of results) {
           if (result.isSuccess()) unanswered[result.getIndex()]?.source.recordActivity(startTime);
         }
+        if (results.some((result) => result.isSuccess())) endpoint.acknowledgementTime = performance.now();
         for (const result of results) this.#handleResult(result, unanswered, endpoint, startTime);
       }
       if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");

@@ -1,4 +1,5 @@
 import { Attempt } from "./attempt.js";
+import type { RequestClass } from "./endpoints.js";
 import type { HttpResponse } from "./http.js";
 import type { Incarnation } from "./incarnation.js";
 import type { ResultHeaders } from "./protocol.js";
@@ -10,8 +11,8 @@ import type { HttpRequest, Transport } from "./transport.js";
 
 export interface RetriedRequest extends HttpRequest {
   signal?: AbortSignal | undefined;
-  /** Whether the longest idle timeout applies, as for a request that a healthy node answers slowly. */
-  isLongRunning?: boolean;
+  /** Default: `read` for `GET` and `HEAD`, and otherwise `write`. */
+  requestClass?: RequestClass | undefined;
   /** For a response without a header that identifies a node. Another 2xx, such as a login page, is retried. */
   expectedStatus?: number;
 }
@@ -70,13 +71,15 @@ export class Connection implements RoutedStream {
     retryState = new RetryState(this, request.signal),
   ): Promise<T> {
     const { transport } = this;
-    const { signal } = request;
+    const { signal, requestClass = ["GET", "HEAD"].includes(request.method) ? "read" : "write" } = request;
     for (;;) {
       const endpoint = retryState.selectEndpoint();
       try {
         await this.loadToken(signal);
-        const result = await transport.runWithPermit(endpoint, endpoint.requestPermits, signal, async () => {
-          const timeoutCount = request.isLongRunning ? Number.POSITIVE_INFINITY : retryState.timeoutCount;
+        const permits = endpoint.requestPermits[requestClass];
+        const result = await transport.runWithPermit(endpoint, permits, signal, async () => {
+          const timeoutCount =
+            requestClass === "long-running" ? Number.POSITIVE_INFINITY : retryState.timeoutCount;
           const attempt = transport.startAttempt(timeoutCount, 0, signal);
           try {
             const response = await transport.fetchResponse(endpoint, request, this.token, attempt);

@@ -1,5 +1,6 @@
 /** The destinations of requests, with their health and their limits of concurrent requests. */
 
+import { IdleTimeoutError } from "./attempt.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { getAbortReason, throwIfAborted } from "./signals.js";
 
@@ -8,6 +9,18 @@ const MAX_APPEND_REQUEST_COUNT = CAN_SHARE_WORK ? 32 : Number.POSITIVE_INFINITY;
 const MAX_OTHER_REQUEST_COUNT = CAN_SHARE_WORK ? 64 : Number.POSITIVE_INFINITY;
 /** Time for which failover prefers other endpoints to one that has failed. */
 const FAILURE_PENALTY_MS = 10_000;
+/** A group elects another leader after about this much silence. */
+const MAX_BUSY_SILENCE_MS = 1000;
+
+/**
+ * Requests other than appends wait only behind those of their own class.
+ *
+ * - `producer`: what a running producer needs, and closures. A delay would let the writer timeout close the stream.
+ * - `write`: other writes, with their lookups.
+ * - `read`: pages and metadata, which can wait for the object store.
+ * - `long-running`: a healthy node answers these slowly, so they have the longest idle timeout.
+ */
+export type RequestClass = "producer" | "write" | "read" | "long-running";
 
 /** Grants permits in the order of the requests. */
 export class Semaphore {
@@ -49,7 +62,14 @@ export class Semaphore {
 /** A node, a load balancer, or the node that a load balancer selects for `routeKey`. */
 export class Endpoint {
   readonly appendPermits = new Semaphore(MAX_APPEND_REQUEST_COUNT);
-  readonly requestPermits = new Semaphore(MAX_OTHER_REQUEST_COUNT);
+  readonly requestPermits: Record<RequestClass, Semaphore> = {
+    producer: new Semaphore(MAX_OTHER_REQUEST_COUNT),
+    write: new Semaphore(MAX_OTHER_REQUEST_COUNT),
+    read: new Semaphore(MAX_OTHER_REQUEST_COUNT),
+    "long-running": new Semaphore(MAX_OTHER_REQUEST_COUNT),
+  };
+  /** The last time at which it has acknowledged an append. */
+  acknowledgementTime = Number.NEGATIVE_INFINITY;
   /** The last failure of the endpoint as a whole. A successful response clears it. */
   failure: { time: number; error: unknown } | undefined;
 
@@ -61,6 +81,16 @@ export class Endpoint {
   buildUrl(path: string, query: Record<string, string> | undefined): string {
     const parameters = this.routeKey ? { ...query, route: this.routeKey } : query;
     return `${this.url}${path}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`;
+  }
+
+  /**
+   * Whether `error` is a timeout at an endpoint that still commits appends. Other nodes would only forward the requests
+   * to it. Other responses prove less, because a node without a quorum sends them too.
+   */
+  isBusy(error: unknown): boolean {
+    return (
+      error instanceof IdleTimeoutError && performance.now() - this.acknowledgementTime < MAX_BUSY_SILENCE_MS
+    );
   }
 
   recordFailure(error: unknown): void {

@@ -38,7 +38,12 @@ export interface FeedEvent {
 /** A change waits for every group. */
 function buildChange(method: string, id: string, signal: AbortSignal | undefined) {
   if (!id) throw new TypeError("the feed's id is empty");
-  return { method, path: `/v1/feeds/${encodeURIComponent(id)}`, signal, isLongRunning: true };
+  return {
+    method,
+    path: `/v1/feeds/${encodeURIComponent(id)}`,
+    signal,
+    requestClass: "long-running" as const,
+  };
 }
 
 export async function createFeed(connection: Connection, id: string, options: FeedOptions): Promise<Feed> {

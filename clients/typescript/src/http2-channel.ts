@@ -62,8 +62,8 @@ export class Http2Channel {
     const options = { eval: true, execArgv: [], env: { ...process?.env, NODE_OPTIONS: "" } };
     try {
       const worker = new Worker(WORKER_SOURCE, options);
-      const postCommand = (command: Command) =>
-        worker.postMessage(command, command.type === "request" && command.body ? [command.body.buffer] : []);
+      // The message copies the body. A transfer would detach the buffer, which a retry needs.
+      const postCommand = (command: Command) => worker.postMessage(command);
       worker.on("message", (events: ExchangeEvent[]) => {
         if (events.length === 0) this.#sendCommand = postCommand;
         for (const event of events) this.#receiveEvent(event);
@@ -83,7 +83,7 @@ export class Http2Channel {
     return this.#sendCommand !== undefined;
   }
 
-  /** Takes ownership of `options.body`. If the origin has no session, it restores that and returns `undefined`. */
+  /** Returns `undefined` if the origin has no session. */
   async sendRequest(url: URL, options: HttpOptions, attempt: Attempt): Promise<NodeResponse | undefined> {
     attempt.throwIfAborted();
     const [id, queue] = [this.#nextId++, new EventQueue()];
@@ -95,10 +95,7 @@ export class Http2Channel {
     });
     this.#sendCommand?.({ id, type: "request", origin: url.origin, headers, body: options.body });
     const head = await queue.takeEvent();
-    if (head.type === "unavailable") {
-      options.body = head.body;
-      return undefined;
-    }
+    if (head.type === "unavailable") return undefined;
     if (head.type !== "head") throw new Error("the request ended without a response");
     const readBytes = async () => {
       const event = await queue.takeEvent();

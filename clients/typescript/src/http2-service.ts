@@ -16,7 +16,7 @@ export type ExchangeEvent = { id: number } & (
   | { type: "end" }
   | { type: "error"; error: Error }
   /** The origin has no session, so nothing was sent. */
-  | { type: "unavailable"; body: Body }
+  | { type: "unavailable" }
 );
 
 /** A worker thread evaluates the source text of this function, so it must use nothing else of this module. */
@@ -102,10 +102,10 @@ export function createHttp2Service(
     }
     const { origin, headers, body } = command;
     const link = linksByOrigin.get(origin) ?? openLink(origin);
-    if (!link) return emit({ id, type: "unavailable", body });
+    if (!link) return emit({ id, type: "unavailable" });
     exchanges.set(id, { link });
     link.isConnected.then((isConnected) => {
-      if (!isConnected) endExchange({ id, type: "unavailable", body });
+      if (!isConnected) endExchange({ id, type: "unavailable" });
       else if (exchanges.has(id)) sendRequest(id, link, headers, body);
     });
   };

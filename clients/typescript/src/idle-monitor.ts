@@ -149,7 +149,7 @@ export class IdleMonitor {
       } else {
         await source.completeBinding();
         const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
-        await source.connection.sendRequest(request, (headers) => {
+        await source.connection.sendRequest({ ...request, requestClass: "producer" }, (headers) => {
           rejectReplacement(source, headers);
           rejectClosure(headers);
         });
@@ -157,7 +157,8 @@ export class IdleMonitor {
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
       if (!(error instanceof ResponseError) || this.#stop.isAborted()) return;
-      if (excludesAllAttempts(error)) source.abort(error);
+      // The stream of a producer without an incarnation may be created later.
+      if (source.incarnation && excludesAllAttempts(error)) source.abort(error);
     }
   }
 }

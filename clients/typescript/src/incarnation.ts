@@ -4,6 +4,7 @@
  */
 
 import type { Connection, RetriedRequest } from "./connection.js";
+import type { RequestClass } from "./endpoints.js";
 import { hasErrorCode, ResponseError, TailwaterError } from "./errors.js";
 import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
@@ -58,9 +59,10 @@ export async function fetchNameState(
   connection: Connection,
   name: string,
   signal?: AbortSignal,
+  requestClass: RequestClass = "write",
 ): Promise<NameState> {
   const request = { method: "HEAD", path: buildStreamPath(name), query: { incarnation: "true" }, signal };
-  return connection.sendRequest(request, parseNameState);
+  return connection.sendRequest({ ...request, requestClass }, parseNameState);
 }
 
 /** Throws `stream_not_found` if `name` is free. */
@@ -68,8 +70,9 @@ export async function fetchIncarnation(
   connection: Connection,
   name = connection.name,
   signal?: AbortSignal,
+  requestClass?: RequestClass,
 ): Promise<Incarnation> {
-  return requireIncarnation(await fetchNameState(connection, name, signal), name);
+  return requireIncarnation(await fetchNameState(connection, name, signal, requestClass), name);
 }
 
 export function requireIncarnation({ incarnation }: NameState, name: string): Incarnation {
@@ -87,7 +90,9 @@ export async function sendToIncarnation<T>(
   request: RetriedRequest,
   parseResponse: (headers: ResultHeaders) => T,
 ): Promise<T> {
-  const condition = { "Stream-Incarnation": (await fetchIncarnation(connection)).id };
+  const lookupClass = request.requestClass === "producer" ? "producer" : "write";
+  const { id } = await fetchIncarnation(connection, connection.name, undefined, lookupClass);
+  const condition = { "Stream-Incarnation": id };
   return connection.sendRequest({ ...request, headers: { ...request.headers, ...condition } }, parseResponse);
 }
 
@@ -114,11 +119,11 @@ export async function sendCreation(
       "Stream-Creation-Token": nameState.creationToken,
       ...(sourceIncarnation && { "Stream-Source-Incarnation": sourceIncarnation.id }),
     };
-    const request = {
+    const request: RetriedRequest = {
       method: "PUT",
       path: buildStreamPath(name),
       headers,
-      isLongRunning: Boolean(sourceName),
+      requestClass: sourceName ? "long-running" : "write",
     };
     try {
       return await connection.sendRequest(request, parseResponse, retryState);

@@ -1,7 +1,8 @@
 /** The metadata of streams, from `HEAD` and from listings. */
 
 import { completeBarriers, completePrefixBarriers } from "./barriers.js";
-import type { Connection } from "./connection.js";
+import type { Connection, RetriedRequest } from "./connection.js";
+import type { RequestClass } from "./endpoints.js";
 import { isAbsentStream } from "./errors.js";
 import { getIncarnationId } from "./incarnation.js";
 import {
@@ -14,6 +15,16 @@ import {
   parseStartOffset,
   type ResultHeaders,
 } from "./protocol.js";
+import { RetryState } from "./retry.js";
+
+export interface MetadataOptions {
+  signal?: AbortSignal | undefined;
+  /**
+   * Replaces the client's.
+   * @internal
+   */
+  retryTimeoutMs?: number | undefined;
+}
 
 export interface StreamMetadata {
   /** The argument of `getStream` for this stream. */
@@ -86,7 +97,11 @@ interface ListPage {
 const parseSeconds = (value: string | null) => (value === null ? undefined : Number(value));
 const parseTime = (value: string | null) => (value === null ? undefined : new Date(value));
 
-export async function fetchMetadata(connection: Connection, signal: AbortSignal | undefined) {
+export async function fetchMetadata(
+  connection: Connection,
+  { signal, retryTimeoutMs }: MetadataOptions,
+  requestClass?: RequestClass,
+) {
   const { name } = connection;
   const parseMetadata = (headers: ResultHeaders): StreamMetadata => ({
     name,
@@ -101,12 +116,13 @@ export async function fetchMetadata(connection: Connection, signal: AbortSignal 
   await completeBarriers(connection, signal);
   try {
     return await connection.sendRequest(
-      { method: "HEAD", path: buildStreamPath(name), signal },
+      { method: "HEAD", path: buildStreamPath(name), signal, requestClass },
       (headers) => {
         if (getIncarnationId(parseOffset(headers)) !== connection.createdIncarnation?.id)
           connection.createdIncarnation = undefined;
         return parseMetadata(headers);
       },
+      new RetryState(connection, signal, undefined, retryTimeoutMs),
     );
   } catch (error) {
     connection.createdIncarnation = undefined;
@@ -151,7 +167,8 @@ async function fetchListPage(
   const query = { prefix: connection.name, ...parameters };
   await completePrefixBarriers(connection, query.prefix, signal);
   // Only a listing without a partition key queries every group.
-  const request = { method: "GET", path: "/v1/streams", query, signal, isLongRunning: !parameters.order };
+  const requestClass = parameters.order ? "read" : "long-running";
+  const request: RetriedRequest = { method: "GET", path: "/v1/streams", query, signal, requestClass };
   return connection.sendRequest(request, (_, body) => JSON.parse(body));
 }
 

@@ -22,7 +22,7 @@ export interface NodeSession extends NodeEmitter {
 }
 
 interface NodeWorker extends NodeEmitter {
-  postMessage(message: unknown, transferredBuffers: ArrayBuffer[]): void;
+  postMessage(message: unknown): void;
   unref(): void;
 }
 

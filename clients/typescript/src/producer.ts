@@ -130,7 +130,11 @@ export class Producer<T> {
   async #fenceEarlierEpochs(): Promise<void> {
     await this.#sequence.completeBinding();
     const { connection, identity, signal } = this.#sequence;
-    const request = { method: "POST", path: buildStreamPath(connection.name) };
+    const request = {
+      method: "POST",
+      path: buildStreamPath(connection.name),
+      requestClass: "producer",
+    } as const;
     const { "Stream-Barrier-Index": _, ...producerHeaders } = this.#sequence.headers;
     const headers = {
       ...producerHeaders,

@@ -23,18 +23,28 @@ export function getAddressableName(storedName: string): string {
   return storedName.endsWith("/") ? `${storedName}/` : storedName;
 }
 
+const isDotSegment = (segment: string) => segment === "." || segment === "..";
+
 export function buildStreamPath(name: string, resource: "stream" | "trim" | "metadata" = "stream"): string {
   const segments = name.split("/");
-  if (segments.some((segment) => segment === "." || segment === "..")) {
-    throw new TypeError(`stream name ${JSON.stringify(name)} has a dot segment, which URL parsers remove`);
-  }
-  return `/v1/${resource}/${segments.map(encodeURIComponent).join("/")}`;
+  if (!segments.some(isDotSegment)) return `/v1/${resource}/${segments.map(encodeURIComponent).join("/")}`;
+  // URL parsers remove a dot segment, unless its slashes are escaped.
+  const storedName = getStoredName(name);
+  if (isDotSegment(storedName))
+    throw new TypeError(`stream name ${JSON.stringify(name)} is a dot segment, which URL parsers remove`);
+  return `/v1/${resource}/${encodeURIComponent(storedName)}`;
 }
 
-/** With this header, a node refuses a name whose slashes a proxy has merged. */
+/** With this header, a node refuses a name whose slashes a proxy has merged, or whose dot segments it has removed. */
 export function buildSegmentCountHeader(path: string): Record<string, string> | undefined {
-  if (!path.includes("//")) return undefined;
-  return { "Stream-Name-Segments": `${getStoredName(path).split("/").slice(3).length}` };
+  if (!/\/\/|%2F/.test(path)) return undefined;
+  return {
+    "Stream-Name-Segments": `${
+      getStoredName(path)
+        .split(/\/|%2F/)
+        .slice(3).length
+    }`,
+  };
 }
 
 export function buildCloseHeaders(reason: CloseReason): Record<string, string> {

@@ -9,7 +9,7 @@ import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
 import { hasErrorCode } from "./errors.js";
 import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
-import { fetchMetadata } from "./metadata.js";
+import { fetchMetadata, type MetadataOptions } from "./metadata.js";
 import { hasNodeModules } from "./node-modules.js";
 import { DEFAULT_IDLE_TIMEOUT_MS, type LiveReadMode } from "./options.js";
 import { readRawChunk } from "./pages.js";
@@ -29,18 +29,19 @@ import { sleep, throwIfAborted } from "./signals.js";
 /** A page is lost with its connection, so its size follows the speed and the failures of the link. */
 const PAGE_BYTES = { min: 1024, initial: 256 * 1024, max: 8 * 1024 * 1024 };
 const FAST_PAGE_DURATION_MS = 500;
+/** `heartbeat` limits the wait to a part of the idle timeout, whatever the node's `http.long_poll_timeout` is. */
+const LONG_POLL_QUERY = { live: "long-poll", heartbeat: "15" };
 const CREATION_POLL_INTERVAL_MS = { min: 50, max: 1000 };
 /** A backend is usually near the cluster, where compression halves the speed. See journal/typescript-readers.md. */
 const READ_HEADERS: Record<string, string> = hasNodeModules ? { "Accept-Encoding": "identity" } : {};
 
-export interface ReadOptions {
+export interface ReadOptions extends MetadataOptions {
   /** A saved `Chunk.offset`, a byte position, `"-1"` for the start (default) or `"now"` for the tail. */
   offset?: string | number | undefined;
   /** Whether to follow appends until the stream is closed (default), or to end at the current tail. */
   live?: boolean;
   /** Whether to wait for the stream if it does not exist yet. The offset `"now"` then means its start. */
   waitForCreation?: boolean;
-  signal?: AbortSignal | undefined;
 }
 
 export interface Chunk<T> {
@@ -66,6 +67,8 @@ class Reader {
   /** The parts of the message at `#offset` that shared responses have carried. */
   #partialMessage: Uint8Array[] = [];
   #retryState: RetryState;
+  /** Replaces the client's. A tail that has connected once outlasts any outage. */
+  #retryTimeoutMs: number | undefined;
   #hasChunk = false;
   /** Whether the last request has succeeded and reached the tail. */
   #isAtTail = false;
@@ -83,7 +86,8 @@ class Reader {
     private readonly format: "bytes" | "text" | "messages",
   ) {
     this.#offset = `${options.offset ?? "-1"}`;
-    this.#retryState = new RetryState(connection, options.signal);
+    this.#retryTimeoutMs = options.retryTimeoutMs;
+    this.#retryState = new RetryState(connection, options.signal, undefined, this.#retryTimeoutMs);
   }
 
   /** Reconnects until the read is complete. */
@@ -107,13 +111,13 @@ class Reader {
           if (chunk.closeReason || (!live && chunk.isUpToDate)) return;
         }
         if (!hasProgress) throw new Error("the event stream ended before its first control event");
-        this.#resetRetryState(live);
+        this.#resetRetryState();
       } catch (error) {
         this.#isAtTail = false;
         if (kind === "sse" || kind === "shared")
           this.#areEventsMissing = !hasProgress && error instanceof IdleTimeoutError;
         this.#isIsolated ||= isTailError(error);
-        if (hasProgress) this.#resetRetryState(live);
+        if (hasProgress) this.#resetRetryState();
         await this.#prepareRetry(error, endpoint);
       }
     }
@@ -137,10 +141,11 @@ class Reader {
     liveModes.reportEvent();
   }
 
-  /** A tail that has connected once outlasts any outage. */
-  #resetRetryState(live: boolean): void {
-    const timeoutMs = live ? Number.POSITIVE_INFINITY : undefined;
-    this.#retryState = new RetryState(this.connection, this.options.signal, undefined, timeoutMs);
+  /** Follows an answer of a node. */
+  #resetRetryState(): void {
+    const { live = true, signal } = this.options;
+    if (live) this.#retryTimeoutMs = Number.POSITIVE_INFINITY;
+    this.#retryState = new RetryState(this.connection, signal, undefined, this.#retryTimeoutMs);
   }
 
   async #prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
@@ -155,9 +160,9 @@ class Reader {
       do {
         await sleep(delayMs, signal);
         delayMs = Math.min(1.5 * delayMs, CREATION_POLL_INTERVAL_MS.max);
-      } while (!(await fetchMetadata(connection, signal)));
+      } while (!(await fetchMetadata(connection, { signal, retryTimeoutMs: Number.POSITIVE_INFINITY })));
       if (this.#offset === "now") this.#offset = "-1";
-      this.#retryState = new RetryState(connection, signal);
+      this.#resetRetryState();
     } else {
       await this.#retryState.prepareRetry(error, endpoint);
     }
@@ -170,7 +175,7 @@ class Reader {
         offset: this.#offset,
         needsBase64: this.format === "bytes",
         partialMessage: this.#partialMessage,
-        timeoutCount,
+        retryState: this.#retryState,
         signal,
       });
     this.#partialMessage = [];
@@ -220,8 +225,8 @@ class Reader {
 
   async #fetchPage(endpoint: Endpoint, attempt: Attempt, isLongPoll: boolean): Promise<RawChunk> {
     const [pageBytes, startTime] = [this.#pageBytes, performance.now()];
-    const query = { max_bytes: `${pageBytes}`, ...(isLongPoll && { live: "long-poll" }) };
-    // A node answers a long-poll after 20 s by default.
+    const query = { max_bytes: `${pageBytes}`, ...(isLongPoll && LONG_POLL_QUERY) };
+    // A node before release 0.4 ignores `heartbeat`, and answers after 20 s by default.
     if (isLongPoll)
       attempt.idleTimeoutMs = Math.max(DEFAULT_IDLE_TIMEOUT_MS, this.connection.transport.maxIdleTimeoutMs);
     this.#pageBytes = Math.max(PAGE_BYTES.min, Math.floor(pageBytes / 4));

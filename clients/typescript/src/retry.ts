@@ -53,6 +53,8 @@ export class RetryState {
   #failureCount = 0;
   #retryAfterMs = 0;
   #hasRefreshedToken = false;
+  /** The route may be the cause of a failure, so only one retry follows it, and only to a busy endpoint. */
+  #followsRoute = true;
 
   constructor(
     private readonly connection: Connection,
@@ -61,10 +63,9 @@ export class RetryState {
     private readonly timeoutMs = connection.transport.options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS,
   ) {}
 
-  /** Only the first attempt follows the route, which may be the cause of its failure. */
   selectEndpoint(): Endpoint {
     const { endpoints, routes } = this.connection.transport;
-    return this.#failureCount === 0 ? routes.selectEndpoint(this.connection) : endpoints.current;
+    return this.#followsRoute ? routes.selectEndpoint(this.connection) : endpoints.current;
   }
 
   exceedsTimeout(delayMs: number): boolean {
@@ -73,6 +74,11 @@ export class RetryState {
 
   reportSuccess(): void {
     this.connection.transport.reportState(this, "connected");
+  }
+
+  /** Records that a node has accepted the token, although the operation has no result yet. */
+  reportAcceptedToken(): void {
+    this.#hasRefreshedToken = false;
   }
 
   /** Throws if `error` is permanent. Otherwise selects the next endpoint or token, and waits if necessary. */
@@ -93,7 +99,8 @@ export class RetryState {
       const isUnsent = !transport.options.fetch && isRefusedConnection(error);
       this.isOutcomeUnknown ||= !isUnsent && !isDefiniteRefusal(error);
       if (error instanceof IdleTimeoutError) this.timeoutCount++;
-      transport.endpoints.advanceFrom(endpoint);
+      this.#followsRoute = this.#failureCount === 0 && endpoint.isBusy(error);
+      if (!this.#followsRoute) transport.endpoints.advanceFrom(endpoint);
       const delayMs = this.#takeDelayMs(error);
       if (this.exceedsTimeout(delayMs)) throw new RetryTimeoutError(this.timeoutMs, error);
       transport.reportState(this, "reconnecting");

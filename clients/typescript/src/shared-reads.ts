@@ -7,10 +7,10 @@ import { buildResponseError, type Problem, ResponseError, TailwaterError } from 
 import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
 import { decodeBase64, decodeBytes, type RawChunk } from "./payloads.js";
 import { type CloseReason, getStoredName } from "./protocol.js";
-import { isRetryable } from "./retry.js";
+import { isRetryable, type RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { createDeferred, raceWithSignal, sleep, throwIfAborted } from "./signals.js";
-import { acquireTabPermit, releaseTabPermit } from "./tab-permit.js";
+import { requestTabPermit, type TabPermit } from "./tab-permit.js";
 import type { Transport } from "./transport.js";
 
 const MAX_TAIL_COUNT = 1000;
@@ -18,7 +18,7 @@ const MAX_TAIL_COUNT = 1000;
 const MAX_QUEUED_LENGTH = 4 * 1024 * 1024;
 /** A response lasts this long, and as long as it took to arrive, so that frequent changes starve no reader. */
 const MIN_RESPONSE_DURATION_MS = 20;
-/** For a tab without a permit. */
+/** For a request without a permit. */
 const POLL_INTERVAL_MS = 1000;
 
 /** The request as a whole is refused, as by a proxy that does not know its path. */
@@ -44,7 +44,7 @@ interface TailOptions {
   needsBase64: boolean;
   /** The received parts of the next message, from which a later call continues. */
   partialMessage: Uint8Array[];
-  timeoutCount: number;
+  retryState: RetryState;
   signal: AbortSignal | undefined;
 }
 
@@ -58,15 +58,18 @@ class Tail {
   change = createDeferred<void>();
   /** In the current response. */
   isUpToDate = false;
+  timeoutCount: number;
   #hasChunk = false;
 
   constructor(
     readonly name: string,
     public offset: string,
     readonly partialMessage: Uint8Array[],
-    public timeoutCount: number,
+    readonly retryState: RetryState,
     readonly needsBase64: boolean,
-  ) {}
+  ) {
+    this.timeoutCount = retryState.timeoutCount;
+  }
 
   buildLine(): string {
     const byteCount = this.partialMessage.reduce((sum, { length }) => sum + length, 0);
@@ -137,14 +140,15 @@ class SharedRequest {
 
   /** Calls `onEnd` as soon as there is no tail. */
   async sendRequests(onEnd: () => void): Promise<void> {
+    let permit: TabPermit | undefined;
     while (this.tails.size > 0) {
-      const permit = await acquireTabPermit(this);
+      if (!permit || permit.signal.aborted) permit = await requestTabPermit();
       this.#change = createDeferred();
       if (this.tails.size > 0) await this.#sendRequest(permit?.signal);
       if (!permit && this.tails.size > 0)
         await Promise.race([this.#change.promise, sleep(POLL_INTERVAL_MS, undefined)]);
     }
-    releaseTabPermit(this);
+    permit?.release();
     onEnd();
   }
 
@@ -168,6 +172,8 @@ class SharedRequest {
     });
     try {
       const response = await transport.fetchResponse(endpoint, request, this.token, attempt);
+      // A tail whose group has no quorum gets no event until this token has expired too.
+      for (const tail of tails) tail.retryState.reportAcceptedToken();
       for await (const events of readEvents(response, attempt, transport.maxIdleTimeoutMs)) {
         if (!hasEvent)
           setTimeout(minDuration.resolve, Math.max(MIN_RESPONSE_DURATION_MS, performance.now() - startTime));
@@ -208,10 +214,10 @@ export class SharedReads {
   /** Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. */
   async *followStream(
     { name, token }: { name: string; token: string | undefined },
-    { offset, needsBase64, partialMessage, timeoutCount, signal }: TailOptions,
+    { offset, needsBase64, partialMessage, retryState, signal }: TailOptions,
   ): AsyncGenerator<RawChunk> {
     throwIfAborted(signal);
-    const tail = new Tail(name, offset, partialMessage, timeoutCount, needsBase64);
+    const tail = new Tail(name, offset, partialMessage, retryState, needsBase64);
     const request = this.#joinRequest(tail, token);
     const leaveRequest = () => request.removeTail(tail, {});
     signal?.addEventListener("abort", leaveRequest);

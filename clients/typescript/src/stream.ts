@@ -4,7 +4,13 @@ import { Connection } from "./connection.js";
 import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
 import { fetchIncarnation, getIncarnationId, sendCreation, sendToIncarnation } from "./incarnation.js";
-import { fetchEntry, fetchMetadata, type StreamEntry, type StreamMetadata } from "./metadata.js";
+import {
+  fetchEntry,
+  fetchMetadata,
+  type MetadataOptions,
+  type StreamEntry,
+  type StreamMetadata,
+} from "./metadata.js";
 import { type MetadataPatch, sendPatch, type UpdateOptions } from "./metadata-patch.js";
 import { type Page, type PageOptions, readBytePage, readMessagePage, readTextPage } from "./pages.js";
 import { Producer, type ProducerOptions } from "./producer.js";
@@ -74,8 +80,8 @@ export class Stream {
   }
 
   /** Sends a `HEAD` request, which does not renew the TTL. Returns `undefined` if the stream does not exist. */
-  getMetadata({ signal }: { signal?: AbortSignal } = {}): Promise<StreamMetadata | undefined> {
-    return fetchMetadata(this.connection, signal);
+  getMetadata(options: MetadataOptions = {}): Promise<StreamMetadata | undefined> {
+    return fetchMetadata(this.connection, options);
   }
 
   /** Like `getMetadata`, with `attributes` and `updatedAt`. The token must allow reading. */
@@ -139,7 +145,7 @@ export class Stream {
   /** Closes the stream, which stops its producers. A closed stream keeps its first reason. */
   close(reason: CloseReason = "completed"): Promise<Closure> {
     const request = { method: "POST", path: this.#path, headers: buildCloseHeaders(reason) };
-    return sendToIncarnation(this.connection, request, parseClosure);
+    return sendToIncarnation(this.connection, { ...request, requestClass: "producer" }, parseClosure);
   }
 
   /**
@@ -147,14 +153,15 @@ export class Stream {
    * @internal
    */
   async closeIncarnation(reason: CloseReason, offsetIncarnation: number): Promise<Closure | undefined> {
-    const metadata = await this.getMetadata();
+    const metadata = await fetchMetadata(this.connection, {}, "producer");
     if (!metadata || Number.parseInt(metadata.nextOffset, 10) !== offsetIncarnation) return undefined;
     const headers = {
       ...buildCloseHeaders(reason),
       "Stream-Incarnation": getIncarnationId(metadata.nextOffset),
     };
     try {
-      return await this.connection.sendRequest({ method: "POST", path: this.#path, headers }, parseClosure);
+      const request = { method: "POST", path: this.#path, headers, requestClass: "producer" } as const;
+      return await this.connection.sendRequest(request, parseClosure);
     } catch (error) {
       if (!isAbsentStream(error)) throw error;
       return undefined;
@@ -180,7 +187,13 @@ export class Stream {
     try {
       await sendToIncarnation(
         connection,
-        { method: "DELETE", path: this.#path, query, expectedStatus: 204, isLongRunning: Boolean(query) },
+        {
+          method: "DELETE",
+          path: this.#path,
+          query,
+          expectedStatus: 204,
+          requestClass: query && "long-running",
+        },
         () => {},
       );
     } catch (error) {

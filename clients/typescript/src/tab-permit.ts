@@ -1,12 +1,15 @@
 /**
- * All tabs of a site share six HTTP/1.1 connections to a host. Only a tab with one of four Web Locks keeps a response
- * open, which leaves two connections for other requests. The other tabs poll.
+ * All tabs of a site share six HTTP/1.1 connections to a host. Only a request with one of four Web Locks keeps its
+ * response open, which leaves two connections for other requests. The others poll. A tab needs a lock for each of its
+ * tokens, and it has two while a renewed token replaces an older one.
  */
 
 import { IS_BROWSER } from "./runtime.js";
 import { createDeferred } from "./signals.js";
 
 const LOCK_NAMES = [0, 1, 2, 3].map((index) => `tailwater-live-read/${index}`);
+/** A tab that has lost a lock takes none by force for this long. Under automation, all tabs can have the focus. */
+const STEAL_DELAY_MS = 1000;
 
 export interface TabPermit {
   /** Aborted when another tab takes the permit. */
@@ -14,10 +17,10 @@ export interface TabPermit {
   release(): void;
 }
 
-const users = new Set<object>();
-let currentPermit: Promise<TabPermit | undefined> = Promise.resolve(undefined);
+const ownLockNames = new Set<string>();
+let nextStealTime = 0;
 
-/** Where Web Locks are absent or refused, as in a sandboxed frame, every tab has a permit. */
+/** Where Web Locks are absent or refused, as in a sandboxed frame, every request has a permit. */
 function requestLock(name: string, options: LockOptions): Promise<TabPermit | undefined> {
   const [result, release] = [createDeferred<TabPermit | undefined>(), createDeferred<void>()];
   const loss = new AbortController();
@@ -27,32 +30,27 @@ function requestLock(name: string, options: LockOptions): Promise<TabPermit | un
   navigator.locks
     .request(name, options, (lock) => {
       isGranted = lock !== null;
+      if (isGranted) ownLockNames.add(name);
       result.resolve(isGranted ? permit : undefined);
       return isGranted ? release.promise : undefined;
     })
-    .catch(() => (isGranted ? loss.abort() : result.resolve(permit)));
+    .finally(() => isGranted && ownLockNames.delete(name))
+    .catch(() => {
+      if (!isGranted) return result.resolve(permit);
+      nextStealTime = performance.now() + STEAL_DELAY_MS;
+      loss.abort();
+    });
   return result.promise;
 }
 
-async function requestPermit(): Promise<TabPermit | undefined> {
+/** Returns a permit for one response, if one is free or this tab has the focus. */
+export async function requestTabPermit(): Promise<TabPermit | undefined> {
   for (const name of LOCK_NAMES) {
     const permit = await requestLock(name, { ifAvailable: true });
     if (permit) return permit;
   }
-  const name = LOCK_NAMES[Math.floor(Math.random() * LOCK_NAMES.length)] ?? "";
-  return globalThis.document?.hasFocus() ? requestLock(name, { steal: true }) : undefined;
-}
-
-/** Returns the tab's permit, if it has one or can get one. It keeps that until each `user` has released it. */
-export function acquireTabPermit(user: object): Promise<TabPermit | undefined> {
-  users.add(user);
-  currentPermit = currentPermit.then((permit) =>
-    permit?.signal.aborted === false ? permit : requestPermit(),
-  );
-  return currentPermit;
-}
-
-export function releaseTabPermit(user: object): void {
-  if (users.delete(user) && users.size === 0)
-    currentPermit = currentPermit.then((permit) => void permit?.release());
+  const otherNames = LOCK_NAMES.filter((name) => !ownLockNames.has(name));
+  const name = otherNames[Math.floor(Math.random() * otherNames.length)];
+  if (!name || !globalThis.document?.hasFocus() || performance.now() < nextStealTime) return undefined;
+  return requestLock(name, { steal: true });
 }

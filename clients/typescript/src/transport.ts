@@ -103,7 +103,8 @@ export class Transport {
   }
 
   recordError(endpoint: Endpoint, error: unknown, signal: AbortSignal | undefined): void {
-    if (!signal?.aborted && isEndpointFailure(error)) endpoint.recordFailure(error);
+    if (!signal?.aborted && isEndpointFailure(error) && !endpoint.isBusy(error))
+      endpoint.recordFailure(error);
   }
 
   /** Returns a 2xx response, and throws otherwise. */

@@ -346,7 +346,7 @@ test("client", TEST_OPTIONS, async (context) => {
 
   await context.test("refuses invalid arguments", async () => {
     assert.throws(() => new Client({ endpoints: ["localhost:4437"] }), /not an HTTP URL/);
-    assert.throws(() => client.getStream("a/../b"), /dot segment/);
+    assert.throws(() => client.getStream(".."), /dot segment/);
     const stream = await createStream("arguments");
     const producer = stream.createProducer();
     await assert.rejects(producer.append("\ud83d"), /surrogate/);

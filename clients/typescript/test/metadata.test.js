@@ -98,6 +98,19 @@ test("metadata", TEST_OPTIONS, async (context) => {
     assert.deepEqual(await stream.getEntry(), entry);
   });
 
+  await context.test("addresses and purges names with dot segments", async () => {
+    const names = ["dots/../a", "dots/./a", "dots/a", "dots/a/..", "dots/b/.//"];
+    for (const name of names) await (await createStream(name)).createProducer().append(name);
+    const entries = await collectChunks(client.listStreams({ prefix: "dots/" }));
+    const readText = async ({ name }) => (await client.getStream(name).readTextPage()).data;
+    assert.deepEqual(await Promise.all(entries.map(readText)), names);
+    const removeDotSegments = (url, request) => fetch(url.replaceAll("%2F", "/"), request);
+    const proxiedStream = new Client({ endpoints, fetch: removeDotSegments }).getStream("dots/./a");
+    await assert.rejects(proxiedStream.delete(), { code: "name_changed_by_proxy" });
+    await client.purgePrefix("dots/");
+    assert.deepEqual(await collectChunks(client.listStreams({ prefix: "dots/" })), []);
+  });
+
   await context.test("purges a prefix with its soft-deleted streams and their forks", async () => {
     const streams = await Promise.all(
       Array.from({ length: 70 }, (_, index) => createStream(`user/3/~/${index}`)),

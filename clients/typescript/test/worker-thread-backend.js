@@ -26,6 +26,17 @@ async function waitForReadyWorker() {
 
 const [worker] = await Promise.all([waitForReadyWorker(), appendToAll("a")]);
 await Promise.all([once(worker, "message"), appendToAll("é")]);
+if (fault === "patch") {
+  // The worker thread sends the first attempt, and the retry needs the same body.
+  const postMessage = worker.postMessage.bind(worker);
+  worker.postMessage = (command, ...options) => {
+    postMessage(command, ...options);
+    if (command.headers?.[":method"] !== "PATCH") return;
+    worker.postMessage = postMessage;
+    proxy.cutConnections();
+  };
+  await streams[0].updateMetadata({ attributes: { title: "retried" } });
+}
 if (fault === "cut") proxy.cutConnections();
 if (fault === "silence" || fault === "exit") proxy.silenceConnections();
 if (fault === "exit") worker.postMessage = () => worker.terminate();

@@ -16,7 +16,7 @@ test("HTTP/2 in a worker thread", { ...TEST_OPTIONS, skip: !process.getBuiltinMo
   const { endpoints } = await startCluster(context);
   const client = new Client({ endpoints });
 
-  for (const fault of ["cut", "silence", "exit", "untrusted"]) {
+  for (const fault of ["cut", "silence", "exit", "untrusted", "patch"]) {
     await context.test(
       `stores each value once and lets the process exit, with the fault ${fault}`,
       async () => {

@@ -34,8 +34,8 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// Settings of a [`Client`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ClientConfig {
-    /// Time without progress after which an attempt fails. Must exceed the server's
-    /// `http.long_poll_timeout`. Default: 30 s.
+    /// Time without progress after which an attempt fails. For a tail, it must exceed one second, and the
+    /// `http.long_poll_timeout` of a node before release 0.4. Default: 30 s.
     pub attempt_timeout: Duration,
     /// How long a request is retried after its first failure. Default: 60 s.
     pub retry_timeout: Duration,

@@ -10,6 +10,8 @@ use crate::message::Request;
 use crate::range::{RangeOptions, RangeStart};
 use crate::stream::Stream;
 
+const MAX_HEARTBEAT_SECONDS: u64 = 15;
+
 /// Consecutive bytes of a stream.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Page {
@@ -117,7 +119,10 @@ impl Reader {
         request.read_start = Some(self.range.start);
         request.target += &self.range.build_query();
         if self.is_up_to_date {
-            request.target += "&live=long-poll";
+            // The node answers within `heartbeat` seconds, whatever its `http.long_poll_timeout` is.
+            let seconds = self.stream.client.0.config.attempt_timeout.as_secs() / 2;
+            request.target +=
+                &format!("&live=long-poll&heartbeat={}", seconds.clamp(1, MAX_HEARTBEAT_SECONDS));
             if let Some(cursor) = &self.cursor {
                 request.target += &format!("&cursor={}", utf8_percent_encode(cursor, NON_ALPHANUMERIC));
             }

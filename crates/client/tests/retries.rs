@@ -155,7 +155,7 @@ async fn resume_a_tail_at_the_last_complete_page() {
     }
     assert_eq!(data, b"abcdefg");
     assert_eq!(reader.get_close_reason(), Some(CloseReason::Cancelled));
-    let expected_query = format!("?offset={}&live=long-poll&cursor=9 ", build_token(5));
+    let expected_query = format!("?offset={}&live=long-poll&heartbeat=15&cursor=9 ", build_token(5));
     assert!(server.await.unwrap()[0].contains(&expected_query));
 }
 

@@ -29,7 +29,6 @@ from ._retry import (
     MIN_UPLOAD_BYTES_PER_SECOND,
     RetryState,
     get_retry_after,
-    is_endpoint_failure,
     is_retryable,
 )
 from ._routing import Route
@@ -226,14 +225,18 @@ class Batcher:
                     await self._read_results(response, unanswered, route, start_time)
                 else:
                     await response.read_body()
-                    self._acknowledge_append(appends[0], response.headers)
+                    self._acknowledge_append(appends[0], response.headers, route)
         except (Exception, asyncio.CancelledError) as error:
             if is_batch and is_batch_refusal(error):
                 self._next_batch_time = time.monotonic() + BATCH_REFUSAL_SECONDS
                 for append in unanswered.values():
                     self._enqueue_append(append)
             else:
-                queued_appends = self._clear_queues(route.url) if is_endpoint_failure(error) else []
+                queued_appends = (
+                    self._clear_queues(route.url)
+                    if self._cluster.has_endpoint_failed(route.url, error)
+                    else []
+                )
                 for append in [*unanswered.values(), *queued_appends]:
                     self._retry_append(append, error, route.url, start_time)
         finally:
@@ -257,7 +260,7 @@ class Batcher:
                 for result in json.loads(b"[%b]" % lines.replace(b"\n", b",")):
                     append = unanswered[result["index"]]
                     if result["status"] < 300:
-                        self._acknowledge_append(append, result)
+                        self._acknowledge_append(append, result, route)
                     else:
                         self._retry_append(append, build_item_error(result), route.url, start_time)
                     del unanswered[result["index"]]
@@ -266,8 +269,9 @@ class Batcher:
         if unanswered:
             raise InvalidResponseError(f"the batch response lacks {len(unanswered)} results")
 
-    def _acknowledge_append(self, append: Append, headers: Mapping[str, str]) -> None:
+    def _acknowledge_append(self, append: Append, headers: Mapping[str, str], route: Route) -> None:
         append.offset = parse_offset(headers)
+        self._cluster.acknowledgement_times[route.url] = time.monotonic()
         append.response_headers = headers
         append.head.connection.record_success(append.retry_state)
         self.unfinished_count -= 1

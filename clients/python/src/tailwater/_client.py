@@ -51,7 +51,7 @@ from ._protocol import (
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, parse_messages, read_chunks
 from ._renewal import Creation, build_renewal_request
-from ._retry import RetryPolicy
+from ._retry import RetryPolicy, RetryState
 from ._routing import RouteTable
 from ._tails import TailEvent, TailSet
 from ._transport import AiohttpTransport, HttpxTransport, Request
@@ -165,11 +165,14 @@ class AsyncStream:
             await send_conditional_patch(self._connection, patch, if_unchanged)
 
     async def _fetch_info(
-        self, request: Request, parse_response: Callable[[Mapping[str, str], bytes], StreamInfo]
+        self,
+        request: Request,
+        parse_response: Callable[[Mapping[str, str], bytes], StreamInfo],
+        state: RetryState | None = None,
     ) -> StreamInfo | None:
         await complete_barriers(self._connection, self.name)
         try:
-            return await self._connection.send_request(request, parse_response)
+            return await self._connection.send_request(request, parse_response, state)
         except ResponseError as error:
             if error.code not in ABSENT_CODES:
                 raise
@@ -181,10 +184,12 @@ class AsyncStream:
 
         The stream may have bytes by then, so read it from its start, and not from `"now"`.
         """
-        interval = MIN_CREATION_POLL_SECONDS
+        interval, request, state = MIN_CREATION_POLL_SECONDS, Request("HEAD", self._path, {}), None
         async with asyncio.timeout(timeout_seconds):
-            while (info := await self.get_info()) is None:
+            while (info := await self._fetch_info(request, self._parse_info, state)) is None:
                 await asyncio.sleep(interval)
+                # Like a live reader, a wait that has connected once outlasts any outage.
+                state = RetryState(math.inf)
                 interval = min(1.5 * interval, MAX_CREATION_POLL_SECONDS)
         return info
 
@@ -226,7 +231,7 @@ class AsyncStream:
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Closes the stream, which stops its producers. A closed stream keeps its first reason."""
-        request = Request("POST", self._path, build_close_headers(reason))
+        request = Request("POST", self._path, build_close_headers(reason), request_class="producer")
         return await send_to_incarnation(self._connection, request, lambda headers, _: parse_closure(headers))
 
     async def delete(self) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Coroutine
@@ -20,11 +21,13 @@ from ._retry import (
     is_retryable,
 )
 from ._routing import Route, RouteTable
-from ._transport import Request, Response, Transport
+from ._transport import NetworkError, Request, RequestClass, Response, Transport
 
-# For each endpoint. Appends have one pool of this size, and other requests except reads have another.
+# For each endpoint. Appends and each `RequestClass` have a pool of this size. Readers have no limit.
 POOL_SIZE = 32
 MAX_UPLOAD_FACTOR = 16
+# A group elects another leader after about this much silence.
+MAX_BUSY_SILENCE_SECONDS = 1.0
 REFRESH_INTERVAL_SECONDS = 1.0
 UNAVAILABLE_ROUTES_INTERVAL_SECONDS = 30.0
 
@@ -35,7 +38,11 @@ class Cluster:
     def __init__(self, transport: Transport, routes: RouteTable, policy: RetryPolicy) -> None:
         self.routes = routes
         self.policy = policy
-        self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
+        self.request_pools: dict[tuple[str, RequestClass], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(POOL_SIZE)
+        )
+        self.acknowledgement_times: dict[str, float] = {}
+        """For each endpoint, the last `time.monotonic` at which it has acknowledged an append."""
         self.cluster_id: str | None = None
         """From the last `HEAD` response. A producer's incarnation always follows one."""
         self.background_barrier_lock = asyncio.Lock()
@@ -92,9 +99,22 @@ class Cluster:
                     self.start_task(self._refresh_routes(route.url, token))
                 yield response
         except Exception as error:
-            if is_endpoint_failure(error):
+            if self.has_endpoint_failed(route.url, error):
                 self.routes.failed_urls.add(route.url)
             raise
+
+    def is_endpoint_busy(self, url: str | None, error: BaseException) -> bool:
+        """Whether `error` is a timeout at an endpoint that still commits appends.
+
+        Other nodes would only forward the requests to it. Other responses prove less, because a node without
+        a quorum sends them too.
+        """
+        if not (url and isinstance(error, NetworkError) and isinstance(error.__cause__, TimeoutError)):
+            return False
+        return time.monotonic() - self.acknowledgement_times.get(url, -math.inf) < MAX_BUSY_SILENCE_SECONDS
+
+    def has_endpoint_failed(self, url: str, error: BaseException) -> bool:
+        return is_endpoint_failure(error) and not self.is_endpoint_busy(url, error)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Starts a task that `close` cancels."""

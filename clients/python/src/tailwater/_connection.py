@@ -1,6 +1,7 @@
 """The requests of one stream, with retries and token refresh."""
 
 import asyncio
+import inspect
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Literal, TypeVar
 
@@ -73,7 +74,7 @@ class Connection:
         route = self.select_route(state)
         failed_urls = self.cluster.routes.failed_urls
         had_failed = route.url in failed_urls
-        async with self.cluster.request_pools[route.url]:
+        async with self.cluster.request_pools[route.url, request.get_class()]:
             if route.url in failed_urls and (state.exceeds_timeout() or not had_failed):
                 raise NetworkError("the endpoint failed while the request waited for a connection")
             async with self.cluster.open_response(route, token, request, state.attempt_timeout) as response:
@@ -99,6 +100,9 @@ class Connection:
             if isinstance(error, ResponseError):
                 self.record_success(state)
             raise error
+        # The route may be the cause of a failure, so only one retry follows it, and only to a busy endpoint.
+        if state.failure_count == 0 and self.cluster.is_endpoint_busy(state.endpoint_url, error):
+            state.endpoint_url = None
         delay = state.take_delay(error, len(self.cluster.routes.urls))
         self._retry_states.add(state)
         self._set_state("reconnecting")
@@ -127,7 +131,11 @@ class Connection:
         if self.needs_token and self.token_provider:
             try:
                 async with asyncio.timeout(self.cluster.policy.idle_timeout):
-                    self.token = await self.token_provider(self.name)
+                    if not inspect.isawaitable(result := self.token_provider(self.name)):
+                        raise TailwaterError(
+                            "invalid_token_function", "an AsyncClient needs an async token function"
+                        )
+                    self.token = await result
             except TailwaterError:
                 raise
             except Exception as error:

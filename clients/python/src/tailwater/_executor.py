@@ -13,6 +13,10 @@ T = TypeVar("T")
 MAX_THREAD_COUNT = 32
 
 
+class ClientThread(threading.Thread):
+    """A thread that the calls of a blocking client may depend on."""
+
+
 class DaemonExecutor(ThreadPoolExecutor):
     """Unlike its base class, which asyncio requires, it accepts calls after the main thread has returned."""
 
@@ -26,7 +30,7 @@ class DaemonExecutor(ThreadPoolExecutor):
         future: Future[T] = Future()
         with self._calls_lock:
             if self._thread_count < MAX_THREAD_COUNT:
-                threading.Thread(target=self._run_calls, name="tailwater-executor", daemon=True).start()
+                ClientThread(target=self._run_calls, name="tailwater-executor", daemon=True).start()
                 self._thread_count += 1
             self._calls.append((future, partial(function, *args, **kwargs)))
         return future

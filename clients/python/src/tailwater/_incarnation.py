@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 from ._connection import Connection
 from ._errors import ResponseError, TailwaterError, build_response_error
 from ._protocol import Incarnation, build_stream_path, parse_incarnation, parse_offset
-from ._transport import Request
+from ._transport import Request, RequestClass
 
 T = TypeVar("T")
 
@@ -49,13 +49,17 @@ def parse_name_state(headers: Mapping[str, str], _: bytes) -> NameState:
     raise TailwaterError("unsupported_node", f"the lookup has no {header_name} header; {cause}")
 
 
-async def fetch_name_state(connection: Connection, name: str) -> NameState:
-    request = Request("HEAD", f"{build_stream_path(name)}?incarnation=true", {})
+async def fetch_name_state(
+    connection: Connection, name: str, request_class: RequestClass = "write"
+) -> NameState:
+    request = Request("HEAD", f"{build_stream_path(name)}?incarnation=true", {}, request_class=request_class)
     return await connection.send_request(request, parse_name_state)
 
 
-async def fetch_incarnation(connection: Connection, name: str) -> Incarnation:
-    return (await fetch_name_state(connection, name)).require_incarnation(name)
+async def fetch_incarnation(
+    connection: Connection, name: str, request_class: RequestClass = "write"
+) -> Incarnation:
+    return (await fetch_name_state(connection, name, request_class)).require_incarnation(name)
 
 
 async def send_to_incarnation(
@@ -68,7 +72,7 @@ async def send_to_incarnation(
     A cached one could not be replaced after a refusal, because a proxy may have sent an earlier copy of
     `request` that took effect.
     """
-    incarnation = await fetch_incarnation(connection, connection.name)
+    incarnation = await fetch_incarnation(connection, connection.name, request.get_class())
     return await connection.send_request(
         add_condition(request, "stream-incarnation", incarnation.id), parse_response
     )

@@ -168,7 +168,13 @@ class AsyncProducer(Generic[T]):
         if append_count == 0 and self._identity.epoch > 0:
             connection, headers = self._head.connection, await self._build_identity_headers()
             headers |= {"producer-fence": "true", "producer-epoch": str(self._identity.epoch - 1)}
-            request = Request("POST", build_stream_path(connection.name), headers, expected_status=204)
+            request = Request(
+                "POST",
+                build_stream_path(connection.name),
+                headers,
+                expected_status=204,
+                request_class="producer",
+            )
             await connection.send_request(request, lambda *_: None)
         return await self._wait_for_count(append_count)
 
@@ -215,7 +221,10 @@ class AsyncProducer(Generic[T]):
     async def __aenter__(self) -> Self:
         if not (self._renewer or self._error or self._is_closing):
             self._renewer = Renewer(
-                self._head.connection, self._send_keep_alive, lambda: self.acknowledged_offset
+                self._head.connection,
+                self._send_keep_alive,
+                lambda: self.acknowledged_offset,
+                lambda: self._is_bound,
             )
             self._renewer.start_checks(self._creation)
         return self
@@ -304,7 +313,7 @@ class AsyncProducer(Generic[T]):
 
     async def _select_incarnation(self) -> None:
         connection = self._head.connection
-        incarnation = await fetch_incarnation(connection, connection.name)
+        incarnation = await fetch_incarnation(connection, connection.name, "producer")
         await complete_barriers(connection, connection.name, self._head.cancellation_barrier)
         self._set_incarnation(incarnation)
         if barrier := self._head.cancellation_barrier:

@@ -11,6 +11,7 @@ CloseReason = Literal["completed", "cancelled", "failed"]
 DEFAULT_CONTENT_TYPE = "text/plain"
 JSON_CONTENT_TYPE = "application/json"
 MAX_APPEND_BYTES = 8 * 1024 * 1024 - 1
+DOT_SEGMENTS = frozenset((".", ".."))
 
 
 @dataclass(frozen=True)
@@ -80,17 +81,22 @@ def get_addressable_name(stored_name: str) -> str:
 
 
 def build_stream_path(name: str, operation: str = "stream") -> str:
-    if {".", ".."} & set(name.split("/")):
-        raise ValueError(f"stream name {name!r} has a dot segment, which URL parsers remove")
-    return f"/v1/{operation}/{quote(name)}"
+    if DOT_SEGMENTS.isdisjoint(name.split("/")):
+        return f"/v1/{operation}/{quote(name)}"
+    # URL parsers remove a dot segment, unless its slashes are escaped.
+    if (stored_name := get_stored_name(name)) in DOT_SEGMENTS:
+        raise ValueError(f"stream name {name!r} is a dot segment, which URL parsers remove")
+    return f"/v1/{operation}/{quote(stored_name, safe='')}"
 
 
 def add_segment_count(target: str, headers: Mapping[str, str]) -> Mapping[str, str]:
-    """With this header, a node refuses a name whose slashes a proxy has merged."""
-    if "//" not in target:
+    """With this header, a node refuses a name from which a proxy has removed an empty or dot segment."""
+    if "//" not in target and "%2F" not in target:
         return headers
-    segments = get_stored_name(target.partition("?")[0]).split("/")[3:]
-    return {**headers, "stream-name-segments": str(len(segments))} if "" in segments else headers
+    segments = get_stored_name(target.partition("?")[0]).replace("%2F", "/").split("/")[3:]
+    if "" not in segments and DOT_SEGMENTS.isdisjoint(segments):
+        return headers
+    return {**headers, "stream-name-segments": str(len(segments))}
 
 
 def build_optional_headers(values: Mapping[str, object]) -> dict[str, str]:

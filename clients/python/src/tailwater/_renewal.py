@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from ._cluster import logger
 from ._connection import Connection
-from ._errors import FINAL_REFUSAL_CODES, TailwaterError
+from ._errors import ABSENT_CODES, FINAL_REFUSAL_CODES, TailwaterError
 from ._protocol import StreamInfo, build_stream_path, parse_stream_info
 from ._transport import Request
 
@@ -27,7 +27,9 @@ class Creation(NamedTuple):
 
 
 def build_renewal_request(name: str, headers: Mapping[str, str]) -> Request:
-    return Request("POST", build_stream_path(name), {**headers, "stream-keep-alive": "true"})
+    return Request(
+        "POST", build_stream_path(name), {**headers, "stream-keep-alive": "true"}, request_class="producer"
+    )
 
 
 @dataclass(slots=True)
@@ -37,6 +39,7 @@ class Renewer:
     connection: Connection
     send_keep_alive: Callable[[], Awaitable[object]]
     get_acknowledged_offset: Callable[[], str | None]
+    is_producer_bound: Callable[[], bool]
     info: StreamInfo | None = None
     """Fetched at the first check, if the handle has not created the stream."""
     _next_step: asyncio.Handle | asyncio.Task[None] | None = None
@@ -65,9 +68,10 @@ class Renewer:
 
     async def _send_requests(self, is_idle: bool) -> None:
         connection, name = self.connection, self.connection.name
+        was_bound = self.is_producer_bound()
         try:
             self.info = self.info or await connection.send_request(
-                Request("HEAD", build_stream_path(name), {}),
+                Request("HEAD", build_stream_path(name), {}, request_class="producer"),
                 lambda headers, _: parse_stream_info(name, headers),
             )
             if is_idle and self.info.writer_timeout_seconds:
@@ -75,6 +79,7 @@ class Renewer:
         except TailwaterError as error:
             logger.info("the writer timeout of stream %r was not renewed: %r", name, error)
             # If the stream is closed or deleted, the producer's next append reports that.
-            if error.code in FINAL_CODES:
+            # The stream of a producer without an incarnation may be created later.
+            if error.code in FINAL_CODES and (was_bound or error.code not in ABSENT_CODES):
                 return
         self.schedule_check()

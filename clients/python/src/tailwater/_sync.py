@@ -1,9 +1,12 @@
 """The blocking API. It runs the asyncio API in a background thread, so appends proceed between calls."""
 
 import asyncio
+import concurrent.futures
 import ssl
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
+from contextlib import nullcontext, suppress
+from queue import SimpleQueue
 from types import EllipsisType, TracebackType
 from typing import Any, Generic, Self, TypeVar, Unpack
 
@@ -12,7 +15,7 @@ import httpx
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
-from ._executor import DaemonExecutor
+from ._executor import ClientThread, DaemonExecutor
 from ._feeds import Feed, FeedOptions
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
@@ -24,16 +27,37 @@ from ._tails import TailEvent
 T = TypeVar("T")
 
 
+class Operation(Generic[T]):
+    """A call that runs as a task. A `concurrent.futures.Future` has a lock that could block the loop."""
+
+    def __init__(self, start_operation: Callable[[], Awaitable[T]]) -> None:
+        self.finished_tasks: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+        self._start_operation = start_operation
+
+    def start_task(self) -> None:
+        async def await_operation() -> T:
+            return await self._start_operation()
+
+        self._task = asyncio.create_task(await_operation())
+        self._task.add_done_callback(self.finished_tasks.put)
+
+    def cancel_task(self) -> None:
+        self._task.cancel()
+
+
 class LoopThread:
-    """An event loop in a daemon thread."""
+    """An event loop in a daemon thread.
+
+    A finalizer or a signal handler can call the client in any thread, also in the middle of another call.
+    """
 
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(DaemonExecutor())
         self._stop_event = asyncio.Event()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._is_stopped = False
-        self._thread = threading.Thread(target=self._run_loop, name="tailwater", daemon=True)
+        self._thread = ClientThread(target=self._run_loop, name="tailwater", daemon=True)
         self._thread.start()
 
     def _run_loop(self) -> None:
@@ -46,19 +70,33 @@ class LoopThread:
         """Also false in a forked process, which does not inherit the thread."""
         return not self._is_stopped and self._thread.is_alive()
 
-    def run_operation(self, start_operation: Callable[[], Awaitable[T]]) -> T:
-        async def await_operation() -> T:
-            return await start_operation()
-
-        with self._lock:
+    def start_operation(self, start_operation: Callable[[], Awaitable[T]]) -> Operation[T]:
+        operation = Operation(start_operation)
+        with self._lock if threading.current_thread() is not self._thread else nullcontext():
             if not self.is_running:
                 raise TailwaterError("client_closed", "the client is closed, or was created before a fork")
-            future = asyncio.run_coroutine_threadsafe(await_operation(), self._loop)
+            self._loop.call_soon_threadsafe(operation.start_task)
+        return operation
+
+    def run_operation(self, start_operation: Callable[[], Awaitable[T]], *, is_closure: bool = False) -> T:
+        """The event loop cannot wait for itself. In its thread, this raises, but first starts a closure."""
+        if threading.current_thread() is self._thread:
+            if is_closure:
+                self.start_operation(start_operation)
+            effect = "continues in the background" if is_closure else "has no effect"
+            detail = f"a finalizer or callback in the client's own thread cannot wait, so this call {effect}"
+            raise TailwaterError("called_from_client_thread", detail)
+        operation = self.start_operation(start_operation)
         try:
-            return future.result()
-        finally:
-            # Stops the operation after a `KeyboardInterrupt`.
-            future.cancel()
+            task = operation.finished_tasks.get()
+        except BaseException:
+            # Stops the operation after a `KeyboardInterrupt`. The loop may be closed by then.
+            with suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(operation.cancel_task)
+            raise
+        if task.cancelled():
+            raise concurrent.futures.CancelledError
+        return task.result()
 
     def iterate_items(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
         # The event loop closes `source` when this generator releases it.
@@ -77,7 +115,7 @@ class Producer(Generic[T]):
 
     def __init__(self, producer: AsyncProducer[T], thread: LoopThread) -> None:
         self._producer = producer
-        self._run_operation = thread.run_operation
+        self._start_operation, self._run_operation = thread.start_operation, thread.run_operation
 
     @property
     def acknowledged_offset(self) -> str | None:
@@ -95,7 +133,7 @@ class Producer(Generic[T]):
         return self._run_operation(self._producer.flush)
 
     def close(self, reason: CloseReason = "completed") -> Closure:
-        return self._run_operation(lambda: self._producer.close(reason))
+        return self._run_operation(lambda: self._producer.close(reason), is_closure=True)
 
     def __enter__(self) -> Self:
         self._run_operation(self._producer.__aenter__)
@@ -104,7 +142,10 @@ class Producer(Generic[T]):
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
-        self._run_operation(lambda: self._producer.__aexit__(error_type, error, None))
+        # The garbage collector leaves the block of an abandoned generator in whichever thread allocates.
+        can_wait = not isinstance(threading.current_thread(), ClientThread)
+        execute_operation = self._run_operation if can_wait else self._start_operation
+        execute_operation(lambda: self._producer.__aexit__(error_type, error, None))
 
 
 class Stream:
@@ -174,7 +215,7 @@ class Stream:
         return self._thread.run_operation(lambda: self._stream.trim(offset))
 
     def close(self, reason: CloseReason = "completed") -> Closure:
-        return self._thread.run_operation(lambda: self._stream.close(reason))
+        return self._thread.run_operation(lambda: self._stream.close(reason), is_closure=True)
 
     def delete(self) -> None:
         self._thread.run_operation(self._stream.delete)

@@ -9,10 +9,19 @@ from collections import Counter
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from typing import Literal
 
 import aiohttp
 import httpx
 from yarl import URL
+
+RequestClass = Literal["producer", "write", "read"]
+"""Requests other than appends wait only behind those of their own class.
+
+- `producer`: what a running producer needs, and closures. A delay lets the writer timeout close the stream.
+- `write`: other writes, with their lookups.
+- `read`: pages, metadata and listings, which can wait for the object store.
+"""
 
 
 class NetworkError(Exception):
@@ -32,6 +41,11 @@ class Request:
     body: bytes = b""
     expected_status: int | None = None
     """For a response without a header that identifies a node. Another 2xx, as of a login page, is retried."""
+    request_class: RequestClass | None = None
+    """Default: `read` for `GET` and `HEAD`, and otherwise `write`."""
+
+    def get_class(self) -> RequestClass:
+        return self.request_class or ("read" if self.method in ("GET", "HEAD") else "write")
 
 
 @dataclass(slots=True)

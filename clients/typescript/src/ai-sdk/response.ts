@@ -1,14 +1,14 @@
 /** One response of a chat, and the conversion of its stream to the chunks that the SDK receives. */
 
 import type { UIMessageChunk } from "ai";
-import { RetryTimeoutError } from "../errors.js";
 import type { Chunk } from "../reader.js";
-import { sleep, throwIfAborted } from "../signals.js";
+import { throwIfAborted } from "../signals.js";
 import type { Stream } from "../stream.js";
 import { canDetermineHeader, type Header, isHeaderChunk } from "./header.js";
 import { ToolResults } from "./tool-results.js";
 
-const METADATA_RETRY_DELAY_MS = 1000;
+/** A response outlasts any outage, also one that begins between two of its requests. */
+const RETRY_OPTIONS = { retryTimeoutMs: Number.POSITIVE_INFINITY };
 
 /** Consecutive chunks of a response. */
 export type Page = Chunk<UIMessageChunk[]>;
@@ -24,7 +24,12 @@ export async function readStoredPage(stream: Stream, signal: AbortSignal): Promi
   for (const live of [false, true]) {
     const isSufficient = () => stored.closeReason || canDetermineHeader(stored.data);
     if (isSufficient()) break;
-    const pages = stream.readMessages<UIMessageChunk>({ offset: stored.offset, live, signal });
+    const pages = stream.readMessages<UIMessageChunk>({
+      offset: stored.offset,
+      live,
+      signal,
+      ...RETRY_OPTIONS,
+    });
     for await (const { data, ...position } of pages) {
       for (const chunk of data) stored.data.push(chunk);
       Object.assign(stored, position);
@@ -160,22 +165,15 @@ export class ChatResponse {
 
   async *#readPages(signal: AbortSignal | undefined, storedPage: Page | undefined): AsyncGenerator<Page> {
     if (storedPage) yield storedPage;
-    if (!storedPage?.closeReason) yield* this.stream.readMessages({ offset: storedPage?.offset, signal });
+    if (!storedPage?.closeReason)
+      yield* this.stream.readMessages({ offset: storedPage?.offset, signal, ...RETRY_OPTIONS });
   }
 
   async #detectCancellation(signal: AbortSignal | undefined): Promise<void> {
-    while (!this.isCancelled) {
-      try {
-        const metadata = await this.stream.getMetadata({ signal });
-        this.isCancelled ||=
-          metadata?.closeReason === "cancelled" && parseIncarnation(metadata.nextOffset) === this.incarnation;
-        return;
-      } catch (error) {
-        // Like the read itself, this outlasts any outage.
-        if (!(error instanceof RetryTimeoutError)) throw error;
-        await sleep(METADATA_RETRY_DELAY_MS, signal);
-      }
-    }
+    if (this.isCancelled) return;
+    const metadata = await this.stream.getMetadata({ signal, ...RETRY_OPTIONS });
+    this.isCancelled ||=
+      metadata?.closeReason === "cancelled" && parseIncarnation(metadata.nextOffset) === this.incarnation;
   }
 }
 

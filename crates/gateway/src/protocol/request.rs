@@ -112,7 +112,7 @@ pub struct ReadQuery {
     pub requests_base64: bool,
     /// Whether the response may end before the tail. With `live: false`, the official clients read only one.
     pub is_paged: bool,
-    /// The reader's choice of the interval between SSE comment lines.
+    /// The reader's choice of the interval between SSE comment lines, or of a long-poll's longest wait.
     pub heartbeat_seconds: Option<u8>,
     pub conditions: ConditionalHeaders,
     /// The end of the token also ends a live read.

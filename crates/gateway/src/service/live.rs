@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
@@ -50,7 +51,9 @@ impl StreamService {
     }
 
     fn get_poll_deadline(&self, query: &ReadQuery) -> Instant {
-        let deadline = Instant::now() + self.config.get_long_poll_timeout();
+        let max_wait =
+            query.heartbeat_seconds.map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
+        let deadline = Instant::now() + self.config.get_long_poll_timeout().min(max_wait);
         get_tail_deadline(&query.token).map_or(deadline, |token_deadline| token_deadline.min(deadline))
     }
 

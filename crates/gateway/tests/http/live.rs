@@ -61,6 +61,17 @@ fn time_out_long_poll_with_advanced_cursor() {
 }
 
 #[test]
+fn end_long_poll_after_heartbeat_seconds() {
+    let config = GatewayConfig { long_poll_timeout: Duration::from_secs(3600), ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "a").await;
+        let reply = client.send_get("s?offset=now&live=long-poll&heartbeat=1").await;
+        assert_eq!((reply.get_status(), reply.get_next_offset()), (204, 1));
+    });
+}
+
+#[test]
 fn deliver_exact_text_and_resume_from_last_event_id() {
     run_test(async |server| {
         let client = server.create_http1_client();

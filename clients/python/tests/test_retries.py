@@ -1,0 +1,126 @@
+"""Which requests wait for each other, and which failures end an operation. A mock stands for the nodes."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import httpx
+import pytest
+from support import NODE_HEADERS
+
+from tailwater import AsyncClient, AsyncStream, RetryPolicy, TailwaterError, _cluster, _connection, _retry
+
+pytestmark = pytest.mark.anyio
+
+STREAM_HEADERS = NODE_HEADERS | {
+    "Stream-First-Offset": "1_1",
+    "Stream-Start-Offset": "1_1",
+    "Stream-Writer-Timeout": "1",
+    "Producer-Expected-Seq": "0",
+}
+Handler = Callable[[httpx.Request], Awaitable[httpx.Response | None]]
+
+
+def create_client(
+    handle_request: Handler, hosts: str = "a", policy: RetryPolicy | None = None
+) -> AsyncClient:
+    """A request for a stream succeeds unless `handle_request` returns a response."""
+
+    async def answer_request(request: httpx.Request) -> httpx.Response:
+        if not request.url.path.startswith("/v1/stream/"):
+            return httpx.Response(404)
+        return await handle_request(request) or httpx.Response(204, headers=STREAM_HEADERS)
+
+    http_client = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
+    return AsyncClient([f"http://{host}.test" for host in hosts], http_client=http_client, policy=policy)
+
+
+def build_refusal(status: int, code: str) -> httpx.Response:
+    return httpx.Response(status, headers={"stream-error-code": code})
+
+
+@pytest.mark.parametrize("slow_method", ["GET", "DELETE"])
+async def test_renew_and_close_beside_slow_requests(
+    slow_method: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # No timeout may release a connection.
+    monkeypatch.setattr(
+        _connection, "RetryState", lambda timeout: _retry.RetryState(timeout, attempt_timeout=600)
+    )
+    slow_requests: asyncio.Queue[httpx.Request] = asyncio.Queue()
+    has_renewed, release = asyncio.Event(), asyncio.Event()
+
+    async def delay_request(request: httpx.Request) -> None:
+        if "stream-keep-alive" in request.headers:
+            has_renewed.set()
+        if request.method == slow_method:
+            slow_requests.put_nowait(request)
+            await release.wait()
+
+    start_operation = AsyncStream.read_byte_page if slow_method == "GET" else AsyncStream.delete
+    async with (
+        create_client(delay_request, policy=RetryPolicy(idle_timeout=600)) as client,
+        asyncio.timeout(60),
+    ):
+        operations = asyncio.gather(*(start_operation(client.get_stream(str(index))) for index in range(100)))
+        for _ in range(_cluster.POOL_SIZE):
+            await slow_requests.get()
+        if slow_method == "GET":
+            await client.get_stream("answer").create()
+        async with client.get_stream("answer").create_producer():
+            await has_renewed.wait()
+        await client.get_stream("answer").close("cancelled")
+        release.set()
+        await operations
+
+
+async def test_renew_stream_that_is_created_inside_block() -> None:
+    has_checked, has_renewed = asyncio.Event(), asyncio.Event()
+
+    async def create_after_first_check(request: httpx.Request) -> httpx.Response | None:
+        if "stream-keep-alive" in request.headers:
+            has_renewed.set()
+        if has_checked.is_set():
+            return None
+        if "incarnation" in request.url.params:
+            return httpx.Response(200, headers={"stream-creation-token": "1"})
+        has_checked.set()
+        return build_refusal(404, "stream_not_found")
+
+    async with create_client(create_after_first_check) as client, client.get_stream("a").create_producer():
+        await asyncio.wait_for(has_renewed.wait(), 60)
+
+
+async def test_wait_for_creation_across_outage() -> None:
+    refusals = [build_refusal(404, "stream_not_found"), *(build_refusal(503, "no_leader") for _ in range(3))]
+
+    async def refuse_request(_: httpx.Request) -> httpx.Response | None:
+        return refusals.pop(0) if refusals else None
+
+    async with create_client(refuse_request, policy=RetryPolicy(retry_timeout=0.001)) as client:
+        assert (await client.get_stream("a").wait_for_creation()).next_offset == "1_1"
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+async def test_leave_endpoint_after_timeout_only_if_silent(
+    is_busy: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_cluster, "MAX_BUSY_SILENCE_SECONDS", 600 if is_busy else 0)
+    hosts: list[str] = []
+
+    async def fail_second_append(request: httpx.Request) -> None:
+        if request.method == "POST":
+            hosts.append(request.url.host)
+            if len(hosts) == 2:
+                raise TimeoutError
+
+    async with create_client(fail_second_append, "ab") as client:
+        producer = client.get_stream("a").create_producer()
+        for value in "abc":
+            await producer.append(value)
+    assert [host == hosts[0] for host in hosts] == [True, True, is_busy, is_busy]
+
+
+async def test_refuse_synchronous_token_function() -> None:
+    async with AsyncClient(["http://a.test"], token=lambda _: "token") as client:
+        with pytest.raises(TailwaterError, match="async token function"):
+            await client.get_stream("a").get_info()

@@ -1,0 +1,143 @@
+// Which requests wait for each other, and which failures end an operation. A mock `fetch` stands for the nodes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { AbstractChat } from "ai";
+import { createMemoryChat } from "./memory-chat.js";
+import { collectText, createGate, LOOKUP_HEADERS, TEST_OPTIONS, waitUntil } from "./support.js";
+
+const endpoints = ["http://node.invalid"];
+const formatOffset = (position) => `${"1".padStart(16, "0")}_${`${position}`.padStart(16, "0")}`;
+const OFFSET_HEADERS = Object.fromEntries(
+  ["Next", "First", "Start"].map((kind) => [`Stream-${kind}-Offset`, formatOffset(0)]),
+);
+const buildSuccess = () =>
+  new Response(null, { status: 204, headers: { ...LOOKUP_HEADERS, ...OFFSET_HEADERS } });
+const buildRefusal = (status, code) => new Response(null, { status, headers: { "Stream-Error-Code": code } });
+const buildEvents = (body) => new Response(body, { headers: { "Content-Type": "text/event-stream" } });
+const buildLastEvents = (data) =>
+  buildEvents(
+    `event:data\ndata:${data}\n\nevent:control\ndata:{"streamNextOffset":"${formatOffset(9)}","streamClosed":true}\n\n`,
+  );
+/** Longer than a `retryTimeoutMs` of 1. */
+const buildOutage = () => Array.from({ length: 3 }, () => buildRefusal(503, "no_leader"));
+
+const SLOW_OPERATIONS = {
+  pages: [(stream) => stream.readBytePage(), "GET"],
+  purges: [(stream) => stream.purge(), "DELETE"],
+  patches: [(stream) => stream.updateMetadata({}), "PATCH"],
+};
+
+for (const [kind, [startOperation, slowMethod]] of Object.entries(SLOW_OPERATIONS)) {
+  test(`a producer and a closure do not wait behind slow ${kind}`, TEST_OPTIONS, async () => {
+    const gate = createGate();
+    let [slowCount, retryCount] = [0, 0];
+    const fetch = async (_, { method }) => {
+      if (method === slowMethod && ++slowCount) await gate;
+      return buildSuccess();
+    };
+    const client = new Client({ endpoints, fetch, onRetry: () => retryCount++ });
+    const operations = Array.from({ length: 200 }, (_, index) =>
+      startOperation(client.getStream(`${index}`)),
+    );
+    await waitUntil("the slow requests have all permits", () => slowCount >= 64);
+    const stream = client.getStream("answer");
+    if (kind !== "patches") await stream.create();
+    await client.getStream("answer").createProducer().append("a");
+    await stream.close("cancelled");
+    assert.deepEqual([slowCount, retryCount], [64, 0]);
+    gate.resolve();
+    await Promise.all(operations);
+  });
+}
+
+test("an idle producer waits for the creation of its stream", TEST_OPTIONS, async () => {
+  let lookupCount = 0;
+  const fetch = async (url) =>
+    url.includes("incarnation=") && ++lookupCount <= 3
+      ? new Response(null, { headers: { "Stream-Creation-Token": "1" } })
+      : buildSuccess();
+  const producer = new Client({ endpoints, fetch }).getStream("later").createProducer();
+  await producer.keepAlive(waitUntil("the producer has found the stream", () => lookupCount > 3));
+  assert.equal(await producer.append("a"), formatOffset(0));
+});
+
+test("a reader that waits for a creation outlasts outages", TEST_OPTIONS, async () => {
+  const responses = [buildRefusal(404, "stream_not_found"), ...buildOutage(), buildSuccess()];
+  responses.push(...buildOutage(), buildLastEvents(btoa("text")));
+  const client = new Client({ endpoints, retryTimeoutMs: 1, fetch: async () => responses.shift() });
+  assert.equal(await collectText(client.getStream("a").readText({ waitForCreation: true })), "text");
+});
+
+test("a chat outlasts an outage before each of its reads", TEST_OPTIONS, async () => {
+  const textStart = '{"type":"text-start","id":"a"}';
+  const textDelta = '{"type":"text-delta","id":"a","delta":"Hello"}';
+  const pageHeaders = {
+    "Stream-Next-Offset": formatOffset(textStart.length + 2),
+    "Stream-Up-To-Date": "true",
+  };
+  const storedPage = new Response(`[${textStart}]`, { headers: { ...OFFSET_HEADERS, ...pageHeaders } });
+  for (const [startRead, responses] of [
+    [
+      (chat) => chat.sendMessage({ text: "Hi" }),
+      [...buildOutage(), buildLastEvents(`[${textStart},${textDelta}]`)],
+    ],
+    [
+      (chat) => chat.resumeStream(),
+      [...buildOutage(), storedPage, ...buildOutage(), buildLastEvents(`[${textDelta}]`)],
+    ],
+  ]) {
+    const client = new Client({ endpoints, retryTimeoutMs: 1, fetch: async () => responses.shift() });
+    const transport = new TailwaterChatTransport({
+      client,
+      fetch: async () => Response.json({ stream: "a" }),
+    });
+    const chat = createMemoryChat(AbstractChat, { transport });
+    await startRead(chat);
+    assert.deepEqual([chat.error, chat.getResponseText()], [undefined, "Hello"]);
+  }
+});
+
+test("a shared reader refreshes each token that expires before an event", TEST_OPTIONS, async () => {
+  const buildExpiry = () => [buildEvents(":\n\n"), buildRefusal(401, "token_expired")];
+  const lastEvent = { index: 0, data: "text", next_offset: formatOffset(4), close_reason: "completed" };
+  const responses = [
+    ...buildExpiry(),
+    ...buildExpiry(),
+    buildEvents(`data:${JSON.stringify(lastEvent)}\n\n`),
+  ];
+  const options = { endpoints, liveReadMode: "shared", token: () => "token" };
+  const client = new Client({ ...options, fetch: async () => responses.shift() });
+  assert.equal(await collectText(client.getStream("a").readText()), "text");
+});
+
+for (const isBusy of [true, false]) {
+  test(
+    `a timeout leaves an endpoint only if that is silent, isBusy = ${isBusy}`,
+    TEST_OPTIONS,
+    async (context) => {
+      // The clock advances only on request, so that the speed of the machine does not matter.
+      let time = 0;
+      context.mock.method(performance, "now", () => time);
+      const hosts = [];
+      const fetch = async (url, { method }) => {
+        if (method !== "POST" || hosts.push(new URL(url).host) !== 2) return buildSuccess();
+        if (!isBusy) time += 2000;
+        return createGate();
+      };
+      const client = new Client({
+        endpoints: ["http://a.invalid", "http://b.invalid"],
+        idleTimeoutMs: 20,
+        fetch,
+      });
+      const producer = client.getStream("a").createProducer();
+      for (const value of "abc") await producer.append(value);
+      assert.deepEqual(
+        hosts.map((host) => host === hosts[0]),
+        [true, true, isBusy, isBusy],
+      );
+    },
+  );
+}
