@@ -17,5 +17,9 @@ createServer(createRequestHandler({ endpoints, generateResponse, keysPath })).li
   },
 );
 
-const { completion } = await startNotifier({ endpoints, keysPath });
+const { completion } = await startNotifier({ endpoints, keysPath }).catch((error) => {
+  if (error.status !== 401) throw error;
+  console.error(`Set KEYS_FILE to the cluster's auth.keys_file. The cluster has answered ${error.message}`);
+  process.exit(1);
+});
 await completion;

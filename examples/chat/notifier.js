@@ -19,13 +19,24 @@ async function sendNotice(client, { userId, conversationName, turnId }) {
   await notices.createMessageProducer().append({ conversationName, turnId });
 }
 
+/** One user's refused notice, as for a closed stream, must not stop the notices of all others. */
+function skipRefusedNotice(error, { userId }) {
+  // A refused token concerns every user.
+  if (!error.status || error.status === 401) throw error;
+  console.error(`${getNoticesName(userId)}: a notice was skipped after ${error}`);
+}
+
 async function consumeFeed(client, offset, signal) {
   const partition = client.getStream(`${FEED_SETTINGS.destination}/0`);
   for await (const chunk of partition.readMessages({ offset, signal, waitForCreation: true })) {
     // A gap needs no action: the answers that it hides only get no notice.
     const completions = chunk.data.filter((event) => event.close_reason === "completed");
     const responses = completions.map((event) => parseResponseName(event.stream)).filter(Boolean);
-    await Promise.all(responses.map((response) => sendNotice(client, response)));
+    await Promise.all(
+      responses.map((response) =>
+        sendNotice(client, response).catch((error) => skipRefusedNotice(error, response)),
+      ),
+    );
     if (chunk.data.length === 0) continue;
     // The creation replaces a checkpoint that has expired.
     await client.getStream(CHECKPOINT_NAME).create();

@@ -1,5 +1,5 @@
 // The application server. It starts responses, but the page reads them from the cluster directly.
-// Each page gets a token that can only read and close the streams of its user.
+// Each page gets a token that can only read the streams of its user, and close that user's responses.
 
 import { createHash, randomUUID } from "node:crypto";
 import { readdirSync } from "node:fs";
@@ -7,7 +7,7 @@ import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
 import { Client } from "@tailwater/client";
 import { Conversations } from "./conversations.js";
-import { getConversationName, getUserPrefix } from "./public/names.js";
+import { getConversationName, getResponsePrefix, getUserPrefix } from "./public/names.js";
 import { createTokenSigner } from "./tokens.js";
 
 const MAX_PROMPT_BYTES = 64 * 1024;
@@ -71,7 +71,7 @@ export function createRequestHandler({
     const disconnection = new AbortController();
     response.on("close", () => disconnection.abort(new Error("the page has stopped waiting")));
     await conversations.startTurn(conversationName, turnId, prompt, disconnection.signal);
-    sendJson(response, 200, {});
+    sendJson(response, 200, { conversationName });
   }
 
   async function routeRequest(request, response) {
@@ -84,7 +84,11 @@ export function createRequestHandler({
     const userId = identifyUser(request, response);
     if (path === "/api/session") return sendJson(response, 200, { userId, endpoints: pageEndpoints });
     if (path === "/api/token") {
-      const token = await signToken(userId, { prefix: getUserPrefix(userId), operations: ["read", "close"] });
+      const token = await signToken(
+        userId,
+        { prefix: getUserPrefix(userId), operations: ["read"] },
+        { prefix: getResponsePrefix(userId), operations: ["close"] },
+      );
       return sendJson(response, 200, { token, lifetimeSeconds: tokenLifetimeSeconds });
     }
     const [, conversationId, turnId] = TURN_PATH.exec(path) ?? [];

@@ -11,6 +11,9 @@ export const getConversationName = (userId, conversationId) =>
 export const getResponseName = (conversationName, turnId) =>
   `${conversationName.replace("/~/chat/", "/~/response/")}/${turnId}`;
 
+/** The start of the names of all of a user's responses. */
+export const getResponsePrefix = (userId) => `${getUserPrefix(userId)}response/`;
+
 /** Returns `undefined` for any other stream than a response. */
 export function parseResponseName(name) {
   const [, userId, conversationId, turnId] =

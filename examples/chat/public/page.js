@@ -8,6 +8,7 @@ const TURNS_PER_PAGE = 10;
 const LOAD_DISTANCE_PIXELS = 200;
 const IDLE_CHECK_INTERVAL_MS = 3000;
 const UNCONFIRMED_NOTICE = "Your message is not confirmed. Send it again: it appears only once.";
+const DELETED_NOTICE = "This conversation was deleted. A message starts it again.";
 const STATUS_LABELS = { completed: "Completed", cancelled: "Stopped", failed: "The generation failed" };
 const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "#turn"];
 const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.map((selector) =>
@@ -31,6 +32,9 @@ const sidebar = new Sidebar(client, userId, conversationName);
 const turns = new Map();
 /** The message that is not yet in the conversation. A repeated or corrected send keeps its `turnId`. */
 let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
+/** The last turn, while its response is open. It lets a page that is reloaded during an outage stop the model. */
+const openTurnKey = `open-turn/${conversationName}`;
+let savedTurn = JSON.parse(sessionStorage.getItem(openTurnKey));
 let isSending = false;
 let isConversationLoaded = false;
 /** The position of the first turn in the log, if there are earlier ones that are not being loaded. */
@@ -55,6 +59,17 @@ function listOpenTurns() {
   return [...turns.values()].filter(({ finalStatus, isStopping }) => !finalStatus && !isStopping);
 }
 
+function saveOpenTurn() {
+  const turn = [...turns.values()].find(
+    ({ element, finalStatus }) => !finalStatus && element === log.lastElementChild,
+  );
+  if (turn?.turnId === savedTurn?.turnId) return;
+  savedTurn = turn
+    ? { turnId: turn.turnId, prompt: turn.element.querySelector(".prompt").textContent }
+    : null;
+  sessionStorage.setItem(openTurnKey, JSON.stringify(savedTurn));
+}
+
 /** A change of the log's size, as in a rotation, moves its end although the user has not scrolled. */
 function recordScrollPosition() {
   const logSize = `${log.clientWidth}x${log.clientHeight}`;
@@ -72,6 +87,7 @@ function updatePage(change = () => {}) {
     [...log.children].find((turn) => turn.getBoundingClientRect().top >= logTop) ?? log.lastElementChild;
   const anchorTop = anchor?.offsetTop;
   change();
+  saveOpenTurn();
   const openStatus = isReconnecting ? "Reconnecting…" : "Streaming";
   for (const { element, finalStatus, isStopping } of turns.values()) {
     setText(element.querySelector(".status"), finalStatus ?? (isStopping ? "Stopping…" : openStatus));
@@ -118,7 +134,11 @@ function stopResponse(turn) {
   // During an outage of the cluster, only the server can stop the model.
   callServer("DELETE", `${conversationPath}/turns/${turn.turnId}`).catch(() => {});
   stream.close("cancelled").then(
-    () => sessionStorage.removeItem(stream.name),
+    ({ closeReason }) => {
+      sessionStorage.removeItem(stream.name);
+      if (closeReason === "completed") errorText = "The answer was complete before Stop arrived.";
+      updatePage();
+    },
     (error) => {
       sessionStorage.removeItem(stream.name);
       turn.isStopping = false;
@@ -152,6 +172,7 @@ async function followResponse(turn) {
 /** Adds a turn at the end of the log, or at its start if it `isEarlier`. */
 function addTurn({ turnId, prompt }, isEarlier = false) {
   confirmMessage(turnId, prompt);
+  if (errorText === DELETED_NOTICE) errorText = "";
   // A send that is repeated after a restart of the server can append its turn again. The first one counts.
   if (turns.has(turnId) && !isEarlier) return;
   if (!turns.has(turnId)) {
@@ -174,6 +195,8 @@ async function loadEarlierTurns() {
   earlierOffset = page.hasEarlierData ? page.firstOffset : undefined;
   isConversationLoaded = true;
   updatePage(() => {
+    // The log may have the saved turn, which other devices can have pushed out of the last page.
+    if (!before) log.replaceChildren();
     for (const turn of page.data.reverse()) addTurn(turn, true);
   });
   return page.offset;
@@ -191,7 +214,7 @@ async function followConversation() {
     } catch (error) {
       if (error.status !== 404 && error.status !== 410) throw error;
     }
-    if (turns.size > 0) errorText = "This conversation was deleted. A message starts it again.";
+    if (turns.size > 0) errorText = DELETED_NOTICE;
     [isConversationLoaded, earlierOffset] = [true, undefined];
     turns.clear();
     updatePage(() => log.replaceChildren());
@@ -211,9 +234,13 @@ form.addEventListener("submit", async (event) => {
   setUnsentMessage({ turnId, prompt });
   [isSending, errorText] = [true, ""];
   log.scrollTop = log.scrollHeight;
+  // The button is about to be disabled, which would move its focus to the body.
+  if (document.activeElement === sendButton) input.focus();
   updatePage();
   try {
-    await callServer("PUT", `${conversationPath}/turns/${turnId}`, prompt);
+    const answer = await callServer("PUT", `${conversationPath}/turns/${turnId}`, prompt);
+    // The user has changed, as after the deletion of the cookie, so the turn is in another conversation.
+    if (answer.conversationName !== conversationName) return location.reload();
     endCreationWait();
     sidebar.refreshList().catch(showError);
     // The turn is stored, but a repeated one can precede the turns that the log has loaded.
@@ -236,7 +263,7 @@ new ResizeObserver(() => updatePage()).observe(log, { box: "border-box" });
 setInterval(reportIdleResponses, IDLE_CHECK_INTERVAL_MS);
 
 if (unsentMessage) input.value = unsentMessage.prompt;
-updatePage();
+updatePage(() => savedTurn && addTurn(savedTurn));
 followConversation().catch(showError);
 sidebar.followListing().catch(showError);
 sidebar.followNotices().catch(showError);

@@ -12,15 +12,17 @@ const [list, readyNotice, template] = ["nav ul", "#ready", "#entry"].map((select
   document.querySelector(selector),
 );
 
+/** `localStorage` has the name of a conversation's ready response, until a page opens that conversation. */
+const getReadyKey = (conversationName) => `ready/${conversationName}`;
+
 export class Sidebar {
   /** By stream name. Each has its `element`, and a `controller` that ends its readers. */
   #entries = new Map();
-  /** The responses in other conversations whose notices this page has received. */
-  #readyResponseNames = new Set();
 
   constructor(client, userId, currentName) {
     Object.assign(this, { client, currentName, prefix: getConversationName(userId, "") });
     this.notices = client.getStream(getNoticesName(userId));
+    localStorage.removeItem(getReadyKey(currentName));
   }
 
   async followListing() {
@@ -49,10 +51,11 @@ export class Sidebar {
       try {
         const offset = localStorage.getItem(name) ?? undefined;
         for await (const chunk of this.notices.readMessages({ offset, waitForCreation: true })) {
+          const notices = chunk.data.filter((notice) => notice.conversationName !== this.currentName);
+          for (const { conversationName, turnId } of notices)
+            localStorage.setItem(getReadyKey(conversationName), getResponseName(conversationName, turnId));
           localStorage.setItem(name, chunk.offset);
-          await this.#showNotices(
-            chunk.data.filter((notice) => notice.conversationName !== this.currentName),
-          );
+          await this.#showNotices(notices);
         }
       } catch (error) {
         if (error.status !== 404 && error.status !== 410) throw error;
@@ -97,7 +100,7 @@ export class Sidebar {
     const response = { name: stream.name, label: "" };
     entry.response = response;
     try {
-      for await (const { closeReason } of stream.readBytes({
+      for await (const { closeReason } of stream.readText({
         offset: "now",
         signal: entry.controller.signal,
       })) {
@@ -111,16 +114,15 @@ export class Sidebar {
     }
   }
 
-  #showState({ element, response }) {
-    const isReady = this.#readyResponseNames.has(response?.name);
+  #showState({ name, element, response }) {
+    const isReady = localStorage.getItem(getReadyKey(name)) === response?.name;
     element.querySelector(".state").textContent = isReady ? "Ready" : (response?.label ?? "");
   }
 
   async #showNotices(notices) {
     if (notices.some(({ conversationName }) => !this.#entries.has(conversationName)))
       await this.refreshList();
-    for (const { conversationName, turnId } of notices) {
-      this.#readyResponseNames.add(getResponseName(conversationName, turnId));
+    for (const { conversationName } of notices) {
       const entry = this.#entries.get(conversationName);
       if (!entry) continue;
       this.#showState(entry);

@@ -178,6 +178,35 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
     assert.deepEqual([await getTexts(page, ".prompt"), await isSendDisabled(page)], [["Second"], false]);
   });
 
+  await testPage("stops the model after a reload during an outage", async (page) => {
+    await startResponse(page);
+    for (const proxy of [pageProxy, serverProxy]) startOutage(proxy);
+    await page.reload();
+    await clickButton(page, "#stop");
+    await waitUntil("the generation ends", () => !model.isGenerating);
+    [pageProxy.isRefusing, serverProxy.isRefusing] = [false, false];
+    await waitForText(page, ".status", "Stopped");
+    assert.deepEqual(await getTexts(page, ".prompt"), ["First"]);
+  });
+
+  await testPage("ends the notice of a deletion when another tab sends", async (page) => {
+    await startResponse(page);
+    await completeResponse(page);
+    await client.getStream(`user/test/~/chat/${page.url().split("/").at(-1)}`).delete();
+    await waitForText(page, "#notice", "This conversation was deleted");
+    await fetch(`${page.url().replace("/c/", "/api/conversations/")}/turns/a`, {
+      method: "PUT",
+      body: "Second",
+    });
+    await waitForText(page, ".prompt", "Second");
+    assert.doesNotMatch((await getTexts(page, "#notice"))[0], /deleted/);
+  });
+
+  await testPage("gives the input half of a phone's width", async (page) => {
+    await page.setViewport({ width: 390, height: 700 });
+    assert.ok((await page.$eval("input", ({ offsetWidth }) => offsetWidth)) > 170);
+  });
+
   await testPage("follows the end of the log after a rotation", async (page) => {
     await page.setViewport({ width: 300, height: 700 });
     await startResponse(page);

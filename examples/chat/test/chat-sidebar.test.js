@@ -105,7 +105,7 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
     );
     assert.deepEqual(await getTexts(page, ".response"), [RESPONSE_TEXT, RESPONSE_TEXT]);
     await waitForStates("Failed", 1);
-    await waitForStates("Ready", 0);
+    await waitForStates("Ready", 18);
   });
 
   await context.test("announces an answer that was completed while no page and no notifier ran", async () => {
@@ -122,9 +122,28 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
     stopNotifier = await runNotifier();
     await page.goto(pageUrl);
     await waitForText(page, "#ready", "Your answer is ready: <i>Topic</i> 2");
-    await waitForStates("Ready", 1);
+    await waitForStates("Ready", 18);
     const { data } = await notices.readMessagePage({ offset });
     assert.deepEqual(data, [{ conversationName: getConversationName(userId, "other-2"), turnId: "second" }]);
+    await stopNotifier();
+  });
+
+  await context.test("the notifier skips a notice for a closed stream", async (subtest) => {
+    await client.getStream(getNoticesName("closed")).create({ contentType: "application/json" });
+    await client.getStream(getNoticesName("closed")).close();
+    const { mock } = subtest.mock.method(console, "error", () => {});
+    stopNotifier = await runNotifier();
+    const completeResponse = async (otherUserId) => {
+      const response = client.getStream(getResponseName(getConversationName(otherUserId, "a"), "first"));
+      await response.create();
+      await response.close();
+    };
+    await completeResponse("closed");
+    await waitUntil("the notice is skipped", () => mock.callCount() > 0);
+    await completeResponse("open");
+    await waitUntil("the next user has a notice", () =>
+      client.getStream(getNoticesName("open")).getMetadata(),
+    );
     await stopNotifier();
   });
 
@@ -179,9 +198,10 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
 
   await context.test("a page's token neither writes nor reaches another user", async () => {
     const name = getConversationName(userId, "long");
-    const ownStream = new Client({ endpoints, token: (await callServer("/api/token")).token }).getStream(
-      name,
-    );
+    const ownClient = new Client({ endpoints, token: (await callServer("/api/token")).token });
+    const ownStream = ownClient.getStream(name);
+    for (const stream of [ownStream, ownClient.getStream(getNoticesName(userId))])
+      await assert.rejects(stream.close(), { code: "token_insufficient" });
     await assert.rejects(ownStream.createMessageProducer().append({}), { code: "token_insufficient" });
     const otherClient = new Client({
       endpoints,

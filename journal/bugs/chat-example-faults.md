@@ -1,0 +1,18 @@
+# Faults of the chat example
+
+**Found by** an independent tester (a model), with browsers and real processes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A visitor closed their own notices stream. The server exited at their next answer, and again at each restart | The page's token could close every stream of its user, and the notifier rethrew the refusal before its checkpoint | The token closes only responses. A refused notice is logged and skipped, which also revives a server that is already stuck |
+| After a reload during an outage, Stop was disabled | The page learned of turns only from the cluster | `sessionStorage` has the last open turn |
+| Opening one ready answer erased the mark of all others | The position in the notices was saved, but the marks were not | `localStorage` has a mark until its conversation is opened |
+| On a phone, the input showed two to seven characters | The sidebar kept its column beside the form | Below 600 px, the form spans both columns |
+| A second tab kept saying that the conversation was deleted | Only the tab's own message cleared the notice | Any turn clears it |
+
+Five smaller faults were fixed without a test: a message after the cookie's deletion never appeared, a late Stop got no notice, a blank message got no explanation, the focus left the
+form after Send, and the error for a missing `KEYS_FILE` did not name it.
+
+Three remain. Deleting a conversation does not stop its model. A first message that fails can leave an empty conversation with its title. Another user's address shows an empty chat without an explanation.
+
+**Tests.** `chat-sidebar.test.js` for the first and third row, and `chat-failures.test.js` for the others.
