@@ -174,7 +174,7 @@ outcome, unless you have dropped the failed producer. After the continuation it 
 ### Testing a client
 
 [`tests/producers`](../tests/producers/run.py) checks the four guarantees for each language. It runs producers through a proxy that
-drops, delays, repeats and refuses requests, while some of them fail, are cancelled or are killed. A further client needs only a
+drops, delays, repeats and refuses requests, while some of them fail, are cancelled or are killed. It then has each reader wait for a stream and follow it across outages. A further client needs only a
 [small driver](../tests/producers/driver_process.py).
 
 ```sh

@@ -11,6 +11,7 @@ Commands with the same `token` share a client, which has their `retry_timeout_se
 | `cancel` | Stops `producer` during an append | Empty |
 | `fence` | Calls `fence_appends` | The tail |
 | `read` | Reads the stream up to its tail | The text |
+| `follow` | Waits for the stream, and tails it in `mode` until it has `byte_count` bytes | The bytes in hex |
 """
 
 import asyncio
@@ -32,6 +33,7 @@ def build_driver_commands(program: Path) -> dict[str, list[str]]:
         "rust": [str(program.parent / "examples/producer_driver")],
         "typescript": ["node", str(DRIVER_DIRECTORY / "driver.mjs")],
         "python": [sys.executable, str(DRIVER_DIRECTORY / "driver.py")],
+        "python-tasks": [sys.executable, str(DRIVER_DIRECTORY / "driver.py"), "--cancel-tasks"],
     }
 
 

@@ -44,6 +44,11 @@ class FaultProxy:
         self, session: aiohttp.ClientSession, endpoints: list[str], seed: int, counts: Counter[str]
     ) -> None:
         self.outages: dict[str, Outage] = {}
+        self.fault_probability = FAULT_PROBABILITY
+        self.is_offline = False
+        """Refuses every request, and cuts each event stream at its next bytes."""
+        self.absence_count = 0
+        """The number of forwarded answers that show no stream."""
         self._session, self._endpoints, self._counts = session, endpoints, counts
         self._random = random.Random(seed)
         self._kept_requests: dict[str, list[RecordedRequest]] = defaultdict(list)
@@ -53,7 +58,9 @@ class FaultProxy:
         recorded = RecordedRequest(
             request.method, request.raw_path, dict(request.headers), await request.read()
         )
-        is_faulty = self._random.random() < FAULT_PROBABILITY
+        if self.is_offline:
+            return build_refusal(*REFUSALS["no leader"])
+        is_faulty = self._random.random() < self.fault_probability
         fault = self._random.choice(TRANSIENT_FAULTS) if is_faulty else "none"
         if request.method == "POST":
             if (outage := self.outages.get(token)) and (recorded.body or outage.has_append.is_set()):
@@ -70,7 +77,7 @@ class FaultProxy:
         if fault == "delay":
             await asyncio.sleep(self._random.uniform(0, MAX_DELAY_SECONDS))
         if request.query.get("live") == "sse" and fault != "drop request":
-            return await self._forward_events(request)
+            return await self._forward_events(request, recorded.body, fault)
         response = (
             web.Response() if fault == "drop request" else await self._forward_request(recorded, "current")
         )
@@ -84,11 +91,17 @@ class FaultProxy:
             if self._random.random() < probability:
                 await self._forward_request(request, "late")
 
-    async def _forward_events(self, request: web.BaseRequest) -> web.StreamResponse:
-        async with self._session.get(self._endpoints[0] + request.raw_path) as node_response:
+    async def _forward_events(self, request: web.BaseRequest, body: bytes, fault: str) -> web.StreamResponse:
+        url = self._endpoints[0] + request.raw_path
+        async with self._session.request(request.method, url, data=body or None) as node_response:
             response = web.StreamResponse(status=node_response.status, headers=copy_headers(node_response))
             await response.prepare(request)
             async for data in node_response.content.iter_any():
+                self.absence_count += b"stream_not_found" in data
+                if request.transport and (self.is_offline or fault == "drop response"):
+                    await response.write(data[: self._random.randrange(len(data))])
+                    request.transport.close()
+                    break
                 await response.write(data)
         return response
 
@@ -98,6 +111,7 @@ class FaultProxy:
             request.method, url, headers=request.headers, data=request.body
         ) as response:
             body = await response.read()
+        self.absence_count += response.status == 404 and request.target.startswith("/v1/stream/")
         self._counts[f"{kind} attempt excluded"] += body.count(b"stale_barrier_index")
         return web.Response(status=response.status, headers=copy_headers(response), body=body)
 

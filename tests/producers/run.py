@@ -1,4 +1,6 @@
-"""Checks the producers of all clients against docs/producers.md. Run it with the Python client's interpreter.
+"""Checks the producers of all clients against docs/producers.md, and then their readers.
+
+Run it with the Python client's interpreter.
 
 A seed fixes how each producer stops and the sequence of the proxy's faults, but not the order of requests.
 """
@@ -9,6 +11,7 @@ import logging
 import sys
 import tempfile
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -20,11 +23,24 @@ from checks import list_violations
 from driver_process import DriverProcess, build_driver_commands
 from launcher import run_dev_cluster
 from proxy import FaultProxy
+from readers import follow_with_command_line, follow_with_driver, run_reader
 from scenario import LONG_TIMEOUT_SECONDS, Scenario
 
 CONCURRENT_SEED_COUNT = 2
+READER_SEED_COUNT = 2
 # Each language must reach these, so that a passing run means something.
 REQUIRED_PATHS = ["current attempt excluded", "late attempt excluded"]
+# Each is a driver and its mode.
+READERS = [
+    ("rust", None),
+    ("python", None),
+    ("command-line", None),
+    *(("typescript", mode) for mode in ("sse", "shared", "long-poll")),
+]
+
+
+def open_session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(skip_auto_headers=["Content-Type", "Accept-Encoding"], auto_decompress=False)
 
 
 async def run_seed(
@@ -32,9 +48,7 @@ async def run_seed(
 ) -> list[str]:
     """Returns the violations."""
     url = f"{endpoints[0]}/v1/stream/{name}"
-    async with aiohttp.ClientSession(
-        skip_auto_headers=["Content-Type", "Accept-Encoding"], auto_decompress=False
-    ) as session:
+    async with open_session() as session:
         await session.put(url, headers={"Content-Type": "text/plain"}, raise_for_status=True)
         proxy = FaultProxy(session, endpoints, seed, counts)
         scenario = Scenario(proxy, seed)
@@ -65,10 +79,38 @@ async def check_language(language: str, command: list[str], endpoints: list[str]
     return not violations
 
 
-async def check_languages(commands: dict[str, list[str]], endpoints: list[str], seeds: range) -> bool:
-    return all(
-        await asyncio.gather(*(check_language(*entry, endpoints, seeds) for entry in commands.items()))
+async def check_reader(
+    program: Path, language: str, mode: str | None, endpoints: list[str], seed: int
+) -> bool:
+    name = f"reader-{language}-{mode or 'default'}-{seed}"
+    async with open_session() as session:
+        proxy = FaultProxy(session, endpoints, seed, Counter())
+        async with RawTestServer(proxy.handle_request) as server:
+            arguments = [f"http://127.0.0.1:{server.port}", name]
+            if command := build_driver_commands(program).get(language):
+                follow_stream = partial(follow_with_driver, [*command, *arguments], mode)
+            else:
+                follow_stream = partial(follow_with_command_line, program, *arguments)
+            run = run_reader(proxy, session, f"{endpoints[0]}/v1/stream/{name}", seed, follow_stream)
+            try:
+                violations = await asyncio.wait_for(run, LONG_TIMEOUT_SECONDS)
+            except TimeoutError:
+                violations = ["the reader has not received all bytes"]
+    print(f"{name}: {len(violations)} violations", *violations, sep="\n")
+    return not violations
+
+
+async def check_clients(program: Path, endpoints: list[str], seeds: range) -> bool:
+    commands = build_driver_commands(program)
+    results = await asyncio.gather(*(check_language(*entry, endpoints, seeds) for entry in commands.items()))
+    results += await asyncio.gather(
+        *(
+            check_reader(program, *reader, endpoints, seed)
+            for reader in READERS
+            for seed in seeds[:READER_SEED_COUNT]
+        )
     )
+    return all(results)
 
 
 def main() -> None:
@@ -90,7 +132,7 @@ def main() -> None:
         ) as cluster,
     ):
         endpoints = [node["url"] for node in cluster["nodes"]]
-        has_passed = asyncio.run(check_languages(build_driver_commands(arguments.program), endpoints, seeds))
+        has_passed = asyncio.run(check_clients(arguments.program, endpoints, seeds))
     sys.exit(not has_passed)
 
 

@@ -7,9 +7,10 @@ const [endpoint, name] = process.argv.slice(2);
 const streamsByToken = {};
 const handles = {};
 
-async function executeCommand({ operation, token, retry_timeout_seconds, producer, epoch, values }) {
+async function executeCommand(command) {
+  const { operation, token, retry_timeout_seconds, producer, epoch, values, mode, byte_count } = command;
   const options = { endpoints: [endpoint], token, retryTimeoutMs: 1000 * retry_timeout_seconds };
-  streamsByToken[token] ??= new Client(options).getStream(name);
+  streamsByToken[token] ??= new Client({ ...options, liveReadMode: mode }).getStream(name);
   const stream = streamsByToken[token];
   switch (operation) {
     case "open": {
@@ -33,6 +34,14 @@ async function executeCommand({ operation, token, retry_timeout_seconds, produce
       let text = "";
       for await (const { data } of stream.readText({ live: false })) text += data;
       return text;
+    }
+    case "follow": {
+      let bytes = Buffer.alloc(0);
+      for await (const { data } of stream.readBytes({ offset: "now", waitForCreation: true })) {
+        bytes = Buffer.concat([bytes, data]);
+        if (bytes.length >= byte_count) break;
+      }
+      return bytes.toString("hex");
     }
   }
 }

@@ -5,11 +5,35 @@ import json
 import sys
 from typing import Any
 
-from tailwater import AsyncClient, AsyncProducer, ProducerIdentity, RetryPolicy, TailwaterError
+from tailwater import (
+    AsyncClient,
+    AsyncProducer,
+    AsyncStream,
+    ProducerIdentity,
+    RetryPolicy,
+    RetryTimeoutError,
+    TailwaterError,
+)
 
-endpoint, name = sys.argv[1:]
+*options, endpoint, name = sys.argv[1:]
 clients_by_token: dict[str, AsyncClient] = {}
 producers: dict[str, AsyncProducer[str | bytes]] = {}
+append_tasks: dict[str, asyncio.Task[Any] | None] = {}
+
+
+async def follow_stream(stream: AsyncStream, byte_count: int) -> str:
+    await stream.wait_for_creation()
+    data = b""
+    while len(data) < byte_count:
+        try:
+            async for chunk in stream.read_bytes():
+                if len(data := data + chunk.data) >= byte_count:
+                    break
+        except RetryTimeoutError:
+            # Only a reader that has not connected yet may give up.
+            if data:
+                raise
+    return data.hex()
 
 
 async def execute_command(command: dict[str, Any]) -> str | None:
@@ -22,23 +46,28 @@ async def execute_command(command: dict[str, Any]) -> str | None:
             identity = None if command["epoch"] is None else ProducerIdentity("shared", command["epoch"])
             producers[command["producer"]] = stream.create_producer(identity=identity)
         case "append":
+            append_tasks[command["producer"]] = asyncio.current_task()
             for value in command["values"]:
                 await producers[command["producer"]].submit(value)
             return await producers[command["producer"]].flush()
+        case "cancel" if "--cancel-tasks" in options:
+            if task := append_tasks[command["producer"]]:
+                task.cancel()
         case "cancel":
-            # The cancellation of a caller interrupts no request.
             await clients_by_token[token].close()
         case "fence":
             return await stream.fence_appends()
         case "read":
             return "".join([chunk.data async for chunk in stream.read_text(live=False)])
+        case "follow":
+            return await follow_stream(stream, command["byte_count"])
     return ""
 
 
 async def answer_command(command: dict[str, Any]) -> None:
     try:
         answer = {"result": await execute_command(command)}
-    except TailwaterError as error:
+    except (TailwaterError, asyncio.CancelledError) as error:
         answer = {"error": repr(error)}
     print(json.dumps({"id": command["id"], **answer}), flush=True)
 

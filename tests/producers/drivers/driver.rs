@@ -19,6 +19,7 @@ struct Command {
     producer: String,
     epoch: Option<u64>,
     values: Vec<String>,
+    byte_count: usize,
 }
 
 struct ProducerHandle {
@@ -73,6 +74,7 @@ impl Driver {
             }
             ("fence", _) => return Ok(stream.fence_appends().await?.to_string()),
             ("read", _) => return read_text(&stream).await,
+            ("follow", _) => return follow_stream(&stream, command.byte_count).await,
             (operation, _) => panic!("operation {operation} is invalid"),
         }
         Ok(String::new())
@@ -92,6 +94,19 @@ async fn read_text(stream: &Stream) -> Result<String, ClientError> {
         text += &String::from_utf8_lossy(&page.data);
     }
     Ok(text)
+}
+
+/// Each call of this client ends at its retry timeout, and the caller repeats it.
+async fn follow_stream(stream: &Stream, byte_count: usize) -> Result<String, ClientError> {
+    while let Err(ClientError::Unavailable { .. }) = stream.wait_for_creation().await {}
+    let (mut reader, mut data) = (stream.open_tail(ReadStart::Beginning), Vec::new());
+    while data.len() < byte_count {
+        match reader.read_page().await {
+            Err(ClientError::Unavailable { .. }) => {}
+            page => data.extend_from_slice(&page?.expect("the stream stays open").data),
+        }
+    }
+    Ok(data.iter().map(|byte| format!("{byte:02x}")).collect())
 }
 
 #[tokio::main(worker_threads = 2)]
