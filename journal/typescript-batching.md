@@ -128,7 +128,7 @@ epoch. The check for `epoch_in_use` delays the first append by one round trip, a
 
 A single active producer has up to four requests in flight. Several share `POST /v1/batch` requests of up to 512 KiB, with one small append
 in flight each. Waiting values merge into appends of up to 1 MiB. Each node gets at most 32 concurrent append requests, and 64
-others apart from reads. Only appends with the same token share a batch, so give a backend one prefix token.
+of [each other class](bugs/cold-pages-block-renewals.md), apart from those of readers. Only appends with the same token share a batch, so give a backend one prefix token.
 
 If that token allows the operation `routes`, a client that batches sends each request to its streams' leader:
 

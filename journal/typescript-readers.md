@@ -75,6 +75,6 @@ With `live: false`, a reader sends plain `GET` requests, whose answers are compr
   Readers with different tokens need a connection each, and a browser opens only six to a host over HTTP/1.1.
 - A shared response is replaced when a reader starts or is aborted, which delays the others by one round trip. A reader that is 4 MiB behind
   leaves it until its consumer has caught up.
-- Four tabs of an origin keep a shared response open, always including the one that has the focus when it connects or polls. Further tabs poll each second.
+- The tabs of an origin keep four shared responses open. The tab that has the focus takes the place of another when it connects or polls. Further requests poll each second.
   That needs Web Locks, which browsers offer to HTTPS pages and to `localhost`.
 - If a proxy withholds events, the client notices that within about 8 s, and uses `long-poll` for the next five minutes.
