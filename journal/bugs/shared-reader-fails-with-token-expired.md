@@ -6,6 +6,7 @@
 
 **Cause.** A second 401 in a row is permanent. The node had accepted the refreshed token with 200, but only an event for the stream reset the reader's retry state.
 
-**Fix.** The head of a shared response tells each of its readers that the token was accepted. It has no cost. Python's `tail_streams` already counts a response without events as another kind of failure.
+**Fix.** The head of a shared response tells each of its readers that the token was accepted. That does not excuse `token_insufficient`, which arrives inside such a response: the first
+version refreshed the token forever, and an existing test hung. Python's `tail_streams` already counts a response without events as another kind of failure.
 
 **Test.** `a shared reader refreshes each token that expires before an event` in `retries.test.js`.

@@ -3,7 +3,7 @@
 import { IdleTimeoutError } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
-import { ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
+import { hasErrorCode, ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
 import { sleep, throwIfAborted } from "./signals.js";
 
@@ -53,6 +53,7 @@ export class RetryState {
   #failureCount = 0;
   #retryAfterMs = 0;
   #hasRefreshedToken = false;
+  #wasTokenAccepted = false;
   /** The route may be the cause of a failure, so only one retry follows it, and only to a busy endpoint. */
   #followsRoute = true;
 
@@ -78,7 +79,7 @@ export class RetryState {
 
   /** Records that a node has accepted the token, although the operation has no result yet. */
   reportAcceptedToken(): void {
-    this.#hasRefreshedToken = false;
+    this.#wasTokenAccepted = true;
   }
 
   /** Throws if `error` is permanent. Otherwise selects the next endpoint or token, and waits if necessary. */
@@ -87,6 +88,10 @@ export class RetryState {
     try {
       throwIfAborted(this.signal);
       this.mayHaveAcceptedCopy ||= mayDifferForCopy(error);
+      // A shared response accepts a token before it checks each stream against that token's scopes.
+      if (this.#wasTokenAccepted && !hasErrorCode(error, "token_insufficient"))
+        this.#hasRefreshedToken = false;
+      this.#wasTokenAccepted = false;
       const isTokenRefused = error instanceof ResponseError && error.status === 401;
       if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {
         this.#hasRefreshedToken = true;
