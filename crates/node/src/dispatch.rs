@@ -143,7 +143,10 @@ impl MessageDispatcher {
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {
                 heartbeat.worker
             }
-            Message::Heartbeat(_) | Message::SubscriptionsLost { .. } => return all_workers,
+            Message::Heartbeat(_) | Message::SubscriptionsLost { .. } | Message::DelayProbe(_) => {
+                return all_workers;
+            }
+            Message::DelayProbeAnswer(answer) => answer.probe.worker,
             Message::Relay { worker, .. } | Message::Forwarded(ForwardedMessage { worker, .. }) => {
                 (usize::from(*worker) % worker_count) as WorkerIndex
             }

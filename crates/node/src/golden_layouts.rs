@@ -25,6 +25,7 @@ fn match_golden_layouts() {
     tracer
         .trace_type::<Message>("message")
         .trace_type::<(Heartbeat, NodeReport, NodeUsage)>("extensible values")
+        .trace_type::<tailwater_types::DelayProbeAnswer>("probes of delays")
         .trace_type::<(VersionRange, ControlRequest)>("control request")
         .trace_type::<VersionReport>("response to GetVersions")
         .trace_type::<Option<ClusterDescriptor>>("response to GetDescriptor")

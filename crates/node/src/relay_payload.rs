@@ -30,7 +30,7 @@ pub(crate) enum Body {
     },
     /// The receiver's bytes are arriving at the sender, ahead of its probes.
     Backlog,
-    /// An encoded [`Message::DelayedRequests`], ping or pong. Each is repeated, and must not wait behind large messages.
+    /// An encoded message for which [`Message::is_repeated_report`] holds.
     Report(Bytes),
 }
 

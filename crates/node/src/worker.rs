@@ -408,6 +408,8 @@ impl Worker {
             Message::Raft { .. }
             | Message::Request { .. }
             | Message::DelayedRequests { .. }
+            | Message::DelayProbe(_)
+            | Message::DelayProbeAnswer(_)
             | Message::Unsubscribe { .. }
             | Message::Cancel(_)
             | Message::Heartbeat(_) => {

@@ -17,6 +17,7 @@ use crate::archive_lookups::ArchiveLookups;
 use crate::catch_up::ReservationSlot;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::checkpoint::CheckpointState;
+use crate::delay_watermarks::DelayWatermarks;
 use crate::directory::DirectoryDependents;
 use crate::health::FailureDetector;
 use crate::leader_clock::PostponementBudget;
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub(crate) transfer_budget: TransferBudget,
     pub(crate) parking_budget: ParkingBudget,
     pub(crate) postponement_budget: PostponementBudget,
+    pub(crate) delay_watermarks: DelayWatermarks,
     pub(crate) page_windows: PageWindows,
     pub(crate) query_limits: QueryLimits,
     pub(crate) stored_requests: StoredRequests,
@@ -87,6 +89,7 @@ impl Context {
             transfer_budget: TransferBudget::default(),
             parking_budget: ParkingBudget::default(),
             postponement_budget: PostponementBudget::default(),
+            delay_watermarks: DelayWatermarks::default(),
             page_windows: PageWindows::default(),
             query_limits: QueryLimits::new(&config),
             stored_requests: StoredRequests::default(),

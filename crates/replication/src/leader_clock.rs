@@ -6,7 +6,8 @@
 //! on the part of it that the [`QuorumClock`] confirms.
 //!
 //! A single check that finds the group slow is no outage. The leader's own count continues, but the confirmation waits
-//! until the requests of that time, or their routers' reports, have arrived.
+//! until the requests of that time, or their routers' reports, have arrived. It waits likewise for the reports of a
+//! congested node, as [`crate::delay_watermarks`] describes.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -41,6 +42,8 @@ const MAX_POSTPONEMENT_BURST_COUNT: usize = 1024;
 const POSTPONEMENTS_PER_TICK: usize = 10;
 /// The clock skips an interval while it is further ahead of a quorum. This exceeds the age and jitter of heartbeats.
 const MAX_UNCONFIRMED_MS: u64 = 400;
+/// The clock stands still while reports lag by more, because a wider spread would make new deadlines suspect.
+const MAX_REPORT_LAG: Duration = Duration::from_millis(MAX_CLOCK_SPREAD_MS - 2_000);
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -120,7 +123,13 @@ impl ServiceClock {
     /// Returns the part of `used_time` on which timers may fire.
     #[inline]
     fn confirm_time(&mut self, membership: &Membership, context: &Context) -> ServiceMillis {
-        let time = self.confirmation_limit.unwrap_or(UnixMillis::from_duration(self.used_time));
+        let report_lag = context.delay_watermarks.measure_lag(context.now);
+        if !report_lag.is_zero() && self.stopped_until.is_some() {
+            // A late report may have stopped the clock after the deadline of its stream.
+            self.confirmation_limit = Some(UnixMillis::ZERO);
+        }
+        let reported_time = UnixMillis::from_duration(self.used_time.saturating_sub(report_lag));
+        let time = self.confirmation_limit.map_or(reported_time, |limit| limit.min(reported_time));
         self.quorum.confirm_time(time, membership, context)
     }
 
@@ -362,7 +371,7 @@ impl Group {
         });
         let Some(clock) = &mut self.leader.clock.service else { return };
         // If even a voter's heartbeats wait behind a backlog, its reports of delayed requests may too.
-        if has_congested_link {
+        if has_congested_link || context.delay_watermarks.measure_lag(now) > MAX_REPORT_LAG {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
         clock.record_check(result, has_silent_voter, log.get_membership(), context);

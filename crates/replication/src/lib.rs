@@ -22,6 +22,7 @@ mod catch_up;
 mod catch_up_budget;
 mod checkpoint;
 mod config;
+mod delay_watermarks;
 mod directory;
 mod forced;
 mod group;

@@ -142,6 +142,7 @@ impl Shard {
                 }
             }
             Message::DelayedRequests { group, is_write, names } => {
+                self.context.record_congestion(from);
                 if let Some(group) = self.groups.mark_ready(group) {
                     group.record_delayed_requests(&names, is_write, &mut self.context);
                 }
@@ -150,6 +151,8 @@ impl Shard {
                 let requester = Requester { node: from, worker, request_id, is_low_rate: false };
                 self.context.stored_requests.cancel_attempt(requester);
             }
+            Message::DelayProbe(probe) => self.context.answer_delay_probe(from, probe),
+            Message::DelayProbeAnswer(answer) => self.context.receive_delay_probe_answer(from, answer),
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat),
             _ => {}
         }

@@ -24,6 +24,7 @@ impl Shard {
         context.parking_budget.handle_tick();
         context.query_limits.handle_tick();
         context.postponement_budget.handle_tick();
+        context.probe_congested_nodes();
         context.admission.handle_tick(context.condition.limits.cycle_length);
         // The duration of a stored read proves nothing, because it may wait for the object store.
         if context.has_stored_reads() {

@@ -1,6 +1,6 @@
 //! Messages between workers, on the same node or on different nodes.
 //!
-//! Messages from one worker to one worker arrive in order, with two exceptions. [`Message::DelayedRequests`] overtakes
+//! Messages from one worker to one worker arrive in order, with two exceptions. [Urgent](Message::is_urgent) messages overtake
 //! all others, and so do relayed or forwarded pings and pongs. And a large Raft message, write, push, reply or snapshot message can be
 //! overtaken, except by a Raft message of its group, a write to its stream, a push or [`Message::SubscriptionsLost`] of
 //! its group, a reply to its attempt, or a snapshot message, respectively.
@@ -315,12 +315,48 @@ pub enum Message {
     Forwarded(crate::ForwardedMessage),
     /// To the shard that owns the attempt's group: the router no longer waits for the reply to this read or query.
     Cancel(#[serde(with = "crate::extensible")] AttemptId),
+    /// To all shards, each of which answers. From [`crate::ClusterVersion::RELEASE_0_4`] on.
+    DelayProbe(#[serde(with = "crate::extensible")] DelayProbe),
+    /// To the shard that has sent the probe. It follows the earlier [`Message::DelayedRequests`] of its worker.
+    DelayProbeAnswer(#[serde(with = "crate::extensible")] DelayProbeAnswer),
+}
+
+/// Measures how far the [`Message::DelayedRequests`] of a node have arrived.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayProbe {
+    /// The sender's process run.
+    pub run_id: RunId,
+    /// The sending worker.
+    pub worker: WorkerIndex,
+    /// That worker's monotonic time.
+    pub time_ms: u64,
+}
+
+/// One worker's answer to a [`DelayProbe`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayProbeAnswer {
+    /// The answered probe.
+    pub probe: DelayProbe,
+    /// The answering worker.
+    pub worker: WorkerIndex,
+    /// The number of workers of its node.
+    pub worker_count: u8,
 }
 
 impl Message {
     /// Returns whether the message is repeated anyway, and must not wait behind large ones on its way through a third node.
     pub fn is_repeated_report(&self) -> bool {
-        matches!(self, Self::DelayedRequests { .. } | Self::Ping { .. } | Self::Pong { .. })
+        self.is_urgent() || matches!(self, Self::Ping { .. } | Self::Pong { .. })
+    }
+
+    /// Returns whether the message overtakes all that are not urgent, because the requests that it concerns may be among them.
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::DelayedRequests { .. } | Self::DelayProbe(_) | Self::DelayProbeAnswer(_) => true,
+            Self::Forwarded(message) => matches!(message.content, crate::ForwardedContent::Report(_)),
+            _ => false,
+        }
     }
 }
 

@@ -23,6 +23,12 @@ impl Message {
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
                     && is_counter(heartbeat.wall_time.0)
             }
+            Self::DelayProbe(probe) => is_worker(probe.worker),
+            Self::DelayProbeAnswer(answer) => {
+                is_worker(answer.probe.worker)
+                    && is_counter(answer.probe.time_ms)
+                    && answer.worker < answer.worker_count
+            }
             Self::Forwarded(message) => is_worker(message.worker) && message.source != message.destination,
             _ => true,
         }

@@ -109,6 +109,7 @@ impl Shard {
     pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
         self.context.now = now;
         self.context.health.note_link_reset(node);
+        self.context.delay_watermarks.record_link_reset(node, now);
         self.handle_node_failure(node);
         self.drop_subscriber(node);
     }
@@ -116,6 +117,8 @@ impl Shard {
     /// Reports that the link from or to `node` is moving bytes that hold up other messages. With
     /// `is_large_message`, they are one message from `node`.
     pub fn handle_link_backlog(&mut self, node: NodeId, is_large_message: bool, now: Duration) {
+        self.context.now = now;
+        self.context.record_congestion(node);
         if let Some(peer) = self.context.health.peers.get_mut(&node) {
             peer.last_backlog_at = Some(now);
             if is_large_message {

@@ -243,6 +243,13 @@ impl TestCluster {
         assert!(matches!(reply, Reply::Applied { outcome: Outcome::Created(_), .. }), "{reply:?}");
     }
 
+    /// Gives the running nodes the newest cluster version.
+    pub fn activate_newest_version(&mut self) {
+        let versions = VersionRange { oldest: VersionRange::SUPPORTED.newest, ..VersionRange::SUPPORTED };
+        self.nodes.iter_mut().for_each(|node| node.shard.set_accepted_versions(versions));
+        self.deliver_packets();
+    }
+
     pub fn get_wall_time(&self) -> UnixMillis {
         START_WALL_TIME + self.now.as_millis() as u64
     }

@@ -425,6 +425,60 @@ fn fire_timer_while_another_stream_of_its_group_is_delayed_indefinitely() {
     }
 }
 
+/// Returns a cluster whose `timer` has 2 s left, and in which node 2 has just reported a request of another stream.
+fn start_timer_beside_congested_node(timer: Timer) -> TestCluster {
+    let mut cluster = start_timer(timer);
+    cluster.activate_newest_version();
+    cluster.call_node(1, build_read("other", false));
+    cluster.advance_time(TIMEOUT - Duration::from_secs(2));
+    report_delay(&mut cluster, "other", true);
+    cluster.delay_packets(|packet| packet.source == 2 && packet.message.is_urgent());
+    cluster
+}
+
+#[test]
+fn keep_timer_until_late_report_of_congested_node_arrives() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        for (names, delay_seconds) in [(vec![build_name("stream")], 6), (Vec::new(), 6), (Vec::new(), 20)] {
+            let mut cluster = start_timer_beside_congested_node(timer);
+            cluster.send_message(2, 1, Message::DelayedRequests { group: GROUP, is_write: true, names });
+            cluster.advance_time(Duration::from_secs(delay_seconds));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired before the report");
+            cluster.heal_network();
+            cluster.advance_time(Duration::from_secs(3));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired despite the report");
+            cluster.advance_time(Duration::from_secs(6));
+            assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped");
+        }
+    }
+}
+
+#[test]
+fn fire_unreported_timer_once_congested_node_answers_or_times_out() {
+    let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
+    cluster.advance_time(Duration::from_secs(6));
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_millis(100));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the wait for the answer was not counted");
+
+    let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
+    cluster.advance_time(Duration::from_secs(24));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn ignore_answer_that_may_follow_lost_reports() {
+    let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
+    cluster.advance_time(Duration::from_secs(6));
+    let now = cluster.now;
+    cluster[1].shard.handle_link_reset(tailwater_types::NodeId(2), now);
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_millis(500));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
 #[test]
 fn heed_report_that_reached_only_the_followers_before_a_change_of_leader() {
     let mut cluster = start_timer(Timer::WriterTimeout);

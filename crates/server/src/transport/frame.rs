@@ -69,7 +69,8 @@ pub(super) struct FrameWriter {
     sent_offset: usize,
     /// The end of the last complete frame. Any later bytes belong to the open frame.
     complete_offset: usize,
-    /// The first offset from `sent_offset` on at which a frame starts that continues no other, or `complete_offset`.
+    /// The first offset from `sent_offset` on at which a frame starts that continues no other and follows all inserted
+    /// frames, or `complete_offset`.
     boundary_offset: usize,
 }
 
@@ -144,11 +145,13 @@ impl FrameWriter {
         source.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
     }
 
-    /// Like [`Self::take_frames`], but places them before all frames of which nothing was sent.
+    /// Like [`Self::take_frames`], but places them before all frames of which nothing was sent, except inserted ones.
     pub fn insert_frames(&mut self, mut source: Self) {
         source.finish_frame();
+        let offset = self.boundary_offset;
         self.complete_offset += source.buffer.len();
-        self.buffer.splice(self.boundary_offset..self.boundary_offset, source.buffer);
+        self.boundary_offset += source.buffer.len();
+        self.buffer.splice(offset..offset, source.buffer);
     }
 
     /// Compresses the last `byte_count` bytes, which must be whole unsent frames of messages.
@@ -383,14 +386,17 @@ mod tests {
     fn insert_frame_after_the_message_that_is_partly_sent() {
         for first_length in [10, MAX_FRAME_BYTES + 10] {
             let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::new(MAX_FRAME_BYTES));
-            let expected_values = ["x".repeat(first_length), "inserted".into(), "last".into()];
-            for value in [&expected_values[0], &expected_values[2]] {
+            let expected_values =
+                ["x".repeat(first_length), "inserted".into(), "inserted later".into(), "last".into()];
+            for value in [&expected_values[0], &expected_values[3]] {
                 writer.push_value(value);
                 writer.finish_frame();
             }
             reader.buffer.extend_from_slice(&writer.get_unsent_bytes()[..15]);
             writer.consume_bytes(15);
-            writer.insert_frames(FrameWriter::from_bytes(&codec::encode(&expected_values[1])));
+            for value in &expected_values[1..3] {
+                writer.insert_frames(FrameWriter::from_bytes(&codec::encode(value)));
+            }
             reader.buffer.extend_from_slice(writer.get_unsent_bytes());
             let payloads = std::iter::from_fn(|| reader.take_frame().unwrap());
             assert!(payloads.map(|payload| codec::decode::<String>(&payload).unwrap()).eq(expected_values));

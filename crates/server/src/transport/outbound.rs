@@ -130,8 +130,7 @@ impl TcpPeerSender {
 
 impl Outbox for TcpPeerSender {
     fn send(&mut self, node: NodeId, message: Message) {
-        // The requests that it reports may be waiting on this link.
-        if matches!(message, Message::DelayedRequests { .. }) {
+        if message.is_urgent() {
             return self.push_urgent_message(node, &message);
         }
         self.push_message(node, &message, matches!(message, Message::Raft { .. }), || {

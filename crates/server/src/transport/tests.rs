@@ -434,12 +434,18 @@ async fn let_only_other_streams_overtake_a_large_write() {
 
 #[tokio::test]
 async fn let_report_of_delays_overtake_many_small_writes() {
-    let mut messages: Vec<_> = (0..400).map(|index| build_write("a", 30_000 + index)).collect();
-    messages.push(Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() });
-    let mut indexes = send_burst(&messages).await;
-    let position = indexes.iter().position(|&index| index == 400).unwrap();
-    indexes.remove(position);
-    assert!(position < 200 && indexes.is_sorted(), "the report arrived after {position} writes");
+    let report = Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() };
+    let content = tailwater_types::ForwardedContent::Report(tailwater_types::codec::encode(&report).into());
+    let forwarded_report =
+        tailwater_types::ForwardedMessage { source: NodeId(7), destination: NodeId(8), worker: 0, content };
+    for report in [report, Message::Forwarded(forwarded_report)] {
+        let mut messages: Vec<_> = (0..400).map(|index| build_write("a", 30_000 + index)).collect();
+        messages.push(report);
+        let mut indexes = send_burst(&messages).await;
+        let position = indexes.iter().position(|&index| index == 400).unwrap();
+        indexes.remove(position);
+        assert!(position < 200 && indexes.is_sorted(), "the report arrived after {position} writes");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,13 @@
+# A stream in use expires if its use reaches no replica
+
+A leader fires a timer when it has seen no use of the stream. In each pair below it receives the same messages in both histories, and the second requires the timer to fire.
+No rule can therefore be right in both. The [manual](../../docs/tiering.md#retention) lists these limits.
+
+| The stream is in use | The stream is idle |
+|---|---|
+| The node of a tail is paused for over 25 s | That node has crashed, which [ended the tail](ttl-shortened-by-crash-during-read.md) |
+| A client retries, and reaches no node | The client has stopped |
+| A node that showed no congestion is cut off, and then gets an append | That node has crashed, or gets no append |
+
+A longer wait moves the first limit, and delays the expiry after every crash by as much. For the third, every silent node would have to hold all timers of the cluster,
+and each leader would have to [probe all nodes](../delay-watermarks.md#options) to notice the silence.
