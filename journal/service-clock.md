@@ -18,7 +18,7 @@ None but the last was built; they were compared on paper.
 | Wall time minus the committed outages | Needs the start of an outage, which nobody knows after a power cut, and a separate rule for clock steps |
 | Count available time on the leader's monotonic clock, and put it into each entry | Chosen. Whatever is not known to be available time is not counted |
 
-The clock starts at the wall time, so the rows of release 0.1 need no rewriting. Its entries have no service time and apply as
+The clock starts at the wall time ([of the stop](bugs/upgrade-stop-fires-timers.md), after an upgrade), so the rows of release 0.1 need no rewriting. Its entries have no service time and apply as
 before, because replicas replay them from different checkpoints. `Stream-TTL` has an index of its own: in the wall-clock index, every
 such stream would be due on each pass once the total downtime exceeded its TTL.
 

@@ -45,6 +45,7 @@ mod joined;
 mod latency_stats;
 #[cfg(test)]
 mod layering;
+mod legacy_stop_time;
 mod local_node;
 mod mailbox;
 mod maintenance;

@@ -43,6 +43,8 @@ pub(crate) struct LocalNode {
     /// Those of the current cluster map. They take precedence over `config`.
     pub overrides: SettingOverrides,
     pub sample_load: OnceLock<SampleLoad>,
+    /// See [`crate::legacy_stop_time`].
+    pub legacy_stop_time: OnceLock<UnixMillis>,
     random: Mutex<StdRng>,
 }
 
@@ -60,6 +62,7 @@ impl LocalNode {
             admission_version: OnceLock::new(),
             overrides: SettingOverrides::default(),
             sample_load: OnceLock::new(),
+            legacy_stop_time: OnceLock::new(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

@@ -17,6 +17,7 @@ use tailwater_types::{LogIndex, Trust};
 use crate::clean_stop::remove_stop_record;
 use crate::fingerprint::{FileCheck, FingerprintRecord, check_files};
 use crate::identity::Identity;
+use crate::legacy_stop_time::load_legacy_stop_time;
 use crate::report::RejoinProgress;
 use crate::run_history::{RunHistory, set_flag_file};
 use crate::salvage::DiscardedReplicas;
@@ -85,6 +86,10 @@ impl JoinedNode {
             let initial_map = ClusterMap::create_initial(&identity.descriptor);
             checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
             checkpoint.minimum_next_sequence = FIRST_CHECKPOINT_SEQUENCE;
+        }
+        match load_legacy_stop_time(&*self.node.environment.disk) {
+            Ok(time) => time.into_iter().for_each(|time| _ = self.node.legacy_stop_time.set(time)),
+            Err(error) => tracing::warn!(%error, "cannot determine when release 0.1 has stopped"),
         }
         let is_session_file_absent = self.ownership.load_local_sessions();
         let discarded_replicas = DiscardedReplicas::find_in_checkpoint(&checkpoint);

@@ -44,6 +44,8 @@ const POSTPONEMENTS_PER_TICK: usize = 10;
 const MAX_UNCONFIRMED_MS: u64 = 400;
 /// The clock stands still while reports lag by more, because a wider spread would make new deadlines suspect.
 const MAX_REPORT_LAG: Duration = Duration::from_millis(MAX_CLOCK_SPREAD_MS - 2_000);
+/// Limits by how much the wrong time of a file can delay timers. It is 30 days.
+const MAX_UPGRADE_DOWNTIME_MS: u64 = 30 * 86_400_000;
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -322,15 +324,20 @@ impl Group {
     }
 
     /// Also starts the group's first service clock. Existing streams have wall-clock deadlines, so with
-    /// them that waits until the voters' clocks agree.
+    /// them that waits until the voters' clocks agree, and the clock continues from the stop of release 0.1.
     fn update_wall_time(&mut self, context: &Context) {
         let Some(time) = self.estimate_wall_time(context) else { return };
         (self.leader.clock.wall_time, self.leader.clock.estimated_at) = (time, context.now);
-        if self.leader.clock.service.is_none()
-            && (time.spread_ms <= MAX_CLOCK_SPREAD_MS || self.is_empty(context))
-        {
+        if self.leader.clock.service.is_some() {
+            return;
+        }
+        let is_empty = self.is_empty(context);
+        if is_empty || time.spread_ms <= MAX_CLOCK_SPREAD_MS {
+            let stop_time = context.condition.legacy_stop_time.filter(|_| !is_empty).unwrap_or(time.earliest);
+            let start_time =
+                stop_time.clamp(time.earliest.saturating_sub(MAX_UPGRADE_DOWNTIME_MS), time.earliest);
             self.leader.clock.service =
-                Some(ServiceClock::start(time.earliest, self.replica.get_log().get_membership(), context));
+                Some(ServiceClock::start(start_time, self.replica.get_log().get_membership(), context));
         }
     }
 

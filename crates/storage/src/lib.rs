@@ -32,4 +32,6 @@ pub use rows::{
     RowDecoder, RowExport, RowImport, RowSnapshot, RowStore, RowUsage,
 };
 pub use tailwater_types::WalPosition;
-pub use wal::{MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
+pub use wal::{
+    DIRECTORY as WAL_DIRECTORY, MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter,
+};

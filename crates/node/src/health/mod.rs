@@ -216,6 +216,7 @@ impl ConditionSource for HealthMonitor {
             is_cluster_superseded: permit == ServingPermit::Denied,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
+            legacy_stop_time: self.node.legacy_stop_time.get().copied(),
             next_hot_read_id: self.shared.store.get_next_hot_read_id(),
             oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 pub use self::claim::BucketClaimError;
 pub(crate) use self::permit::{PENDING_PERMIT_REMEDY, ServingPermit};
 use self::session_file::LocalSessions;
+pub(crate) use self::session_file::PATH as SESSION_FILE_PATH;
 use crate::cluster::{CheckResult, ClusterMessage, ClusterView, OwnershipMessage};
 use crate::local_node::LocalNode;
 use crate::recovery_fences::RecoveryFences;

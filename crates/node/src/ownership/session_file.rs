@@ -11,7 +11,7 @@ use tailwater_types::Priority;
 
 use super::BucketOwnership;
 
-const PATH: &str = "owner-session";
+pub(crate) const PATH: &str = "owner-session";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWSE", version: 2, corruption_message: "it is damaged" };
 
 /// What the data directory has been part of in its present location.

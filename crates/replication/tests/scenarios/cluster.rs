@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use tailwater_replication::*;
+use tailwater_streams::GroupHeader;
 use tailwater_types::UnixMillis;
 use tailwater_types::*;
 
@@ -44,9 +45,15 @@ pub struct TestNode {
     pub last_heartbeat: Option<Heartbeat>,
 }
 
-fn open_shard(config: &ShardConfig, initial_state: Option<&Bytes>, wal: &MemoryWal, now: Duration) -> Shard {
+fn open_shard(
+    config: &ShardConfig,
+    initial_state: Option<&Bytes>,
+    header: Option<GroupHeader>,
+    wal: &MemoryWal,
+    now: Duration,
+) -> Shard {
     let mut recovery = Recovery::default();
-    initial_state.into_iter().for_each(|state| recovery.add_group(GROUP, state, None).unwrap());
+    initial_state.into_iter().for_each(|state| recovery.add_group(GROUP, state, header.clone()).unwrap());
     (1..).zip(&wal.batches).for_each(|(sequence, batch)| recovery.replay_batch(sequence, batch).unwrap());
     Shard::new(config.clone(), recovery.finish(), wal.batches.len() as u64, now)
 }
@@ -198,7 +205,7 @@ impl TestCluster {
             configure(&mut config);
             let initial_state = voters.contains(&id).then(|| encode_initial_voter_state(&voter_ids));
             let wal = MemoryWal::default();
-            let shard = open_shard(&config, initial_state.as_ref(), &wal, Duration::ZERO);
+            let shard = open_shard(&config, initial_state.as_ref(), None, &wal, Duration::ZERO);
             let (is_wal_hung, are_row_loads_hung, is_paused) = (false, false, false);
             TestNode {
                 shard,
@@ -281,9 +288,23 @@ impl TestCluster {
         node.wal.batches.truncate(node.wal.synced_count);
         node.config.run_id.0 += NODES.len() as u64;
         node.jobs.clear();
-        node.shard = open_shard(&node.config, node.initial_state.as_ref(), &node.wal, now);
+        node.shard = open_shard(&node.config, node.initial_state.as_ref(), None, &node.wal, now);
         for peer in NODES.into_iter().filter(|&peer| peer != id) {
             self[peer].shard.handle_link_reset(NodeId(id), now);
+        }
+    }
+
+    /// Replaces the state of all nodes by a checkpoint with `header` and an empty log.
+    pub fn restart_from_header(&mut self, header: &GroupHeader) {
+        for node in &mut self.nodes {
+            node.wal = MemoryWal::default();
+            node.shard = open_shard(
+                &node.config,
+                node.initial_state.as_ref(),
+                Some(header.clone()),
+                &node.wal,
+                self.now,
+            );
         }
     }
 

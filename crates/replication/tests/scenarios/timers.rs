@@ -819,3 +819,22 @@ fn fire_timer_while_heartbeats_of_one_follower_wait_behind_a_backlog() {
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
+
+#[test]
+fn start_first_service_clock_at_the_stop_of_release_0_1() {
+    const DAY_MS: u64 = 86_400_000;
+    for (stream_count, downtime_ms, expected_lag_ms) in
+        [(1, 60_000, 60_000), (0, 60_000, 0), (1, 400 * DAY_MS, 30 * DAY_MS)]
+    {
+        let mut cluster = TestCluster::create();
+        let legacy_stop_time = Some(cluster.get_wall_time() - downtime_ms);
+        cluster.restart_from_header(&tailwater_streams::GroupHeader { stream_count, ..Default::default() });
+        for id in NODES {
+            cluster[id].shard.set_condition(NodeCondition { legacy_stop_time, ..Default::default() });
+        }
+        let leader = cluster.wait_for_leader(&NODES);
+        let time = cluster[leader].shard.read_group_time(GROUP).unwrap();
+        let lag_ms = cluster.get_wall_time() - time.service.unwrap();
+        assert!(lag_ms.abs_diff(expected_lag_ms) < 3_000, "lag_ms is {lag_ms}; expected {expected_lag_ms}");
+    }
+}

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
 
+/// The directory of the files, relative to the data directory.
 pub const DIRECTORY: &str = "wal";
 /// A file with this suffix marks the file without it as incomplete.
 const TEMPORARY_SUFFIX: &str = ".tmp";

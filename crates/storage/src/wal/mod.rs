@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tailwater_types::{RunId, Trust};
 
 use crate::{Disk, FreshnessMarker, WalPosition};
-pub(crate) use files::DIRECTORY;
+pub use files::DIRECTORY;
 use files::FilePool;
 pub use queue::WalQueue;
 use recovery::RecoveredLog;
