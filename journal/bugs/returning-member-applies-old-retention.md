@@ -8,6 +8,6 @@
 
 **Fix** (6bc9152). Each run expires nothing by retention until a majority of the live members has answered, and takes the longest value.
 
-**Cost.** Each start calls every member. A minority that starts alone expires nothing by retention. A longer setting goes unnoticed if only silent members have it, or if it arrives while the node keeps running and shares no group with it.
+**Cost.** Each start calls every member. A minority that starts alone expires nothing by retention. A node that kept running [did not save a longer value](restart-forgets-longer-retention.md).
 
 **Test.** `ignore_old_retention_of_member_that_was_stopped_during_an_increase` in `crates/node/tests/lifecycle/retention.rs` fails without the fix. The tester's script passes with one replica and with three.

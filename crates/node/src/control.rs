@@ -101,8 +101,9 @@ pub(crate) enum ControlRequest {
     ReadManifest(ManifestRequest),
     /// Answered with an `Option<DirectoryReport>`, which only a running node of that cluster fills.
     CheckOutdated(ClusterId),
-    /// Answered with an `Option<RetentionReport>`, which only a running node of that cluster fills.
-    GetRetention(ClusterId),
+    /// Answered with an `Option<RetentionReport>`, which only a running node of that cluster fills. The receiver first
+    /// raises its retention in effect to `retention_ms`.
+    GetRetention { cluster_id: ClusterId, retention_ms: u64 },
     /// Answered with an `Option<bool>`: whether a restart would find the receiver's directory outdated again.
     CheckRemainingEvidence(ClusterId),
     /// Asks the receiver to upload these missing objects from its segments. Answered with `()`.

@@ -114,8 +114,11 @@ impl Node {
                     None => None,
                 })
             }
-            ControlRequest::GetRetention(cluster_id) => {
-                codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))
+            ControlRequest::GetRetention { cluster_id, retention_ms } => {
+                codec::encode(&find_running(cluster_id).map(|running| {
+                    running.retention.record_peer_retention(retention_ms);
+                    running.retention.build_report()
+                }))
             }
             ControlRequest::GetActiveRun { cluster_id, node, state } => {
                 let active_runs = find_running(cluster_id).map(|running| &running.shared.active_runs);

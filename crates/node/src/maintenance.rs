@@ -41,7 +41,7 @@ pub(crate) async fn run_maintenance(
         running.disk_monitor.watch_disk(),
         running.forced_recovery.watch_recovery_record().map(Ok),
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
-        running.retention.adopt_configured_retention().map(Ok),
+        running.retention.maintain_retention().map(Ok),
         joined.duplicate_detector.watch_for_duplicate(&running.shared.active_runs),
         running.directory_check.check_directory().map(Ok),
         // A publication deletes the positions that the check looks for.

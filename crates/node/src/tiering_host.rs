@@ -36,8 +36,6 @@ pub(crate) struct WorkerTieringHost<'a> {
     retention: &'a RetentionAgreement,
     /// As of the last list of groups, and the local clock's time until a shard knows one.
     time: Cell<QuorumTime>,
-    /// As of the last list of groups.
-    peer_retention_ms: Cell<u64>,
     /// When the node last led no group, or had no verified catalog.
     leadership_start: Cell<Instant>,
     start_time: Instant,
@@ -57,7 +55,6 @@ impl<'a> WorkerTieringHost<'a> {
             store_monitor: &running.store_monitor,
             retention: &running.retention,
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
-            peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
             start_time: Instant::now(),
             once_led_groups: RefCell::default(),
@@ -68,8 +65,7 @@ impl<'a> WorkerTieringHost<'a> {
 impl TieringHost for WorkerTieringHost<'_> {
     async fn list_led_groups(&self) -> Vec<LedGroup> {
         let reports = self.node.workers.call_all(WorkerRequest::ReportLedGroups).await;
-        self.peer_retention_ms
-            .set(reports.iter().map(|&(_, retention_ms, _)| retention_ms).fold(0, u64::max));
+        reports.iter().for_each(|&(_, retention_ms, _)| self.retention.record_peer_retention(retention_ms));
         if let Some((time, ..)) =
             reports.iter().find(|(time, _, groups)| time.earliest > UnixMillis::ZERO && !groups.is_empty())
         {
@@ -145,7 +141,7 @@ impl TieringHost for WorkerTieringHost<'_> {
     }
 
     fn get_peer_retention_ms(&self) -> u64 {
-        self.peer_retention_ms.get().max(self.retention.get_effective_ms())
+        self.retention.get_effective_ms()
     }
 
     fn request_checkpoint(&self) {

@@ -50,6 +50,43 @@ fn ignore_old_retention_of_member_that_was_stopped_during_an_increase() {
     });
 }
 
+/// With one replica, no heartbeat carries the value.
+#[test]
+fn keep_longer_retention_of_silent_member_across_restarts() {
+    for replica_count in [1, 3] {
+        run_test(async move |mut launcher| {
+            let machines: [Machine; 3] = Default::default();
+            launcher.lifecycle.retention = SHORT_RETENTION;
+            let mut processes = launcher.start_nodes(&machines);
+            processes[0].node.initialize_cluster(8, Some(replica_count)).await.unwrap();
+            sleep(SHORT_RETENTION).await;
+            drop(processes.pop());
+            launcher.lifecycle.retention = 100 * SHORT_RETENTION;
+            let raised_process = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(SHORT_RETENTION).await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            sleep(4 * SHORT_RETENTION).await;
+            check_streams(&processes[0], STREAM_COUNT).await;
+
+            drop((processes, raised_process));
+            launcher.lifecycle.retention = SHORT_RETENTION;
+            let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            sleep(4 * SHORT_RETENTION).await;
+            launcher.lifecycle.retention = 100 * SHORT_RETENTION;
+            let raised_process = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(SHORT_RETENTION).await;
+            check_streams(&processes[0], STREAM_COUNT).await;
+
+            // The running nodes return to their own setting.
+            drop(raised_process);
+            launcher.lifecycle.retention = SHORT_RETENTION;
+            let _reverted_process = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(4 * SHORT_RETENTION).await;
+            check_streams_absent(&processes[0], STREAM_COUNT).await;
+        });
+    }
+}
+
 #[test]
 fn shorten_retention_only_once_stopped_member_has_the_value() {
     run_test(async |mut launcher| {
