@@ -168,6 +168,13 @@ impl Host {
             releases.install_release(machine.id, true);
             return process.kill();
         }
+        // The old server of a removed node has returned, after an empty one has joined with its ID.
+        if machine.may_be_removed.get()
+            && machine.move_count.get() > 0
+            && error.to_string().contains("another node has joined with its ID")
+        {
+            machine.is_corrupt.set(true);
+        }
         let is_corrupt = matches!(error, NodeError::Corrupt { .. } | NodeError::Identity(_));
         let is_expected = if is_corrupt { machine.is_corrupt.get() } else { machine.may_fail.get() };
         verify!("unexpected stop", is_expected, "node {} stopped: {error}", machine.id);

@@ -51,6 +51,8 @@ pub(crate) struct Machine {
     pub distrust_count: Cell<u32>,
     /// True from a loss of synced data until all replicas are durably verified again.
     pub is_corrupt: Cell<bool>,
+    /// Whether a removal of the node was requested.
+    pub may_be_removed: Cell<bool>,
     /// Whether any process has finished recovery.
     pub has_recovered: Cell<bool>,
     /// Whether a fault may make the node stop with an error.
@@ -81,6 +83,7 @@ impl Machine {
             is_powered: Cell::new(true),
             distrust_count: Cell::new(0),
             is_corrupt: Cell::new(false),
+            may_be_removed: Cell::new(false),
             has_recovered: Cell::new(false),
             may_fail: Cell::new(false),
             is_retired: Cell::new(false),

@@ -85,6 +85,7 @@ async fn remove_node(cluster: Rc<Cluster>) {
         machine.kill_process();
         machine.hold_down()
     });
+    machine.may_be_removed.set(true);
     if request_change(&cluster, MemberChange::Remove(vec![machine.id])).await
         && wait_for_state(&cluster, machine.id, MemberState::Removed, Duration::from_secs(20)).await
     {
