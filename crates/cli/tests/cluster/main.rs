@@ -16,6 +16,7 @@ mod disk_faults;
 mod divergence;
 mod elasticity;
 mod feeds;
+mod flood;
 mod forced_recovery;
 mod forks;
 mod http2;
