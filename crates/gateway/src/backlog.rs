@@ -77,21 +77,23 @@ impl Backlog {
 
     /// Holds `bytes[consumed_length..]`, which must not be empty. `owner` is woken on eviction.
     pub fn hold_bytes(&self, bytes: Bytes, consumed_length: usize, owner: &Waker) -> HeldBytes {
-        self.add_entry(bytes, consumed_length, ENTRY_OVERHEAD_BYTES, owner)
+        self.hold_with_state(bytes, consumed_length, 0, owner)
     }
 
     /// Charges for a few KiB at most, which `owner` holds itself and must free on eviction.
     pub fn charge_state(&self, byte_count: usize, owner: &Waker) -> HeldBytes {
-        self.add_entry(Bytes::from_static(&[0]), 0, ENTRY_OVERHEAD_BYTES + byte_count, owner)
+        self.hold_with_state(Bytes::from_static(&[0]), 0, byte_count, owner)
     }
 
-    fn add_entry(
+    /// Like [`Self::hold_bytes`], and also charges for `state_bytes` that `owner` must free on eviction.
+    pub fn hold_with_state(
         &self,
         mut bytes: Bytes,
         consumed_length: usize,
-        overhead_bytes: usize,
+        state_bytes: usize,
         owner: &Waker,
     ) -> HeldBytes {
+        let overhead_bytes = ENTRY_OVERHEAD_BYTES + state_bytes;
         let state = &mut *self.0.borrow_mut();
         let new_buffer = Buffer { entry_count: 0, byte_count: bytes.len().min(state.capacity_bytes / 2) };
         let buffer = state.buffers.entry(get_end_address(&bytes)).or_insert(new_buffer);

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tailwater_types::{
     ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
@@ -64,7 +65,7 @@ impl StreamService {
     pub(super) async fn respond_with_page(
         &self,
         query: &ReadQuery,
-        page: ReadPage,
+        mut page: ReadPage,
         end: StreamOffset,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
@@ -77,7 +78,7 @@ impl StreamService {
             // A long-poll gets here after its wait, which the request's own deadline does not allow for.
             let deadline = Deadline::new(Duration::ZERO);
             let reader = InitialReader { router: &self.router, query, deadline, client };
-            range.end = Box::pin(deadline.limit_read(find_response_end(reader, &page, end))).await?;
+            range.end = Box::pin(deadline.limit_read(find_response_end(reader, &mut page, end))).await?;
         }
         let (ReadPage { info, offset, mut data }, byte_count) = (page, range.end - range.start);
         data.truncate(byte_count as usize);
@@ -122,10 +123,15 @@ impl StreamService {
 /// Returns where a response that starts with `page` ends, which is `end` at the latest.
 async fn find_response_end(
     reader: InitialReader<'_>,
-    page: &ReadPage,
+    page: &mut ReadPage,
     end: StreamOffset,
 ) -> Result<StreamOffset, Problem> {
     let (start, query) = (page.offset, reader.query);
+    // The page waits while the search reads others. Without memory, only its start does, and the rest is read again.
+    let reservation = reader.client.get_budgets().read_ahead.try_reserve_bytes(page.data.len());
+    if reservation.is_none() && page.data.len() > MAX_COMPLETE_BODY_BYTES {
+        page.data = Bytes::copy_from_slice(&page.data[..MAX_COMPLETE_BODY_BYTES]);
+    }
     let mut search =
         BoundarySearch::new(reader, &page.info, end, Page { offset: start, data: page.data.clone() });
     let end = search.find_limited_end(start, query.get_max_bytes().unwrap_or(u64::MAX)).await?;

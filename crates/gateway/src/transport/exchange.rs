@@ -24,6 +24,8 @@ use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
 pub const OUTPUT_LIMIT_BYTES: usize = 64 << 10;
+/// Charged for a complete response that waits for its client, which has no permit: its slot, and those that it keeps.
+const COMPLETE_RESPONSE_BYTES: usize = 768;
 
 /// A connection's output during one turn.
 pub struct Responder<'a> {
@@ -463,7 +465,10 @@ impl OutgoingBody {
                 } else {
                     (part, sent_length)
                 };
-                self.remainder = Some(responder.backlog.hold_bytes(bytes, sent_length, context.waker()));
+                let state_bytes =
+                    if matches!(self.body, ResponseBody::Complete(_)) { COMPLETE_RESPONSE_BYTES } else { 0 };
+                self.remainder =
+                    Some(responder.backlog.hold_with_state(bytes, sent_length, state_bytes, context.waker()));
             }
         }
         Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })

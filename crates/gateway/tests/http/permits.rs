@@ -2,15 +2,18 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use tailwater_gateway::GatewayConfig;
 use tailwater_http::frame;
 use tailwater_http::hpack::RequestEncoder;
+use tailwater_types::{ReadPage, ReadStart, Request};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::time::{pause, sleep};
 
-use crate::client::{Headers, TEXT};
-use crate::server::{TestServer, run_test};
+use crate::client::{Headers, JSON, TEXT};
+use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
@@ -137,6 +140,42 @@ fn charge_each_waiting_request_its_real_memory() {
             assert_eq!(measure_bytes().await.1, 0, "{target:.50} outlives its client");
         });
     }
+}
+
+#[test]
+fn bound_the_pages_that_wait_while_a_response_searches_its_end() {
+    let config = GatewayConfig { max_buffered_body_bytes: 16 << 20, ..Default::default() };
+    run_test_with_config(config, async |server| {
+        server
+            .create_memory_client()
+            .create_stream("s", &[JSON], format!("\"{}\"", "x".repeat(2 << 20)))
+            .await;
+        let (second_read_count, max_bytes) = (Rc::new(Cell::new(0)), 500_000);
+        let counter = second_read_count.clone();
+        // Each page has its own buffer, as it does from another node. The search gets no byte in time.
+        server.set_read_filter(move |result| {
+            result.map(|page| ReadPage {
+                data: if page.offset.0 == 0 { page.data.to_vec().into() } else { Default::default() },
+                ..page
+            })
+        });
+        server.set_reply_delay(move |request| match request {
+            Request::Read(read) if read.start != ReadStart::Beginning => {
+                counter.set(counter.get() + 1);
+                Duration::from_secs(60)
+            }
+            _ => Duration::ZERO,
+        });
+        pause();
+        let (input, initial_bytes) = (
+            encode_requests(100, &format!("GET /v1/stream/s?max_bytes={max_bytes}"), &[], ""),
+            ALLOCATED_BYTES.get(),
+        );
+        let _socket = send_input(&server, &input).await;
+        wait_until(|| second_read_count.get() >= 100).await;
+        let allocated_bytes = ALLOCATED_BYTES.get() - initial_bytes;
+        assert!(allocated_bytes < 8 << 20, "{allocated_bytes} bytes");
+    });
 }
 
 #[test]
