@@ -9,23 +9,29 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::protocol::problem::{ErrorCode, Problem};
 
-/// A write leaves the gateway's queues with at least this much time, which outlasts an election.
+/// A write leaves the gateway's queues with this much time, which outlasts an election, or with half of a shorter deadline.
 const MIN_EXECUTION_TIME: Duration = Duration::from_secs(7);
 
 /// A step's own timeout, which knows the cause and whether a write can have had an effect, gets this long to fire first.
 const STEP_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
-pub struct Deadline(Instant);
+pub struct Deadline {
+    end: Instant,
+    /// Precedes `end` by the time that a write keeps for its execution.
+    queue_end: Instant,
+}
 
 impl Deadline {
     /// Returns the deadline of a request that has already waited for `queue_time`.
     pub fn new(queue_time: Duration) -> Self {
-        Self(Instant::now() + REQUEST_TIMEOUT.saturating_sub(queue_time))
+        let remaining_time = REQUEST_TIMEOUT.saturating_sub(queue_time);
+        let end = Instant::now() + remaining_time;
+        Self { end, queue_end: end - MIN_EXECUTION_TIME.min(remaining_time / 2) }
     }
 
     pub fn get_remaining_time(self) -> Duration {
-        self.0.saturating_duration_since(Instant::now())
+        self.end.saturating_duration_since(Instant::now())
     }
 
     /// Returns the context of the first read of a response to `client_id`.
@@ -36,7 +42,7 @@ impl Deadline {
 
     /// Returns the time at which a write that is still queued is refused.
     pub fn get_queue_end(self) -> Instant {
-        self.0 - MIN_EXECUTION_TIME
+        self.queue_end
     }
 
     /// Waits for the `admission` of a write.
@@ -67,7 +73,7 @@ impl Deadline {
         request: impl Future<Output = Result<T, Problem>>,
     ) -> impl Future<Output = Result<T, Problem>> {
         let code = if is_read { ErrorCode::NoLeader } else { ErrorCode::OutcomeUnknown };
-        Self(self.0 + STEP_TIMEOUT_MARGIN).limit_steps(code, request)
+        Self { end: self.end + STEP_TIMEOUT_MARGIN, ..self }.limit_steps(code, request)
     }
 
     fn limit_steps<T>(
@@ -75,7 +81,7 @@ impl Deadline {
         code: ErrorCode,
         steps: impl Future<Output = Result<T, Problem>>,
     ) -> impl Future<Output = Result<T, Problem>> {
-        timeout_at(self.0, steps).map(move |result| {
+        timeout_at(self.end, steps).map(move |result| {
             result.unwrap_or_else(|_| {
                 Err(Problem::new(
                     code,

@@ -27,10 +27,9 @@ const FIRST_CREDIT_BYTES: usize = 512 << 10;
 const MAX_CREDIT_STEP_BYTES: usize = 1 << 20;
 /// An upload that waits this long for memory is refused. The wait counts toward its request's deadline.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(15);
-/// After a pause, the whole upload counts toward that deadline, up to this time, which leaves it 2 s in the queues.
-const MAX_COUNTED_UPLOAD_TIME: Duration = Duration::from_secs(18);
-/// A pause also ends once this much has counted.
-const PAUSE_END_TIME: Duration = Duration::from_secs(20);
+/// After a pause, the whole upload counts toward that deadline, up to this time, which leaves it 3 s. A pause also
+/// ends once this much has counted.
+const MAX_COUNTED_UPLOAD_TIME: Duration = Duration::from_secs(24);
 /// A body up to this size is covered by the size of its request's state.
 const INCLUDED_BODY_BYTES: usize = 512;
 /// A whole upload may take this many times `client_timeout`.
@@ -181,7 +180,7 @@ impl Upload {
         let (start_time, timer) =
             self.pause.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(DELAY_REPORT_INTERVAL))));
         while timer.as_mut().poll(context).is_ready() {
-            let remaining_time = PAUSE_END_TIME - count_upload_time(self.start_time, *start_time);
+            let remaining_time = MAX_COUNTED_UPLOAD_TIME - count_upload_time(self.start_time, *start_time);
             if start_time.elapsed() >= PAUSE_TIMEOUT.min(remaining_time) {
                 return Err(refuse_upload());
             }

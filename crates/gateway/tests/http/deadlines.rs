@@ -118,9 +118,7 @@ fn keep_all_waits_of_slow_upload_that_did_not_lack_memory() {
     check_refusal_of_slow_upload(0, 17 + 19..17 + 28);
 }
 
-/// Expected to fail. See `journal/bugs/slow-upload-shortens-waits-of-batch.md`.
 #[test]
-#[should_panic(expected = "with hold_seconds=22")]
 fn let_slow_upload_wait_for_memory_that_is_free_before_its_deadline() {
     check_refusal_of_slow_upload(22, 22..30);
 }
