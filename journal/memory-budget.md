@@ -216,4 +216,4 @@ writes.
 With 512 MiB and two workers, the scenarios of `scripts/heavy-clients/run.mjs` peak at
 [92% or less](memory-budget.md), and an overload of 300,000 streams with names of 1 KB at [83-90%](bugs/long-names-exceed-memory.md).
 After an overload, such a node returns to 70%. With 256 MiB, one worker and too little CPU time, that overload reaches the whole budget, so leave a
-margin of a third below a hard limit. A node with less than 256 MiB per worker uses no huge pages, and still exceeds its budget in an overload.
+margin of a third below a hard limit. A node with less than 256 MiB per worker [does not start](bugs/small-node-exceeds-memory-budget.md).

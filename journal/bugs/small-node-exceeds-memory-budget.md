@@ -1,9 +1,9 @@
-# A node with less than 256 MiB for each worker exceeds its memory budget (open)
+# A node with less than 256 MiB for each worker exceeded its memory budget
 
 **Found by** the developers (models), [in an audit](../memory-budget.md).
 
-**How it shows.** In an overload of 300,000 streams, nodes with one worker peaked at 138-145% of 128 MiB, and at 223-251% of 64 MiB. That is with the fixes
-for [long names](long-names-exceed-memory.md). An independent tester (a model) saw 172% of 128 MiB with reads, TLS and faults. Such a node logs a warning at its start.
+**How it showed.** In an overload of 300,000 streams, nodes with one worker peaked at 138-145% of 128 MiB, and at 223-251% of 64 MiB. That is with the fixes
+for [long names](long-names-exceed-memory.md). An independent tester (a model) saw 172% of 128 MiB with reads, TLS and faults. Such a node logged a warning at its start.
 
 **Cause.** Each of a worker's queues must hold two largest messages, so their shares stop shrinking with the budget. The process had 79-85 MiB within 5 s of the load.
 
@@ -21,8 +21,8 @@ These are the highest peaks of three nodes under the test's load, with a debug b
 So the minimums explain little on a node with one worker. An idle one with 48 groups already has 55-57 MiB in a release build, of which 21 MiB are mapped files. The owner of the rest
 was not identified, and the change was not kept.
 
-**A second attempt failed too,** but found the owners. Huge pages were 25 MiB of an idle node. Since 499dbe7, such a node starts without them, and has 37-38 MiB instead of 60-63 MiB in a debug build.
-`start_without_huge_pages_below_the_budget_for_each_worker` in `crates/cli` fails without that. Under load, a heap profile showed no single owner. The largest one outside the budgets was
+**A second attempt failed too,** but found the owners. Huge pages were 25 MiB of an idle node. From 499dbe7, such a node started without them, and had 37-38 MiB instead of 60-63 MiB in a debug build.
+Under load, a heap profile showed no single owner. The largest one outside the budgets was
 an upload, which reserves a quarter of its share but decodes a whole segment. These are the highest peaks, in one run each, with each change added to those above it:
 
 | Change | 96 MiB | 128 MiB |
@@ -33,9 +33,12 @@ an upload, which reserves a quarter of its share but decodes a whole segment. Th
 | The router admits a quarter or a fifth as many small writes | 118 MiB | 147 MiB in a still longer run |
 | Segments of 256 or 512 KiB, and threads release their pages every 200 ms | 112 MiB | 135 MiB |
 
-Only the first change was kept. With all of them, nodes still exceeded the budget, and two producers of 8 MiB appends still took them to 146 of 128 MiB. Beside those producers,
+Only the first change was kept at the time. With all of them, nodes still exceeded the budget, and two producers of 8 MiB appends still took them to 146 of 128 MiB. Beside those producers,
 the p99 of small appends rose from 0.08 to 0.51 s.
 
-Refusing to start would stop nodes that run with a documented setting today, and within their budget under a light load.
+**Fix.** A node refuses to start with less than 256 MiB for each worker, and names the minimum. Both attempts show that a smaller budget cannot hold: a worker must be able to
+carry appends of 8 MiB through each of its queues. The warning and the start without huge pages are gone. `tailwater dev` gives its nodes only as many workers as their budget allows.
 
-**Test.** `tests/known-bugs/small_node_exceeds_memory_budget.py` is expected to fail.
+**Cost.** A node that ran within a smaller budget under a light load needs a larger value or fewer `node.threads`. That includes one in a container of less than 342 MiB without an explicit budget.
+
+**Test.** `name_the_cause_of_each_error` in `crates/server` fails without the refusal. It replaces the script that ran a node with 96 MiB.

@@ -33,7 +33,7 @@ SETTINGS = [
     "tiering.gc_grace=0s",
     "streams.erasure_deadline=60s",
     f"node.memory_budget={MEMORY_BUDGET_MIB}MiB",
-    "node.threads=2",
+    "node.threads=1",
 ]
 FAULTS = {
     "error_rate": 0.05,

@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::Settings;
 use crate::blocking::ThreadPools;
 use crate::process::Server;
 
@@ -29,13 +28,6 @@ const HUGE_PAGE_PERCENT: u64 = 50;
 
 /// Returns the allocator's shared free pages, and those of the calling thread, to the system.
 pub type ReleaseFreeMemory = fn();
-
-/// Huge pages take about 25 MiB of an idle node, which a small budget cannot spare. Must run before the node's threads start.
-pub(crate) fn configure_huge_pages(settings: &Settings) {
-    if settings.find_required_budget().is_some() {
-        set_huge_pages_disabled(true);
-    }
-}
 
 fn set_huge_pages_disabled(_is_disabled: bool) {
     #[cfg(target_os = "linux")]
@@ -67,9 +59,7 @@ pub(crate) fn start_memory_monitor(
                     release_free_memory();
                     read_resident_bytes().unwrap_or(resident_bytes)
                 });
-                if monitor.avoids_huge_pages != avoided_huge_pages
-                    && server.settings.find_required_budget().is_none()
-                {
+                if monitor.avoids_huge_pages != avoided_huge_pages {
                     set_huge_pages_disabled(monitor.avoids_huge_pages);
                 }
                 server.node.set_memory_low(monitor.is_low);

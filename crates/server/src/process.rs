@@ -121,8 +121,6 @@ fn schedule_forced_exit() {
 
 fn run_runtime(settings: Settings, release_free_memory: ReleaseFreeMemory) -> anyhow::Result<()> {
     settings.check_exposure()?;
-    settings.warn_about_small_budget();
-    crate::memory::configure_huge_pages(&settings);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(SERVICE_THREAD_COUNT)
         .thread_name("service")

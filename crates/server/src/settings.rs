@@ -25,7 +25,6 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
 const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 /// Longer lifecycle intervals would overflow timers.
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
-const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(64);
 /// A worker's queues each have capacity for two largest appends, whatever their share of the budget.
 const MIN_BUDGET_PER_WORKER: ByteSize = ByteSize::mib(256);
 
@@ -134,19 +133,9 @@ impl Settings {
         self.faulty_stream_name = Some(name);
     }
 
-    /// Returns the budget that the workers need, if `node.memory_budget` is less.
-    pub(crate) fn find_required_budget(&self) -> Option<ByteSize> {
-        Some(MIN_BUDGET_PER_WORKER * self.worker_count as u64)
-            .filter(|budget| self.memory_budget_bytes < budget.as_u64())
-    }
-
-    pub(crate) fn warn_about_small_budget(&self) {
-        if let Some(required_budget) = self.find_required_budget() {
-            tracing::warn!(
-                "node.memory_budget is below {required_budget}, so {} workers may exceed it under load",
-                self.worker_count
-            );
-        }
+    /// Returns `node.threads`.
+    pub fn get_worker_count(&self) -> usize {
+        self.worker_count
     }
 
     /// Returns `http.advertise`, without a trailing slash. `http_address` is the bound `http.listen`.
@@ -191,8 +180,7 @@ impl Settings {
     }
 
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
-        let compute_default =
-            || ByteSize(crate::container_limit::compute_default_budget()).max(MIN_MEMORY_BUDGET);
+        let compute_default = || ByteSize(crate::container_limit::compute_default_budget());
         let memory_budget_bytes =
             values.take_value("node.memory_budget")?.unwrap_or_else(compute_default).as_u64();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -266,8 +254,14 @@ impl Settings {
                 format!("{} is not in 1 to {MAX_WORKER_COUNT}", self.worker_count),
             );
         }
-        if self.memory_budget_bytes < MIN_MEMORY_BUDGET.as_u64() {
-            let cause = format!("{} bytes is below {MIN_MEMORY_BUDGET}", self.memory_budget_bytes);
+        let min_budget = MIN_BUDGET_PER_WORKER * self.worker_count as u64;
+        if self.memory_budget_bytes < min_budget.as_u64() {
+            let cause = format!(
+                "{} is below the minimum of {min_budget}, which is {MIN_BUDGET_PER_WORKER} for each of node.threads={}; \
+                 the default is at most 75% of the container's limit",
+                ByteSize(self.memory_budget_bytes),
+                self.worker_count
+            );
             return reject("node.memory_budget", cause);
         }
         for (key, is_zero) in [
@@ -442,6 +436,8 @@ mod tests {
             (load("", &[], &["node.id"]), "expected KEY=VALUE"),
             (load("[node", &[], &[]), "node.toml"),
             (load("", &[], &["node.threads=0"]), "node.threads"),
+            (load("", &[], &["node.memory_budget=255MiB"]), "minimum of 256.0 MiB"),
+            (load("", &[], &["node.memory_budget=1GiB", "node.threads=6"]), "minimum of 1.5 GiB"),
             (load("", &[], &["tiering.flush_interval=soon"]), "tiering.flush_interval"),
             (load("", &[], &["cluster.seeds=http://a:1"]), "cluster.seeds"),
             (load("", &[], &["cluster.seeds=a:1,b:1"]), "object_store.url"),

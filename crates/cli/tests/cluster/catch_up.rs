@@ -34,10 +34,10 @@ fn catch_up_from_log() {
 
 /// Node 2 misses more than the log holds. Returns how many of its snapshots were deltas.
 fn catch_up_from_snapshot_without_object_store(catch_up_window: &str) -> f64 {
-    // The single worker keeps about 20 MiB of log entries, and the node misses 48 MiB.
+    // The single worker keeps about 31 MiB of log entries, and the node misses 75 MiB.
     let options = ClusterOptions { group_count: 6, ..build_tiering_options() }
         .with_setting("node.threads", "1")
-        .with_setting("node.memory_budget", "64MiB")
+        .with_setting("node.memory_budget", "256MiB")
         .with_setting("storage.catch_up_window", catch_up_window);
     let mut cluster = start_cluster(options);
     let mut streams = create_stream_per_group(&cluster);
@@ -46,7 +46,7 @@ fn catch_up_from_snapshot_without_object_store(catch_up_window: &str) -> f64 {
     wait_until_tiered(&cluster, &[0, 1, 2]);
     cluster.set_store_faults(r#"{"outage":true}"#);
     cluster.kill_node(2);
-    (0..16).for_each(|_| append_to_streams(&mut streams, 0, MIB / 2));
+    (0..25).for_each(|_| append_to_streams(&mut streams, 0, MIB / 2));
     cluster.restart_node(2);
     wait_until_leaders_balanced(&cluster);
     streams.iter().for_each(|stream| stream.assert_reads_from(2, 300));

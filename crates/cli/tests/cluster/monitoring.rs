@@ -155,15 +155,3 @@ fn serve_and_stop_while_nobody_reads_the_log() {
     stream.assert_reads_back(0);
     cluster.terminate_node(0);
 }
-
-#[test]
-#[cfg(target_os = "linux")]
-fn start_without_huge_pages_below_the_budget_for_each_worker() {
-    let options = ClusterOptions::default()
-        .with_setting("node.threads", "2")
-        .with_setting("node.memory_budget", "500MiB");
-    let cluster = start_cluster(options);
-    let path = format!("/proc/{}/status", cluster.get_node_pid(0).as_raw_nonzero());
-    let status = std::fs::read_to_string(path).unwrap();
-    assert!(status.contains("THP_enabled:\t0"), "{status}");
-}

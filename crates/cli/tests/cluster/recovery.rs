@@ -119,7 +119,7 @@ fn refuse_requests_without_quorum_and_resume_with_two_nodes() {
 #[test]
 fn recycle_wal_and_recover_from_checkpoint() {
     const APPEND_COUNT: usize = 160;
-    let options = ClusterOptions::default().with_setting("node.memory_budget", "128MiB");
+    let options = ClusterOptions::default().with_setting("node.memory_budget", "512MiB");
     let mut cluster = start_cluster(ClusterOptions { node_count: 1, ..options });
     let mut stream = RecordedStream::create(&cluster, 0, "large");
     (0..APPEND_COUNT).for_each(|_| stream.append_generated_bytes(0, MIB));

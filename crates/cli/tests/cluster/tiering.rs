@@ -112,7 +112,7 @@ fn read_cold_and_hot_bytes_in_one_response() {
 
 #[test]
 fn queue_cold_reads_that_exceed_their_budget() {
-    let options = build_tiering_options().with_setting("node.memory_budget", "256MiB");
+    let options = build_tiering_options().with_setting("node.memory_budget", "512MiB");
     let cluster = start_cluster(ClusterOptions { group_count: 1, ..options });
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     stream.append_generated_bytes(0, 1_000_000);

@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailwater_access::{Action, Scope, Selector};
 use tailwater_client::Credentials;
-use tailwater_types::limits::MAX_WORKER_COUNT;
 
 use super::Args;
 use crate::commands::server::load_settings;
@@ -90,12 +89,16 @@ impl Layout {
                 .into();
         let shared_core_count =
             std::thread::available_parallelism().map_or(1, usize::from) / usize::from(node_count);
+        let budget_assignments =
+            args.assignments.iter().filter(|assignment| assignment.starts_with("node.memory_budget"));
+        let max_thread_count =
+            load_settings(None, &Vec::from_iter(budget_assignments.cloned()))?.get_worker_count();
         Ok(Self {
             peer_addresses: (node_count..2 * node_count).map(get_address).collect(),
             thread_count: args
                 .cpus_per_node
                 .map_or(shared_core_count, usize::from)
-                .clamp(1, MAX_WORKER_COUNT),
+                .clamp(1, max_thread_count),
             group_count: args.groups,
             partition_delimiter: args.partition.partition_delimiter.clone(),
             zone_count: args.zones,
