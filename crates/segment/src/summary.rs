@@ -14,8 +14,8 @@ const MAX_RECEIPT_SUMMARY_COUNT: usize = 256;
 pub struct RunScanner {
     input: StoredSegment,
     next_block: usize,
-    /// The receipts of the run whose `End` record is still to come, ordered by the offset of their producer's
-    /// first receipt.
+    /// The receipts of the run whose `End` record is still to come: one summary for each producer, ordered by the
+    /// offset of its first receipt.
     receipts: Vec<(StreamOffset, ReceiptSummary)>,
     /// The offset of that run's first [`JSON_SEPARATOR`].
     first_separator: Option<StreamOffset>,
@@ -46,14 +46,13 @@ impl RunScanner {
                         let sequences =
                             first_sequence..add_checked(first_sequence, end_offsets.len() as u64)?;
                         if let Some(&end_offset) = end_offsets.last() {
-                            let earlier =
-                                self.receipts.iter().find(|(_, earlier)| earlier.producer_id == producer_id);
-                            let first_offset = earlier.map_or(end_offsets[0], |&(offset, _)| offset);
-                            let index = self.receipts.partition_point(|&(offset, _)| offset <= first_offset);
-                            let producer_id = producer_id.into();
-                            let summary = ReceiptSummary { producer_id, epoch, sequences, end_offset };
-                            self.receipts.insert(index, (first_offset, summary));
-                            self.receipts.truncate(MAX_RECEIPT_SUMMARY_COUNT);
+                            let summary = ReceiptSummary {
+                                producer_id: producer_id.into(),
+                                epoch,
+                                sequences,
+                                end_offset,
+                            };
+                            add_summary(&mut self.receipts, end_offsets[0], summary);
                         }
                     }
                     Record::End { start_offset, byte_count, name, descriptor } => runs.push((
@@ -79,4 +78,27 @@ impl RunScanner {
         }
         Ok(runs)
     }
+}
+
+/// Keeps only the last epoch of each producer, which is all that a restore uses. `first_offset` is that of the first
+/// receipt in `summary`.
+fn add_summary(
+    receipts: &mut Vec<(StreamOffset, ReceiptSummary)>,
+    first_offset: StreamOffset,
+    summary: ReceiptSummary,
+) {
+    let is_same_producer = |(_, other): &(_, ReceiptSummary)| other.producer_id == summary.producer_id;
+    let mut entry = match receipts.iter().position(is_same_producer) {
+        Some(index) => receipts.remove(index),
+        None => (first_offset, summary.clone()),
+    };
+    let (offset, last) = &mut entry;
+    *offset = first_offset.min(*offset);
+    if last.epoch < summary.epoch {
+        *last = summary;
+    } else if (last.epoch, last.sequences.end) == (summary.epoch, summary.sequences.start) {
+        (last.sequences.end, last.end_offset) = (summary.sequences.end, summary.end_offset);
+    }
+    receipts.insert(receipts.partition_point(|(offset, _)| *offset <= entry.0), entry);
+    receipts.truncate(MAX_RECEIPT_SUMMARY_COUNT);
 }

@@ -571,6 +571,30 @@ fn restore_receipts_of_earliest_producers() {
 }
 
 #[test]
+fn restore_receipts_beside_producer_with_many_epochs() {
+    run_test(async |mut launcher| {
+        let send_append = async |process: &Process, id: &str, epoch| {
+            let Operation::Append(mut append) = build_append("more") else { unreachable!() };
+            append.producer = Some(ProducerTuple { id: id.to_owned().into(), epoch, sequence: 0 });
+            process.wait_for_router().await.submit_write(build_name(0), Operation::Append(append)).await
+        };
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let appends = (0..1000).map(|epoch| ("first", epoch)).chain([("second", 0)]);
+        for (id, epoch) in appends {
+            send_append(&processes[0], id, epoch).await.unwrap();
+        }
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let processes = restore_cluster(&mut launcher).await;
+        for (id, epoch) in [("first", 999), ("second", 0)] {
+            let result = send_append(&processes[0], id, epoch).await;
+            assert!(matches!(result, Ok(Outcome::Duplicate(_))), "{id}: {result:?}");
+        }
+    });
+}
+
+#[test]
 fn stop_restore_whose_partly_indexed_object_is_no_longer_next() {
     run_test(async |mut launcher| {
         let (_machines, processes) = launcher.create_cluster().await;
