@@ -15,8 +15,8 @@ use tailwater_access::rotate_keys;
 use tailwater_tls::{PEER_NAME, parse_certificates};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
-use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
+use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectAltName, SubjectKeyIdentifier};
 
 const TOKEN_KEYS_FILE: &str = "token-keys.json";
 const AUTHORITY_FILE: &str = "ca.pem";
@@ -84,12 +84,12 @@ fn renew_certificates(directory: &Path, mut hosts: Vec<String>) -> anyhow::Resul
     let path = directory.join(AUTHORITY_KEY_FILE);
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
     let authority_key = KeyPair::from_pem(&text)?;
-    check_authority(&directory.join(AUTHORITY_FILE), &authority_key)?;
+    let authorities = load_authorities(&directory.join(AUTHORITY_FILE), &authority_key)?;
     let mut port_names = Vec::new();
     for port_name in PORT_NAMES {
         let [path, key_path] = list_port_files(port_name).map(|name| directory.join(name));
         let is_renewable = !(path.exists() || key_path.exists())
-            || has_own_issuer(&path, &authority_key).with_context(|| {
+            || has_own_issuer(&path, &authorities).with_context(|| {
                 format!("cannot read the issuer of {path:?}; to replace it, remove it and {key_path:?}")
             })?;
         match is_renewable {
@@ -115,32 +115,37 @@ fn list_port_files(port_name: &str) -> [String; 2] {
     [format!("{port_name}.pem"), format!("{port_name}-key.pem")]
 }
 
-/// Returns whether the certificate at `path` is from an authority of `keys generate`, which may be an earlier one.
-fn has_own_issuer(path: &Path, authority_key: &KeyPair) -> anyhow::Result<bool> {
-    let get_issuer = |der: &[u8]| anyhow::Ok(Certificate::from_der(der)?.tbs_certificate().issuer().clone());
-    let authority = build_authority_parameters().self_signed(authority_key)?;
-    Ok(get_issuer(&parse_certificates(&fs::read(path)?)?[0])? == get_issuer(authority.der())?)
+/// Returns whether the certificate at `path` is from one of `authorities` that has the name of the first.
+fn has_own_issuer(path: &Path, authorities: &[Certificate]) -> anyhow::Result<bool> {
+    let certificate = Certificate::from_der(&parse_certificates(&fs::read(path)?)?[0])?;
+    let fields = certificate.tbs_certificate();
+    let key_id = fields.get_extension::<AuthorityKeyIdentifier>()?.and_then(|(_, id)| id.key_identifier);
+    let has_key = |authority: &Certificate| {
+        let extension = authority.tbs_certificate().get_extension::<SubjectKeyIdentifier>();
+        key_id.is_none() || key_id == extension.ok().flatten().map(|(_, id)| id.0)
+    };
+    Ok(fields.issuer() == authorities[0].tbs_certificate().subject() && authorities.iter().any(has_key))
 }
 
-/// Fails if the file at `path` exists, and would not verify the certificates that `authority_key` issues.
-fn check_authority(path: &Path, authority_key: &KeyPair) -> anyhow::Result<()> {
+/// Returns the authority of `authority_key`, and then those in the file at `path`, such as its predecessor.
+/// Fails if that file exists, and would not verify the certificates that `authority_key` issues.
+fn load_authorities(path: &Path, authority_key: &KeyPair) -> anyhow::Result<Vec<Certificate>> {
+    let issuer = Certificate::from_der(build_authority_parameters().self_signed(authority_key)?.der())?;
     let text = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(vec![issuer]),
         result => result.with_context(|| format!("cannot read {path:?}"))?,
     };
-    let get_identity = |der: &[u8]| {
-        let certificate = Certificate::from_der(der).ok()?;
+    let get_identity = |certificate: &Certificate| {
         let fields = certificate.tbs_certificate();
-        Some((fields.subject().clone(), fields.subject_public_key_info().clone()))
+        (fields.subject().clone(), fields.subject_public_key_info().clone())
     };
-    let issuer = get_identity(build_authority_parameters().self_signed(authority_key)?.der())
-        .context("cannot parse the issuer's certificate")?;
-    let authorities = parse_certificates(&text).with_context(|| format!("cannot parse {path:?}"))?;
+    let encodings = parse_certificates(&text).with_context(|| format!("cannot parse {path:?}"))?;
+    let authorities: Vec<_> = encodings.iter().filter_map(|der| Certificate::from_der(der).ok()).collect();
     ensure!(
-        authorities.iter().filter_map(|der| get_identity(der)).any(|authority| authority == issuer),
+        authorities.iter().any(|authority| get_identity(authority) == get_identity(&issuer)),
         "{path:?} has no authority that `keys generate` created with the key in {AUTHORITY_KEY_FILE}"
     );
-    Ok(())
+    Ok([vec![issuer], authorities].concat())
 }
 
 /// Returns the DNS names and IP addresses of the certificate at `path`.

@@ -178,6 +178,17 @@ fn keep_certificate_and_key_from_public_authority() {
 }
 
 #[test]
+fn keep_certificate_from_authority_of_another_cluster() {
+    let (keys, other_keys) = (KeyDirectory::generate(), KeyDirectory::generate());
+    for name in ["http.pem", "http-key.pem"] {
+        fs::copy(other_keys.get_path(name), keys.get_path(name)).unwrap();
+    }
+    keys.run_keys_command(&["renew"]);
+    let read_key = |keys: &KeyDirectory| fs::read(keys.get_path("http-key.pem")).unwrap();
+    assert_eq!(read_key(&keys), read_key(&other_keys));
+}
+
+#[test]
 fn keep_client_port_certificate_if_its_replacement_is_expired() {
     let keys = KeyDirectory::generate();
     let mut options = ClusterOptions { node_count: 1, ..keys.build_options(&["http"]) };
