@@ -62,6 +62,10 @@ fn build_record_prefix(cluster_id: ClusterId) -> Path {
     Path::from(format!("{cluster_id}/recoveries"))
 }
 
+fn build_record_path(cluster_id: ClusterId, version_count: u32) -> Path {
+    build_record_prefix(cluster_id).join(format!("{version_count:010}"))
+}
+
 /// Runs `request` with a timeout.
 pub(super) async fn call_store<T>(
     request: impl Future<Output = object_store::Result<T>>,
@@ -107,8 +111,13 @@ async fn load_record_of(
     cluster_id: ClusterId,
 ) -> Result<RecoveryRecord, RecoveryError> {
     let fetch = async {
-        let listing = store.list(Some(&build_record_prefix(cluster_id))).map_ok(|object| object.location);
-        let Some(path) = listing.try_collect::<Vec<_>>().await?.into_iter().max() else {
+        let objects: Vec<_> = store.list(Some(&build_record_prefix(cluster_id))).try_collect().await?;
+        // Other programs may have written objects here.
+        let is_record = |path: &Path| {
+            let version_count = path.filename().and_then(|name| name.parse().ok());
+            version_count.is_some_and(|version_count| *path == build_record_path(cluster_id, version_count))
+        };
+        let Some(path) = objects.into_iter().map(|object| object.location).filter(is_record).max() else {
             return Ok(None);
         };
         store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
@@ -168,8 +177,7 @@ impl RecoveryRecords {
     }
 
     async fn create_record(&self, record: &RecoveryRecord) -> object_store::Result<()> {
-        let path = build_record_prefix(self.cluster.descriptor.cluster_id)
-            .join(format!("{:010}", record.version_count));
+        let path = build_record_path(self.cluster.descriptor.cluster_id, record.version_count);
         let put = self.node.environment.object_store.put_opts(
             &path,
             FORMAT.encode(record).into(),

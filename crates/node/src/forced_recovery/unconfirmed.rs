@@ -107,8 +107,11 @@ impl RecoveryRecords {
         let (store, prefix) = (&self.node.environment.object_store, self.build_unconfirmed_prefix());
         let objects: Vec<_> =
             retry_with_limit(|| call_store(store.list(Some(&prefix)).try_collect())).await?;
-        let mut names: Vec<_> =
-            objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect();
+        // Other programs may have written objects here.
+        let is_own_name =
+            |name: &&str| name.split('-').map(|text| u64::from_str_radix(text, 16).is_ok()).eq([true; 4]);
+        let names = objects.iter().filter_map(|object| object.location.filename()).filter(is_own_name);
+        let mut names: Vec<_> = names.map(String::from).collect();
         names.sort_unstable();
         Ok(names)
     }

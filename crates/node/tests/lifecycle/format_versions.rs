@@ -81,7 +81,8 @@ fn refuse_unknown_version_of_recovery_record() {
 #[test]
 fn suspend_restore_at_unknown_version_of_reference_list() {
     run_test(async |mut launcher| {
-        let suffix = format!("references/{}/ffffffff", build_name(0).get_group(8));
+        let suffix =
+            format!("references/{}/ffffffff-0000000000000000-0000000000000000", build_name(0).get_group(8));
         let path = prepare_bucket(
             &mut launcher,
             &suffix,

@@ -23,6 +23,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         next_index: &mut u64,
         gap_cursor: &mut GapCursor,
     ) -> Result<()> {
+        self.report_result("reference list", self.publish_first_list_of_epoch(gap_cursor).await);
         self.require_delete_access()?;
         let grace = self.get_config().limit_wait(self.get_config().gc_grace);
         loop {

@@ -13,7 +13,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tailwater_replica_store::GroupView;
 use tailwater_storage::FileFormat;
-use tailwater_streams::{Command, GroupHeader, list_objects, list_referenced_keys};
+use tailwater_streams::{Command, GroupHeader, find_object, list_objects, list_referenced_keys};
 use tailwater_types::{GroupId, ObjectKey, SegmentId, Term};
 use tokio::time::sleep;
 
@@ -28,7 +28,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 2, corruption_
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 
 /// All fields are from one checkpoint.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct ReferenceList {
     /// Erasure has dropped no object from this segment on, unless there is a later list.
     pub first_uncommitted_segment: SegmentId,
@@ -65,12 +65,18 @@ impl ReferenceList {
 pub(super) struct GapCursor {
     manifest_version: Option<u64>,
     published_gaps: Option<Vec<Range<SegmentId>>>,
+    /// Whether the bucket is known to have a list of the group's epoch.
+    has_list_of_epoch: bool,
     /// The other fields are outdated once the node's count differs.
     rollback_count: u32,
 }
 
 fn build_prefix(bucket: &Bucket, group: GroupId) -> Path {
     Path::from(format!("{}/references/{group}", bucket.cluster_id))
+}
+
+fn build_path(bucket: &Bucket, group: GroupId, key: ObjectKey) -> Path {
+    build_prefix(bucket, group).join(format!("{:08x}-{:016x}-{:016x}", key.epoch, key.term.0, key.attempt))
 }
 
 fn parse_key(path: &Path) -> Option<ObjectKey> {
@@ -145,7 +151,36 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if cursor.published_gaps.as_ref().is_some_and(|published_gaps| *published_gaps != gaps) {
             self.publish_references(WriteAccess::Delete).await?;
         }
-        *cursor = GapCursor { manifest_version, published_gaps: Some(gaps), rollback_count };
+        *cursor = GapCursor { manifest_version, published_gaps: Some(gaps), ..*cursor };
+        Ok(())
+    }
+
+    /// Publishes the first list of a recovered group, which tells a restore the kept objects from the discarded ones.
+    /// This waits for the epoch's first upload, from which on a restore prefers the epoch. It needs no access for
+    /// deletions, which a recovery from copies withholds until the operator accepts it.
+    pub(super) async fn publish_first_list_of_epoch(&self, cursor: &mut GapCursor) -> Result<()> {
+        let epoch = self.led_group.status.epoch;
+        if epoch == 0 || cursor.has_list_of_epoch {
+            return Ok(());
+        }
+        let find_last_object = |view: &GroupView, header: &GroupHeader| {
+            Ok(find_object(view, SegmentId(header.first_uncommitted_segment.0.saturating_sub(1)))?)
+        };
+        if self.read_view(find_last_object).await?.is_none_or(|object| object.key.epoch < epoch) {
+            return Ok(());
+        }
+        self.require_access(WriteAccess::Upload)?;
+        let paths =
+            self.retry_request(async || list_paths(&self.context.bucket, self.led_group.group).await).await?;
+        if paths.last().and_then(parse_key).is_none_or(|key| key.epoch < epoch) {
+            // Otherwise a discarded object may be the only copy of a missing one's bytes.
+            if self.verify_manifest().await.is_err() {
+                return Ok(());
+            }
+            self.fence_earlier_uploads().await?;
+            self.publish_references(WriteAccess::Upload).await?;
+        }
+        cursor.has_list_of_epoch = true;
         Ok(())
     }
 
@@ -155,7 +190,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.wait_for_inherited_manifest().await;
         let put_list = async || {
             let key = self.allocate_key();
-            let name = format!("{:08x}-{:016x}-{:016x}", key.epoch, key.term.0, key.attempt);
             let bytes = self.read_view(move |view, header| {
                 let GroupHeader { first_uncommitted_segment, fence, epoch, .. } = *header;
                 let (referenced_keys, gaps) = (list_referenced_keys(view)?, list_gaps(view, header)?);
@@ -170,7 +204,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             });
             let bytes = bytes.await?;
             self.verify_access(required_access).await?;
-            Ok(bucket.put_metadata(&build_prefix(bucket, self.led_group.group).join(name), bytes).await?)
+            Ok(bucket.put_metadata(&build_path(bucket, self.led_group.group, key), bytes).await?)
         };
         self.retry_request(put_list).await
     }
@@ -204,7 +238,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     ) -> Result<ReferenceList> {
         let load_list = async || {
             let mut paths = list_paths(bucket, self.led_group.group).await?;
-            paths.retain(|path| parse_key(path).is_none_or(&is_usable));
+            paths.retain(|path| parse_key(path).is_some_and(&is_usable));
             attribution.inspect(|attribution| remove_foreign_lists(&mut paths, attribution));
             let Some(path) = paths.pop() else {
                 return Ok(ReferenceList::default());
@@ -226,12 +260,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 }
 
+/// Omits the objects that other programs have written.
 async fn list_paths(bucket: &Bucket, group: GroupId) -> Result<Vec<Path>> {
-    Ok(bucket
-        .list_prefix(&build_prefix(bucket, group))
-        .await?
-        .into_iter()
-        .map(|object| object.location)
+    let paths =
+        bucket.list_prefix(&build_prefix(bucket, group)).await?.into_iter().map(|object| object.location);
+    Ok(paths
+        .filter(|path| parse_key(path).is_some_and(|key| *path == build_path(bucket, group, key)))
         .collect())
 }
 

@@ -8,6 +8,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_segment::{Footer, SegmentIdentity};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, RestoreSource, SegmentId};
 
+use super::references::ReferenceList;
 use super::restore_plan::{RestorePlan, is_discarded};
 use super::{GroupEpochs, GroupTask, MaintenanceError, Result};
 use crate::bucket::{Bucket, RequestError, get_transfer_timeout, send_request};
@@ -65,10 +66,25 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let is_kept =
             |key: ObjectKey| kept_epochs.contains(&key.epoch) || Some(&key.epoch) > kept_epochs.last();
         let references = self.load_references(bucket, Some(attribution), is_kept).await?;
+        // A history that a recovery has discarded may have erased objects that the kept one refers to.
+        let last_upload_epoch = entries.iter().map(|(key, _)| key.epoch).max().unwrap_or(0);
+        let is_discarded_list = |list: &ReferenceList| {
+            epochs.starts.iter().any(|start| {
+                kept_epochs.contains(&start.epoch)
+                    && (list.epoch + 1..=last_upload_epoch.max(epochs.last_copy_epoch)).contains(&start.epoch)
+                    && start.first_segment < list.first_uncommitted_segment
+            })
+        };
+        let mut orphans = references.clone();
+        while is_discarded_list(&orphans) {
+            let end_key = orphans.key;
+            orphans =
+                self.load_references(bucket, Some(attribution), |key| key < end_key && is_kept(key)).await?;
+        }
         let (mut entries, mut unused_entries): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|&(key, _)| {
                 is_kept(key)
-                    && (!references.is_orphan(key) || attribution.is_from_later_branch(key, references.key))
+                    && (!orphans.is_orphan(key) || attribution.is_from_later_branch(key, orphans.key))
             });
         // An operator replaces a corrupt object with an empty one, to restore the objects after it.
         let empty_key = entries.iter().find(|(_, byte_count)| *byte_count == 0).map(|&(key, _)| key);

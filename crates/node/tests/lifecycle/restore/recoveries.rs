@@ -325,3 +325,77 @@ fn restore_object_that_survivor_has_uploaded_again() {
         check_streams(&run_restore(&mut launcher, Default::default()).await.unwrap()[0], 1).await;
     });
 }
+
+/// The survivor has not replaced the lost voters' list, as after a recovery from copies that is not yet accepted.
+#[test]
+fn restore_object_that_only_a_discarded_history_lists_as_orphan() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
+        create_streams(&processes[0], 0..1).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        let backup_objects = copy_objects(&launcher, 0).await;
+        processes.pop();
+        super::erase_streams(&launcher, &processes[0], 1, 0).await;
+        drop(processes);
+        launcher.lifecycle = Default::default();
+        put_objects(&launcher, backup_objects).await;
+        let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
+        upload_new_streams(&survivor).await;
+        check_streams(&survivor, 1).await;
+        drop(survivor);
+        delete_objects(&launcher, "/references/0/00000001-").await;
+        check_streams(&run_restore(&mut launcher, Default::default()).await.unwrap()[0], 1).await;
+    });
+}
+
+#[test]
+fn restore_stream_that_an_unaccepted_backup_has_brought_back() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.takeover_delay = Some(Duration::from_secs(1));
+        enable_frequent_erasure(&mut launcher);
+        let (machines, processes) = create_cluster_with_one_group(&mut launcher).await;
+        create_streams(&processes[0], 0..3).await;
+        append_large_record(&processes[0], 2).await;
+        drop(processes);
+        let (backup, backup_objects) = (machines[2].copy_files(), copy_objects(&launcher, 0).await);
+        let processes = launcher.start_nodes(&machines);
+        processes[0].wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
+        let first_path = backup_objects.keys().next().unwrap();
+        wait_until(async || !copy_objects(&launcher, 0).await.contains_key(first_path)).await;
+        drop(processes);
+        put_objects(&launcher, backup_objects).await;
+        let survivor = start_and_recover(&mut launcher, 3, &backup).await;
+        upload_new_streams(&survivor).await;
+        sleep(Duration::from_secs(60)).await;
+        drop(survivor);
+        check_streams(&run_restore(&mut launcher, Default::default()).await.unwrap()[0], 2).await;
+    });
+}
+
+#[test]
+fn ignore_foreign_objects_beside_reference_lists_and_recovery_records() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let (machines, processes) = create_cluster_with_one_group(&mut launcher).await;
+        let cluster_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+        let foreign_paths = ["references/0", "recoveries", "unconfirmed"]
+            .map(|directory| Path::from(format!("{cluster_id}/{directory}/index.html")));
+        put_objects(&launcher, foreign_paths.iter().map(|path| (path.clone(), "<p>".into())).collect()).await;
+        create_streams(&processes[0], 0..1).await;
+        sleep(UPLOAD_DELAY).await;
+        super::erase_streams(&launcher, &processes[0], 1, 0).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
+        assert_eq!(survivor.node.list_unconfirmed_objects().await.unwrap(), [""; 0]);
+        upload_new_streams(&survivor).await;
+        drop(survivor);
+        let processes = run_restore(&mut launcher, Default::default()).await.unwrap();
+        check_streams_absent(&processes[0], 1).await;
+        check_suffixes(&processes[0], NEW_INDEXES, "").await;
+        for path in &foreign_paths {
+            launcher.object_store.head(path).await.unwrap();
+        }
+    });
+}
