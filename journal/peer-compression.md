@@ -106,14 +106,18 @@ Updating a template in place, with its bytes inline, gained nothing in the repla
 - Chunks are not compressed, so neither are appends above 32 KiB, large Raft batches and snapshots.
 - A client that names new streams so that its own zone leads them avoids the producers' 355 B, which now exceed the nodes' own traffic.
 
+## Release 0.4: off again
+
+The default [leaked between tenants](bugs/default-compression-leaks-between-tenants.md). `peer.compression=between-zones` selects the behavior of release 0.3.
+
 ## Rules in detail
 
 The [manual](../docs/security.md#not-covered) leaves out these details.
 
-Links between zones are compressed by default, and one link carries the streams of all tenants. The size of a packet therefore shows
+One link carries the streams of all tenants. With compression, the size of a packet therefore shows
 whether its bytes resemble those of the last 128 KiB on that link, even with TLS. Somebody who can both append to any stream and
 observe the traffic between your nodes can test guesses at other tenants' data, stream names and producer IDs. Tokens do not travel on those links.
-If that network is not trusted, set `peer.compression=false`.
+If that network is not trusted, leave `peer.compression` off.
 
 ### Traffic between zones
 

@@ -8,7 +8,7 @@
 
 **Fix** (4428160). A recovered group replaces a list of an earlier epoch, and does so at once after such an upload.
 
-**Cost.** One more listing in each leadership of a recovered group. A loss of the cluster between that upload and the list still omits the
-stream.
+**Cost.** One more listing in each leadership of a recovered group. A loss of the cluster between that upload and the list still omitted the
+stream, until [a later fix](discarded-list-hides-restored-backup.md).
 
 **Tests.** `restore_object_that_survivor_has_uploaded_again` in `crates/node/tests/lifecycle/restore/recoveries.rs` fails without the fix.
