@@ -76,7 +76,7 @@ def print_results(idle: Counter[tuple[str, str]], rates: Counter[tuple[str, str]
     print(
         f"{append_rate:.0f} appends/s, {segment_count:.2f} segments and "
         f"{rates['nodes', 'cpu'] / append_rate * 1e6:.0f} us each, p50 {latency['p50_ms']:.1f} ms, "
-        f"p99 {latency['p99_ms']:.1f} ms, {report['violation_count']} violations"
+        f"p99 {latency['p99_ms']:.1f} ms, violations {report['violation_counts']}"
     )
 
 
