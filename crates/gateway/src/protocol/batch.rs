@@ -57,6 +57,10 @@ pub fn parse_batch(mut body: &[u8]) -> Result<Vec<BatchItem>, Problem> {
         if line.len() > MAX_HEAD_BYTES {
             return Err(reject_item(format!("its line exceeds {MAX_HEAD_BYTES} bytes")));
         }
+        // The parser would also take an array, and assign its values by position.
+        if !line.starts_with(b"{") {
+            return Err(reject_item("its line is not a JSON object".into()));
+        }
         let line = str::from_utf8(line).map_err(|_| reject_item("its line is not UTF-8".into()))?;
         let line: ItemLine<'_> =
             serde_json::from_str(line).map_err(|error| reject_item(error.to_string()))?;

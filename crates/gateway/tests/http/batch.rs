@@ -78,6 +78,7 @@ fn store_nothing_from_malformed_batch() {
         let valid = encode_item("s", 0, "x", Value::Null);
         for suffix in [
             "surplus".to_owned(),
+            format!("[\"s\",1,\"text/plain\"{}]\nx", ",null".repeat(9)),
             encode_item("s", 1, "x", json!({"length": 2})),
             encode_item("s", 1, "x", json!({"producer_id": "q"})),
         ] {
