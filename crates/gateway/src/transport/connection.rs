@@ -207,6 +207,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unsent_bytes,
             output_limit_bytes,
             part_limit_bytes,
+            is_memory_low: metrics.budgets.is_restricted(),
             allows_bulk: false,
             excluded_bytes: 0,
         };

@@ -40,6 +40,8 @@ pub struct Responder<'a> {
     pub output_limit_bytes: usize,
     /// The limit on one part of a body. At most `output_limit_bytes`.
     pub part_limit_bytes: usize,
+    /// Whether the process is nearly out of memory.
+    pub is_memory_low: bool,
     /// Whether the scheduler has granted this turn to bulk work.
     pub allows_bulk: bool,
     /// The length of the prefix of `output` that does not count against the limit.
@@ -401,6 +403,10 @@ impl OutgoingBody {
                 None => {
                     let window_bytes = responder.session.request_send_window(key);
                     match self.body {
+                        // An evicted response holds its slot until its connection's next turn.
+                        ResponseBody::Complete(_) if window_bytes == 0 && responder.is_memory_low => {
+                            return Err(Aborted);
+                        }
                         ResponseBody::Complete(_) => {}
                         _ if window_bytes == 0 => break Progress::Pending,
                         _ if !responder.allows_bulk && self.body.needs_bulk_turn() => {

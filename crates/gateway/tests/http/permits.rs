@@ -12,6 +12,7 @@ use tailwater_types::{ReadPage, ReadStart, Request};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::time::{pause, sleep};
 
+use crate::backpressure::connect_with_window;
 use crate::client::{Headers, JSON, TEXT};
 use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
@@ -192,5 +193,19 @@ fn begin_few_requests_of_each_connection_in_one_turn() {
             assert!(metrics.requests.get_value() - previous_count <= 256);
             tokio::task::yield_now().await;
         }
+    });
+}
+
+#[test]
+fn keep_no_response_without_a_window_while_the_process_is_nearly_out_of_memory() {
+    run_test(async |server| {
+        server.gateway.get_metrics().budgets.set_restricted(true);
+        let mut sender = connect_with_window(&server, 0).await;
+        let request = http::Request::get("http://test/").body(()).unwrap();
+        let read_body =
+            async { sender.send_request(request, true)?.0.await?.into_body().data().await.unwrap() };
+        let result =
+            tokio::time::timeout(Duration::from_secs(20), read_body).await.expect("the response waits");
+        assert_eq!(result.unwrap_err().reason(), Some(h2::Reason::INTERNAL_ERROR));
     });
 }
