@@ -73,6 +73,9 @@ pub struct ClientBudgets {
     pub(crate) page_cache: Budget,
     /// Unsent output and incomplete input. An eviction aborts its connection or response.
     pub(crate) backlog: Budget,
+    /// Complete responses that wait for their client. An eviction aborts its response. In `backlog`, a flood of them
+    /// would evict other connections within milliseconds.
+    pub(crate) blocked_responses: Budget,
     /// The state of streamed responses other than SSE. An eviction aborts its response.
     pub(crate) downloads: Budget,
     is_restricted: AtomicBool,
@@ -110,6 +113,7 @@ impl ClientBudgets {
             read_ahead: create_child(&responses, 30),
             page_cache: create_child(&responses, 60),
             backlog: create_root(100),
+            blocked_responses: create_root(75),
             downloads: Budget::new(download_bytes),
             is_restricted: AtomicBool::new(false),
             requests,
@@ -172,7 +176,7 @@ impl ClientBudgets {
 
     /// Returns the unsent output, incomplete input and state of downloads that are held for slow clients.
     pub fn get_backlog_bytes(&self) -> usize {
-        self.backlog.get_used_bytes() + self.downloads.get_used_bytes()
+        [&self.backlog, &self.blocked_responses, &self.downloads].map(Budget::get_used_bytes).iter().sum()
     }
 }
 

@@ -34,7 +34,7 @@ pub struct GatewayConfig {
     pub max_connection_count: usize,
     /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
     pub max_tail_count: usize,
-    /// The unit of [`crate::ClientBudgets`]: requests, responses and slow clients hold about seven times this.
+    /// The unit of [`crate::ClientBudgets`]: requests, responses and slow clients hold about eight times this.
     pub max_buffered_body_bytes: usize,
 }
 

@@ -39,6 +39,7 @@ pub struct SharedBuffers {
     fields: FieldList,
     date: DateCache,
     backlog: Backlog,
+    blocked_responses: Backlog,
     downloads: Backlog,
     pub deferred_writes: DeferredWrites,
     /// The bytes that the latest turn has read.
@@ -46,15 +47,17 @@ pub struct SharedBuffers {
 }
 
 impl SharedBuffers {
-    pub fn new(backlog: Backlog, downloads: Backlog) -> Self {
+    pub fn new(worker: &WorkerResources) -> Self {
+        let metrics = &worker.metrics;
         let (output, fields, date, deferred_writes, read_bytes) = Default::default();
         Self {
             input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(),
             output,
             fields,
             date,
-            backlog,
-            downloads,
+            backlog: worker.backlog.clone(),
+            blocked_responses: Backlog::create_counted(&metrics.budgets.blocked_responses, metrics),
+            downloads: Backlog::create_counted(&metrics.budgets.downloads, metrics),
             deferred_writes,
             read_bytes,
         }
@@ -192,7 +195,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if options.is_draining || self.exchanges.has_refused_request() {
             self.session.begin_shutdown(&mut buffers.output);
         }
-        let SharedBuffers { output, date, backlog, downloads, .. } = buffers;
+        let SharedBuffers { output, date, backlog, blocked_responses, downloads, .. } = buffers;
         // Each response keeps less unsent output as the backlog fills, so that thousands of slow ones fit into it.
         let part_limit_bytes = OUTPUT_LIMIT_BYTES >> (backlog.get_used_percent() / 10).min(5);
         let (unsent_bytes, output_limit_bytes) =
@@ -203,6 +206,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             output,
             date,
             backlog,
+            blocked_responses,
             downloads,
             unsent_bytes,
             output_limit_bytes,
@@ -474,8 +478,7 @@ mod tests {
         let dispatcher =
             RequestDispatcher { service, admin: Box::new(|_| std::future::pending().boxed_local()) };
         let mut connection = Connection::new(socket, Rc::new(dispatcher), false);
-        let backlog = Backlog::new(&worker.metrics.budgets.backlog, || ());
-        let (mut buffers, mut max_slot_count) = (SharedBuffers::new(backlog.clone(), backlog), 0);
+        let (mut buffers, mut max_slot_count) = (SharedBuffers::new(&worker), 0);
         for _ in 0..100 {
             let (context, options) = (
                 &mut Context::from_waker(Waker::noop()),

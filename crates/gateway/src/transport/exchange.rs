@@ -33,6 +33,7 @@ pub struct Responder<'a> {
     pub output: &'a mut Vec<u8>,
     pub date: &'a mut DateCache,
     pub backlog: &'a Backlog,
+    pub blocked_responses: &'a Backlog,
     pub downloads: &'a Backlog,
     /// Output of earlier turns that the socket has not accepted.
     pub unsent_bytes: usize,
@@ -399,7 +400,7 @@ impl OutgoingBody {
         let progress = loop {
             let part = match &self.remainder {
                 Some(remainder) => remainder.get_bytes().map_err(|_| Aborted)?,
-                // A tail that waits stays a cursor. A complete body moves to the backlog.
+                // A tail that waits stays a cursor. A complete body moves to a backlog.
                 None => {
                     let window_bytes = responder.session.request_send_window(key);
                     match self.body {
@@ -471,10 +472,12 @@ impl OutgoingBody {
                 } else {
                     (part, sent_length)
                 };
-                let state_bytes =
-                    if matches!(self.body, ResponseBody::Complete(_)) { COMPLETE_RESPONSE_BYTES } else { 0 };
+                let (backlog, state_bytes) = match self.body {
+                    ResponseBody::Complete(_) => (responder.blocked_responses, COMPLETE_RESPONSE_BYTES),
+                    _ => (responder.backlog, 0),
+                };
                 self.remainder =
-                    Some(responder.backlog.hold_with_state(bytes, sent_length, state_bytes, context.waker()));
+                    Some(backlog.hold_with_state(bytes, sent_length, state_bytes, context.waker()));
             }
         }
         Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })

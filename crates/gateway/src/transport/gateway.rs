@@ -16,7 +16,6 @@ use tokio::task::unconstrained;
 use super::admission::refuse_connection;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
-use crate::backlog::Backlog;
 use crate::load_sampler::run_sampler;
 use crate::scheduler::WorkClass;
 use crate::service::StreamService;
@@ -53,11 +52,10 @@ impl Gateway {
         let service = StreamService::new(router.clone(), config);
         tokio::task::spawn_local(run_fan_out(router, service.worker.scheduler.clone()));
         tokio::task::spawn_local(service.worker.scheduler.clone().run_slices());
-        let backlog = service.worker.backlog.clone();
-        let downloads = Backlog::create_counted(&service.metrics.budgets.downloads, &service.metrics);
+        let buffers = RefCell::new(SharedBuffers::new(&service.worker));
         let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(RequestDispatcher { service, admin }),
-            buffers: RefCell::new(SharedBuffers::new(backlog, downloads)),
+            buffers,
             connections: RefCell::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
