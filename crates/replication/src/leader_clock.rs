@@ -343,12 +343,15 @@ impl Group {
 
     /// Returns whether the group has no stream, and no unapplied command that could create one.
     fn is_empty(&self, context: &Context) -> bool {
+        context.machines.get_header(self.id).stream_count == 0 && !self.has_unapplied_commands()
+    }
+
+    pub(crate) fn has_unapplied_commands(&self) -> bool {
         let log = self.replica.get_log();
         let mut unapplied_entries = (self.get_applied_index() + 1)
             .iter_through(log.get_last().index)
             .filter_map(|index| log.get_entry(index));
-        context.machines.get_header(self.id).stream_count == 0
-            && !unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(_)))
+        unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(_)))
     }
 
     /// Decides whether the time since the previous check counts. Runs with each of the leader's heartbeats.

@@ -76,6 +76,9 @@ impl Group {
             self.fail_queries(context);
             self.leader.subscriptions.drop_all(self.id, context);
         }
+        if term.is_some() {
+            self.record_unknown_tails(context);
+        }
         (self.leader.catch_up, self.leader.comparison) = (None, None);
         self.handle_role_change(context);
     }

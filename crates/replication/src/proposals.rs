@@ -257,8 +257,16 @@ impl ProposalPermit<'_> {
             self.activate_version(ClusterVersion::FEEDS, context);
         }
         context.machines.prefetch_write_rows(self.group.id, &write.command);
+        let mut hold = self.group.plan_hold_for_update(&write.command, context);
+        // The hold goes first, unless only the write's entry brings the stream back from the archive.
+        if let Some(hold) = hold.take_if(|_| !write.has_record()) {
+            self.append_command(hold, None, context);
+        }
         let time = self.group.assign_entry_time(true, context);
         self.append_proposal(Proposed::Write(time, write), context);
+        if let Some(hold) = hold {
+            self.append_command(hold, None, context);
+        }
     }
 
     /// Appends one of the leader's own commands to the log. A revival needs [`Group::find_blocking_index`] first.

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use tailwater_types::{GroupId, Message, NodeId, StreamId, TailEvent, WorkerIndex, WorkerSet};
 
 pub(crate) use self::ttl_holds::HoldOutcome;
-use self::ttl_holds::TtlHolds;
+use self::ttl_holds::{TtlHolds, UnknownTails};
 use crate::Shard;
 use crate::group::Context;
 
@@ -66,6 +66,7 @@ pub(crate) struct Subscriptions {
     /// No list or worker set is empty.
     subscribers: FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>,
     pub(crate) ttl_holds: TtlHolds,
+    unknown_tails: Option<Box<UnknownTails>>,
 }
 
 impl Subscriptions {
@@ -153,8 +154,13 @@ impl Subscriptions {
         *self = Self::default();
     }
 
-    /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes.
-    fn drop_matching(&mut self, group: GroupId, predicate: impl Fn(NodeId) -> bool, context: &mut Context) {
+    /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes. Returns whether there were any.
+    fn drop_matching(
+        &mut self,
+        group: GroupId,
+        predicate: impl Fn(NodeId) -> bool,
+        context: &mut Context,
+    ) -> bool {
         let mut notified_nodes: SmallVec<[NodeId; 8]> = SmallVec::new();
         self.subscribers.retain(|_, subscribers| {
             subscribers.retain(|&mut (node, _)| {
@@ -170,6 +176,7 @@ impl Subscriptions {
             });
             !subscribers.is_empty()
         });
+        !notified_nodes.is_empty()
     }
 }
 
@@ -199,11 +206,13 @@ impl Shard {
     pub(crate) fn drop_subscriber(&mut self, node: NodeId) {
         if self.context.subscriber_counts.stream_counts.contains_key(&node) {
             self.groups.visit_all(|group| {
-                group.leader.subscriptions.drop_matching(
+                if group.leader.subscriptions.drop_matching(
                     group.id,
                     |subscriber| subscriber == node,
                     &mut self.context,
-                );
+                ) {
+                    group.record_unknown_tails(&self.context);
+                }
                 false
             });
         }

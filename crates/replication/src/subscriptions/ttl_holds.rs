@@ -3,13 +3,20 @@
 //!
 //! The leader shortens a hold when a worker unsubscribes. It tracks the workers only for that purpose, so whatever
 //! it does not know delays an expiry by at most one hold. All times are those of the service clock.
+//! A tail of a stream without a short TTL renews no hold, so the update that sets one comes with a hold of its own.
 //! See `journal/ttl-holds.md`.
+
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_streams::{Command, ServiceMillis, TtlHold};
-use tailwater_types::{ClusterVersion, Expiry, LogIndex, NodeId, StreamId, StreamName, WorkerIndex};
+use tailwater_types::{
+    ClusterVersion, Expiry, IncarnationCondition, LogIndex, NodeId, Operation, StreamCommand, StreamId,
+    StreamName, WorkerIndex,
+};
 
+use super::Subscriptions;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 
@@ -37,6 +44,32 @@ struct HeldStream {
     /// Covers the workers that are no holders: those of earlier leaders, and those that have unsubscribed.
     min_end_time: ServiceMillis,
     holders: SmallVec<[Holder; 1]>,
+}
+
+impl HeldStream {
+    fn new(name: &StreamName, end_time: ServiceMillis) -> Self {
+        Self {
+            name: name.clone(),
+            end_time,
+            last_index: LogIndex::ZERO,
+            min_end_time: end_time,
+            holders: SmallVec::new(),
+        }
+    }
+
+    /// Returns the earliest `end_time` that the invariant allows.
+    fn compute_end_time(&self) -> ServiceMillis {
+        self.holders.iter().map(|holder| holder.end_time).fold(self.min_end_time, ServiceMillis::max)
+    }
+}
+
+/// The tails that the leader has no subscription for: those of an earlier leader, and those that it has dropped.
+#[derive(Debug)]
+pub(crate) struct UnknownTails {
+    /// Later streams have none.
+    last_stream_id: StreamId,
+    /// On the shard's clock.
+    end_time: Duration,
 }
 
 /// The holds that a leader has proposed in its term.
@@ -84,13 +117,7 @@ impl Group {
         let interval_ms = Expiry::compute_renewal_interval_ms(hold.ttl_seconds);
         let required_end_time = now + MAX_UNRENEWED_TAIL_MS + interval_ms;
         let holds = &mut self.leader.subscriptions.ttl_holds.0;
-        let stream = holds.entry(hold.stream_id).or_insert_with(|| HeldStream {
-            name: name.clone(),
-            end_time: hold.end_time,
-            last_index: LogIndex::ZERO,
-            min_end_time: hold.end_time,
-            holders: SmallVec::new(),
-        });
+        let stream = holds.entry(hold.stream_id).or_insert_with(|| HeldStream::new(name, hold.end_time));
         let is_covered = stream.end_time >= required_end_time;
         if !is_covered && !self.replica.accepts_proposals() {
             return HoldOutcome::Refused;
@@ -105,6 +132,58 @@ impl Group {
         let end_time = required_end_time + interval_ms * 3 / 5;
         self.propose_hold(hold.stream_id, end_time, true, context)
             .map_or(HoldOutcome::Refused, HoldOutcome::Proposed)
+    }
+
+    /// Records that any existing stream may have a tail without a subscription.
+    pub(crate) fn record_unknown_tails(&mut self, context: &Context) {
+        let last_stream_id = match self.has_unapplied_commands() {
+            true => StreamId(u64::MAX),
+            false => context.machines.get_header(self.id).last_stream_id,
+        };
+        let end_time = context.now + Duration::from_millis(MAX_UNRENEWED_TAIL_MS);
+        self.leader.subscriptions.unknown_tails = Some(Box::new(UnknownTails { last_stream_id, end_time }));
+    }
+
+    /// Returns the hold for the tails of a stream to which `command` gives a short TTL. The caller's next two entries
+    /// must be that hold and `command`.
+    #[inline]
+    pub(crate) fn plan_hold_for_update(
+        &mut self,
+        command: &StreamCommand,
+        context: &Context,
+    ) -> Option<Command> {
+        let Operation::UpdateMetadata(update) = &command.operation else { return None };
+        let Some(IncarnationCondition::Equals(stream_id)) = command.condition else { return None };
+        let applied_hold = context.machines.find_ttl_hold(self.id, &command.name);
+        if !matches!(update.expiry, Expiry::IdleSeconds(..MIN_UNHELD_TTL_SECONDS))
+            || applied_hold.is_some_and(|hold| hold.ttl_seconds < MIN_UNHELD_TTL_SECONDS)
+        {
+            return None;
+        }
+        let now = self.leader.clock.read_own_time(context.now)?;
+        let Subscriptions { subscribers, ttl_holds, unknown_tails } = &mut self.leader.subscriptions;
+        let subscribers = subscribers.get(&stream_id).map_or(&[][..], |subscribers| subscribers);
+        let unknown_tail_ms = (unknown_tails.as_ref().filter(|tails| stream_id <= tails.last_stream_id))
+            .map_or(0, |tails| tails.end_time.saturating_sub(context.now).as_millis() as u64);
+        if subscribers.is_empty() && unknown_tail_ms == 0 {
+            return None;
+        }
+        let stream = ttl_holds.0.entry(stream_id).or_insert_with(|| HeldStream::new(&command.name, now));
+        stream.min_end_time = stream.min_end_time.max(now + unknown_tail_ms);
+        for worker in
+            subscribers.iter().flat_map(|&(node, workers)| workers.iter().map(move |index| (node, index)))
+        {
+            stream.holders.retain(|holder| holder.worker != worker);
+            stream.holders.push(Holder { worker, request_id: 0, end_time: now + MAX_UNRENEWED_TAIL_MS });
+        }
+        (stream.end_time, stream.last_index) =
+            (stream.compute_end_time(), self.replica.get_log().get_last().index + 2);
+        Some(Command::HoldTtl {
+            name: command.name.clone(),
+            stream_id,
+            end_time: stream.end_time,
+            renews_ttl: false,
+        })
     }
 
     /// Ends the hold of `worker`, unless it has renewed in a request after `last_request_id`.
@@ -122,8 +201,7 @@ impl Group {
         // The worker's tails have ended by now, but its last renewal may have failed.
         stream.min_end_time = stream.min_end_time.max(now).min(stream.end_time);
         stream.holders.swap_remove(index);
-        let end_times = stream.holders.iter().map(|holder| holder.end_time);
-        let end_time = end_times.fold(stream.min_end_time, ServiceMillis::max);
+        let end_time = stream.compute_end_time();
         if end_time < stream.end_time {
             self.propose_hold(stream_id, end_time, false, context);
         }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use tailwater_replication::{Job, NodeCondition};
 use tailwater_streams::{Command, RowSource};
 use tailwater_types::{
-    Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, Message, OffsetToken, Operation, Query,
-    Reply, Request, StreamCommand, StreamError, StreamId, StreamOffset,
+    Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, IncarnationCondition, Message,
+    MetadataUpdate, OffsetToken, Operation, Outcome, Query, Reply, Request, StreamCommand, StreamError,
+    StreamId, StreamOffset,
 };
 
 use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
@@ -331,6 +332,64 @@ fn count_tail_for_25_s_after_its_missed_renewal() {
         let has_election = cluster[1].get_status().term > start_timer(Timer::Ttl)[1].get_status().term;
         cluster.advance_time(TIMEOUT / 10 + Duration::from_secs(if has_election { 3 } else { 0 }));
         assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry after event {index}");
+    }
+}
+
+fn patch_short_ttl(cluster: &mut TestCluster) {
+    let leader = cluster.wait_for_leader(&NODES);
+    let stream_id = cluster.read_stream(leader, false).info.stream_id;
+    let update = MetadataUpdate {
+        expected_version: Default::default(),
+        attributes: None,
+        expiry: Expiry::IdleSeconds(5),
+    };
+    let Request::Write(mut command) = build_write(Operation::UpdateMetadata(update)) else { unreachable!() };
+    command.condition = Some(IncarnationCondition::Equals(stream_id));
+    let reply = cluster.call_node(leader, Request::Write(command));
+    assert!(matches!(reply, Reply::Applied { outcome: Outcome::MetadataUpdated(_), .. }), "{reply:?}");
+}
+
+#[test]
+fn count_silent_tail_for_25_s_when_a_patch_sets_a_short_ttl() {
+    let events: [fn(&mut TestCluster); 4] = [
+        patch_short_ttl,
+        |cluster| {
+            patch_short_ttl(cluster);
+            replace_leader(cluster);
+        },
+        |cluster| {
+            replace_leader(cluster);
+            patch_short_ttl(cluster);
+        },
+        |cluster| {
+            cluster.restart_node(3);
+            patch_short_ttl(cluster);
+        },
+    ];
+    for expiry in [Expiry::Retention, Expiry::IdleSeconds(3600)] {
+        for (index, run_event) in events.into_iter().enumerate() {
+            let mut cluster = TestCluster::create();
+            cluster.call_node(1, build_write(Operation::Delete));
+            cluster.create_stream(expiry, None);
+            renew_tail(&mut cluster, 3, "stream");
+            run_event(&mut cluster);
+            cluster.advance_time(Duration::from_secs(27));
+            assert!(!has_fired(&mut cluster, Timer::Ttl), "early expiry of {expiry:?} after event {index}");
+            cluster.advance_time(Duration::from_secs(7));
+            assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry of {expiry:?} after event {index}");
+        }
+    }
+}
+
+#[test]
+fn hold_no_patched_ttl_without_a_tail() {
+    for has_tail in [false, true] {
+        let mut cluster = TestCluster::create();
+        let request_id = has_tail.then(|| renew_tail(&mut cluster, 3, "stream"));
+        patch_short_ttl(&mut cluster);
+        request_id.into_iter().for_each(|request_id| unsubscribe_tail(&mut cluster, 3, request_id));
+        cluster.advance_time(Duration::from_secs(6));
+        assert!(has_fired(&mut cluster, Timer::Ttl), "late expiry with has_tail={has_tail}");
     }
 }
 
