@@ -11,7 +11,8 @@ use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
-    Bytes, ClusterVersion, LatencyHistogram, LogIndex, Operation, StreamCommand, StreamName, VersionRange,
+    Bytes, ClusterVersion, ForkStep, LatencyHistogram, LogIndex, Operation, StreamCommand, StreamName,
+    VersionRange,
 };
 
 use crate::Shard;
@@ -252,9 +253,13 @@ impl ProposalPermit<'_> {
             write.lookup = None;
         }
         self.activate_version(context.proposals.accepted_versions.oldest, context);
-        if matches!(write.command.operation, Operation::Feed(_)) {
-            // The sender has heard of the finalization, which this node may not have.
-            self.activate_version(ClusterVersion::FEEDS, context);
+        // The sender has heard of the finalization, which this node may not have.
+        match &write.command.operation {
+            Operation::Feed(_) => self.activate_version(ClusterVersion::FEEDS, context),
+            Operation::Fork(step) if matches!(**step, ForkStep::BeginWithSourceExpiry(_)) => {
+                self.activate_version(ClusterVersion::RELEASE_0_4, context);
+            }
+            _ => {}
         }
         context.machines.prefetch_write_rows(self.group.id, &write.command);
         let mut hold = self.group.plan_hold_for_update(&write.command, context);

@@ -26,13 +26,33 @@ pub(crate) struct Origin {
     pub source: Incarnation,
     pub fork_offset: StreamOffset,
     pub copy_timeout_seconds: u32,
-    /// Whether the request asked for a closed fork.
-    pub is_created_closed: bool,
+    pub flags: CreationFlags,
     /// Whether a second request has joined the copy. Its pin can be in flight after completion.
     pub is_joined: bool,
     /// How the publishing request named `fork_offset`, if it counted messages. Stored as a suffix.
     #[serde(skip)]
     pub message_position: Option<MessagePosition>,
+}
+
+/// What the request for a fork has asked for. Earlier rows have the `bool` that is its lowest bit.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct CreationFlags {
+    pub is_closed: bool,
+    /// Whether the fork has the expiry that it took from its source.
+    pub has_inherited_expiry: bool,
+}
+
+impl From<u8> for CreationFlags {
+    fn from(bits: u8) -> Self {
+        Self { is_closed: bits & 1 != 0, has_inherited_expiry: bits & 2 != 0 }
+    }
+}
+
+impl From<CreationFlags> for u8 {
+    fn from(flags: CreationFlags) -> Self {
+        Self::from(flags.is_closed) | Self::from(flags.has_inherited_expiry) << 1
+    }
 }
 
 impl Suffixed for Origin {

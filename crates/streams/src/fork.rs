@@ -9,7 +9,7 @@ use tailwater_types::{
     RequestedOffset, StreamError, StreamId, StreamOffset, TailEvent, Visibility,
 };
 
-use crate::extension::{Extension, Origin};
+use crate::extension::{CreationFlags, Extension, Origin};
 use crate::keys::{self, RowKey};
 use crate::rows::StreamRow;
 use crate::transition::Transition;
@@ -49,9 +49,10 @@ fn count_missing_bytes(stream: &StreamRow) -> Option<u64> {
     Some(origin.fork_offset - stream.tail_offset)
 }
 
-fn has_configuration(stream: &StreamRow, begin: &BeginFork) -> bool {
+/// With `inherits_expiry`, any expiry that `stream` has inherited matches.
+fn has_configuration(stream: &StreamRow, begin: &BeginFork, inherits_expiry: bool) -> bool {
     let Some(origin) = stream.get_origin() else { return false };
-    let is_closed = origin.is_created_closed || stream.lifecycle.close_reason.is_some();
+    let is_closed = origin.flags.is_closed || stream.lifecycle.close_reason.is_some();
     let has_offset = match begin.requested_offset {
         RequestedOffset::Tail => true,
         RequestedOffset::Explicit | RequestedOffset::Resolved(_) => origin.fork_offset == begin.range.end,
@@ -60,7 +61,8 @@ fn has_configuration(stream: &StreamRow, begin: &BeginFork) -> bool {
     origin.source == begin.source
         && has_offset
         && stream.content_type.has_media_type(&MediaType::parse(&begin.content_type))
-        && (stream.expiry, stream.get_writer_timeout()) == (begin.expiry, begin.writer_timeout_seconds)
+        && (stream.expiry == begin.expiry || (inherits_expiry && origin.flags.has_inherited_expiry))
+        && stream.get_writer_timeout() == begin.writer_timeout_seconds
         && is_closed == begin.is_closed
 }
 
@@ -74,7 +76,8 @@ impl Transition<'_> {
     ) -> Result<Outcome, StreamError> {
         self.remove_if_expired(row, None);
         match step {
-            ForkStep::Begin(begin) => self.begin_fork(row, begin),
+            ForkStep::Begin(begin) => self.begin_fork(row, begin, false),
+            ForkStep::BeginWithSourceExpiry(begin) => self.begin_fork(row, begin, true),
             ForkStep::Pin { source_id, fork, fence } => {
                 self.pin_source(find_incarnation(row, *source_id)?, pin, fork, *fence)
             }
@@ -111,11 +114,16 @@ impl Transition<'_> {
         }
     }
 
-    fn begin_fork(&mut self, row: &mut Option<StreamRow>, begin: &BeginFork) -> Result<Outcome, StreamError> {
+    fn begin_fork(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        begin: &BeginFork,
+        inherits_expiry: bool,
+    ) -> Result<Outcome, StreamError> {
         let Some(stream) = row else {
-            return describe_progress(row.insert(self.create_hidden_fork(begin)?));
+            return describe_progress(row.insert(self.create_hidden_fork(begin, inherits_expiry)?));
         };
-        match (stream.get_visibility(), has_configuration(stream, begin)) {
+        match (stream.get_visibility(), has_configuration(stream, begin, inherits_expiry)) {
             (Visibility::Visible, false) => return Err(StreamError::ConfigurationMismatch),
             (Visibility::Copying, _) if !begin.may_create => return Err(StreamError::NotFound),
             (Visibility::Copying, false) => return Err(StreamError::ForkInProgress),
@@ -130,7 +138,11 @@ impl Transition<'_> {
         describe_progress(stream)
     }
 
-    fn create_hidden_fork(&mut self, begin: &BeginFork) -> Result<StreamRow, StreamError> {
+    fn create_hidden_fork(
+        &mut self,
+        begin: &BeginFork,
+        has_inherited_expiry: bool,
+    ) -> Result<StreamRow, StreamError> {
         if !begin.may_create
             || begin.range.start > begin.range.end
             || begin.source.stream_id.0 >= MAX_TOKEN_NUMBER
@@ -145,7 +157,7 @@ impl Transition<'_> {
                 source: begin.source.clone(),
                 fork_offset: begin.range.end,
                 copy_timeout_seconds: begin.copy_timeout_seconds,
-                is_created_closed: begin.is_closed,
+                flags: CreationFlags { is_closed: begin.is_closed, has_inherited_expiry },
                 is_joined: false,
                 message_position: None,
             }),
@@ -204,8 +216,9 @@ impl Transition<'_> {
         data: &[u8],
         close: Option<CloseReason>,
     ) -> Result<Outcome, StreamError> {
-        // A request without an explicit offset may have extended the copy since `begin` was applied.
-        match (stream.get_visibility(), has_configuration(stream, begin)) {
+        // A request without an explicit offset may have extended the copy since `begin` was applied. An
+        // inherited expiry has matched then.
+        match (stream.get_visibility(), has_configuration(stream, begin, true)) {
             (Visibility::Copying, true) => {}
             (Visibility::Copying, false) => return Err(StreamError::ForkInProgress),
             (Visibility::Visible, false) => return Err(StreamError::ConfigurationMismatch),

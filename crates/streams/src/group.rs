@@ -68,7 +68,7 @@ fn build_closed_confirmation(command: &StreamCommand, result: &WriteResult) -> O
     match &mut confirmation.operation {
         Operation::Create(create) => create.close = Some(CloseReason::Completed),
         Operation::Fork(step) => match &mut **step {
-            ForkStep::Begin(begin) => begin.is_closed = true,
+            ForkStep::Begin(begin) | ForkStep::BeginWithSourceExpiry(begin) => begin.is_closed = true,
             _ => return None,
         },
         _ => return None,

@@ -91,6 +91,9 @@ impl Transition<'_> {
     fn replace_expiry(&mut self, stream: &mut StreamRow, expiry: Expiry) {
         self.delete_expiry_row(stream);
         (stream.expiry, stream.idle_deadline) = (expiry, UnixMillis::ZERO);
+        if let Some(origin) = stream.extension.as_mut().and_then(|extension| extension.origin.as_mut()) {
+            origin.flags.has_inherited_expiry = false;
+        }
         if expiry == Expiry::Retention {
             // The last append may be older than the retention period.
             stream.record_activity(self.time);

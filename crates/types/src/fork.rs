@@ -154,6 +154,9 @@ pub enum ForkStep {
         /// Closes the fork after `data`.
         close: Option<CloseReason>,
     },
+    /// Like [`Self::Begin`], for a request without an expiry. It matches any fork that has inherited its expiry, because the
+    /// source's may have changed since. From [`crate::ClusterVersion::RELEASE_0_4`] on.
+    BeginWithSourceExpiry(BeginFork),
 }
 
 /// The pending task to unpin a source, which the removal of a fork creates.

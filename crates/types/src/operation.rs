@@ -159,7 +159,7 @@ impl Operation {
                     }
             }
             Self::Fork(step) => match &**step {
-                ForkStep::Begin(begin) => {
+                ForkStep::Begin(begin) | ForkStep::BeginWithSourceExpiry(begin) => {
                     let lineage_bytes = size_of_val(begin.lineage.get_ancestors());
                     begin.source.name.as_str().len() + begin.content_type.len() + lineage_bytes
                 }
@@ -191,7 +191,9 @@ impl Operation {
         match self {
             Self::Create(_) => true,
             Self::UpdateMetadata(update) => update.attributes.as_ref().is_some_and(|text| !text.is_empty()),
-            Self::Fork(step) if matches!(**step, ForkStep::Begin(_)) => true,
+            Self::Fork(step) if matches!(**step, ForkStep::Begin(_) | ForkStep::BeginWithSourceExpiry(_)) => {
+                true
+            }
             Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
             _ => self.get_byte_count() > 0,
         }

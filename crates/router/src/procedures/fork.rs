@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    BeginFork, ByteString, Bytes, CloseReason, Expiry, ForkOutcome, ForkStep, Incarnation, MediaType,
-    MessagePosition, OffsetToken, Outcome, RequestedOffset, SourceState, StreamError, StreamId, StreamName,
-    StreamOffset,
+    BeginFork, ByteString, Bytes, CloseReason, ClusterVersion, Expiry, ForkOutcome, ForkStep, Incarnation,
+    MediaType, MessagePosition, OffsetToken, Outcome, RequestedOffset, SourceState, StreamError, StreamId,
+    StreamName, StreamOffset,
 };
 
 use super::messages::resolve_token;
@@ -182,8 +182,12 @@ impl Attempt<'_> {
             copy_timeout_seconds: request.copy_timeout_seconds,
             may_create: refusal.is_none(),
         };
-        match (self.router.execute_begin(&request.name, begin.clone(), request.creation_token).await, refusal)
-        {
+        let version = self.router.get_feed_limits().cluster_version;
+        let step = match request.expiry.is_none() && version >= ClusterVersion::RELEASE_0_4 {
+            true => ForkStep::BeginWithSourceExpiry(begin.clone()),
+            false => ForkStep::Begin(begin.clone()),
+        };
+        match (self.router.execute_begin(&request.name, step, request.creation_token).await, refusal) {
             (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
             // Another anchor and count can name the same offset, so the configuration is not known to differ.
             (Err(ProcedureError::Rejected(_)), Some(refusal))

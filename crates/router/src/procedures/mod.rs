@@ -10,8 +10,8 @@ mod removal;
 mod results;
 
 use tailwater_types::{
-    BeginFork, CreationToken, ForkStep, IncarnationCondition, NameState, Operation, Outcome, Query,
-    RemovalSearch, SourceState, StreamError, StreamId, StreamName, StreamReport,
+    CreationToken, ForkStep, IncarnationCondition, NameState, Operation, Outcome, Query, RemovalSearch,
+    SourceState, StreamError, StreamId, StreamName, StreamReport,
 };
 
 pub use self::feeds::{FeedCreation, FeedError, FeedLimits, FeedTaskRunner};
@@ -114,10 +114,10 @@ impl RouterHandle {
     async fn execute_begin(
         &self,
         name: &StreamName,
-        begin: BeginFork,
+        step: ForkStep,
         creation_token: Option<StreamId>,
     ) -> Result<Outcome> {
-        let operation = Operation::Fork(Box::new(ForkStep::Begin(begin)));
+        let operation = Operation::Fork(Box::new(step));
         let condition = creation_token.map(IncarnationCondition::CreationToken);
         let (result, _) =
             self.submit_conditional_write(name.clone(), operation, condition, ClientClass::Busy).await;

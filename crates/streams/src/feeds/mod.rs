@@ -139,7 +139,13 @@ pub(crate) fn is_client_write(operation: &Operation) -> bool {
     match operation {
         Operation::Feed(_) | Operation::CheckTimer => false,
         Operation::Fork(step) => {
-            matches!(**step, ForkStep::Begin(_) | ForkStep::Pin { .. } | ForkStep::Remove(_))
+            matches!(
+                **step,
+                ForkStep::Begin(_)
+                    | ForkStep::BeginWithSourceExpiry(_)
+                    | ForkStep::Pin { .. }
+                    | ForkStep::Remove(_)
+            )
         }
         _ => true,
     }

@@ -8,7 +8,7 @@ use tailwater_types::*;
 use crate::commands::*;
 use crate::replica::{ApplyResult, GROUP, Replica};
 
-fn build_begin(range: Range<u64>) -> BeginFork {
+pub fn build_begin(range: Range<u64>) -> BeginFork {
     BeginFork {
         source: Incarnation { name: parse_name("source"), stream_id: StreamId(99) },
         lineage: Lineage::EMPTY.derive_fork(StreamId(99), StreamOffset(range.end)),
@@ -94,6 +94,38 @@ fn confirm_saved_fork_by_the_message_position_of_its_publication() {
                 "{outcome:?}"
             );
         }
+    }
+}
+
+#[test]
+fn match_inherited_expiry_after_the_source_has_changed() {
+    let build_request = |seconds| BeginFork { expiry: Expiry::IdleSeconds(seconds), ..build_begin(0..0) };
+    let inherit_ttl = |seconds| ForkStep::BeginWithSourceExpiry(build_request(seconds));
+    let mismatch = Outcome::Rejected(StreamError::ConfigurationMismatch);
+    for is_inherited in [true, false] {
+        let mut replica = Replica::new(0);
+        let first_step = if is_inherited { inherit_ttl(3600) } else { ForkStep::Begin(build_request(3600)) };
+        let progress = execute_step(&mut replica, first_step);
+        let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = progress else {
+            panic!("got {progress:?}")
+        };
+        assert_eq!(execute_step(&mut replica, inherit_ttl(7200)) == progress, is_inherited);
+        let begin = build_request(if is_inherited { 7200 } else { 3600 });
+        let outcome =
+            execute_step(&mut replica, ForkStep::Publish { fork_id, begin, data: Bytes::new(), close: None });
+        assert!(matches!(outcome, Outcome::Created(info) if info.expiry == Expiry::IdleSeconds(3600)));
+        replica.write_checkpoint();
+        replica.reopen_group();
+        assert_eq!(matches!(execute_step(&mut replica, inherit_ttl(7200)), Outcome::Exists(_)), is_inherited);
+        assert_eq!(execute_step(&mut replica, ForkStep::Begin(build_request(7200))), mismatch);
+
+        let update = MetadataUpdate {
+            expected_version: MetadataVersion(0),
+            attributes: None,
+            expiry: Expiry::Retention,
+        };
+        replica.execute_command(build_command("fork", None, Operation::UpdateMetadata(update)));
+        assert_eq!(execute_step(&mut replica, inherit_ttl(3600)), mismatch);
     }
 }
 

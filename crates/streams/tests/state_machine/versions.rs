@@ -198,6 +198,14 @@ fn list_writer_timeout_commands() -> Vec<Command> {
     ]
 }
 
+fn list_inherited_expiry_commands() -> Vec<Command> {
+    let begin_fork = |seconds| {
+        let begin = BeginFork { expiry: Expiry::IdleSeconds(seconds), ..crate::forks::build_begin(0..4) };
+        build_command("i", None, Operation::Fork(Box::new(ForkStep::BeginWithSourceExpiry(begin))))
+    };
+    vec![Command::ActivateVersion(ClusterVersion::RELEASE_0_4), begin_fork(600), begin_fork(900)]
+}
+
 fn format_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -225,6 +233,7 @@ fn match_golden_entries_headers_and_rows() {
     list_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     apply_archive_commands(&mut replica, &mut apply_command);
     list_writer_timeout_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
+    list_inherited_expiry_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()
