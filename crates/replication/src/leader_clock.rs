@@ -85,7 +85,7 @@ struct ServiceClock {
     stopped_until: Option<Duration>,
     quorum: QuorumClock,
     /// The last check that found a silent voter, and the total time of the recent such checks.
-    last_silence: Option<(Duration, Duration)>,
+    last_silence: Option<Box<(Duration, Duration)>>,
     last_result: CheckResult,
     /// The time that a quorum had reported at the last check that found the group available and the clock running.
     available_time: ServiceMillis,
@@ -176,11 +176,14 @@ impl ServiceClock {
 
     /// Returns whether the clock stands still for a silent voter.
     fn record_silence(&mut self, now: Duration) -> bool {
-        let recent_silence =
-            self.last_silence.filter(|&(checked_at, _)| now < checked_at + SILENCE_RESET_INTERVAL);
+        let recent_silence = self
+            .last_silence
+            .as_deref()
+            .copied()
+            .filter(|&(checked_at, _)| now < checked_at + SILENCE_RESET_INTERVAL);
         let total =
             recent_silence.map_or(Duration::ZERO, |(_, total)| total) + now.saturating_sub(self.checked_at);
-        self.last_silence = Some((now, total));
+        self.last_silence = Some(Box::new((now, total)));
         total <= DELAYING_SILENCE.end
     }
 
@@ -209,6 +212,8 @@ pub(crate) struct LeaderClock {
     /// The voters' time at `estimated_at`.
     wall_time: QuorumTime,
     estimated_at: Duration,
+    /// The lower wall-clock bound of the last entry. A listing may have relied on it, so no later time is lower.
+    entry_wall_time: UnixMillis,
     service: Option<ServiceClock>,
     /// The applied index at the previous check, if entries were waiting then.
     waiting_index: Option<LogIndex>,
@@ -230,7 +235,11 @@ impl LeaderClock {
             }
         });
         let earliest = reported_time.map_or(estimate, |time| time.min(estimate));
-        QuorumTime { earliest, spread_ms: self.wall_time.spread_ms.saturating_add(estimate - earliest) }
+        let latest = estimate.saturating_add(self.wall_time.spread_ms);
+        // A time from clocks that were far ahead must not outlast their correction.
+        let is_plausible = self.entry_wall_time <= latest.saturating_add(MAX_CLOCK_SPREAD_MS);
+        let earliest = if is_plausible { earliest.max(self.entry_wall_time) } else { earliest };
+        QuorumTime { earliest, spread_ms: latest.saturating_distance_from(earliest) }
     }
 
     /// Returns the leader's own count of the service time, on which a timer starts.
@@ -279,6 +288,7 @@ impl Group {
     #[inline]
     pub(crate) fn assign_entry_time(&mut self, is_activity: bool, context: &Context) -> GroupTime {
         let time = self.read_time(context);
+        self.leader.clock.entry_wall_time = time.wall.earliest;
         if let Some(clock) = &mut self.leader.clock.service {
             clock.saved_time = clock.used_time;
             if is_activity {
@@ -299,9 +309,13 @@ impl Group {
         let unapplied_time =
             (self.get_applied_index() + 1).iter_through(log.get_last().index).rev().find_map(|index| {
                 let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
-                LogRecord::decode(record).ok()?.time.service
+                Some(LogRecord::decode(record).ok()?.time)
             });
-        let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
+        self.leader.clock.entry_wall_time =
+            unapplied_time.map_or(context.machines.get_applied_wall_time(self.id), |time| time.wall.earliest);
+        let last_time = unapplied_time
+            .and_then(|time| time.service)
+            .or(context.machines.get_header(self.id).service_time);
         self.leader.clock.service =
             last_time.map(|time| ServiceClock::start(time, log.get_membership(), context));
         self.leader.clock.waiting_index = None;
@@ -453,6 +467,23 @@ impl Group {
         };
         clock.read_time(context.now);
         if clock.used_time >= clock.saved_time + MAX_LISTING_LAG {
+            self.save_service_time(context);
+        }
+        self.replica.get_log().get_last().index
+    }
+
+    /// Returns the part of `time` that is applied. Only that proves an expiry, because the next leader continues from it,
+    /// and an earlier entry may still extend the deadline.
+    pub(crate) fn limit_to_applied_time(&self, mut time: GroupTime, context: &Context) -> GroupTime {
+        let saved_time = context.machines.get_header(self.id).service_time;
+        time.service = time.service.map(|_| saved_time.unwrap_or_default());
+        time.wall.earliest = time.wall.earliest.min(context.machines.get_applied_wall_time(self.id));
+        time
+    }
+
+    /// Returns the index of an entry whose wall time is at least `time`, unless none can be proposed.
+    pub(crate) fn save_wall_time(&mut self, time: UnixMillis, context: &mut Context) -> LogIndex {
+        if self.leader.clock.entry_wall_time < time {
             self.save_service_time(context);
         }
         self.replica.get_log().get_last().index

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_budget::{Budget, Reservation};
-use tailwater_streams::{QueryPlan, RowVisits, StoredQuery};
+use tailwater_streams::{FirstDeadline, QueryPlan, RowVisits, StoredQuery};
 use tailwater_types::{
     Answer, FeedTask, GroupId, LogIndex, MAX_QUERY_ENTRY_COUNT, Query, Reply, RequestContext, Term,
     Unavailability, UnixMillis,
@@ -61,6 +61,9 @@ pub(crate) struct PendingQuery {
     deadline: Duration,
     /// Whether the query is known to be large, and waits for its turn.
     is_large: bool,
+    /// A listing runs a second time if it shows a stream whose `Stream-Expires-At` is not after this.
+    expiry_time: Option<UnixMillis>,
+    is_repeated: bool,
 }
 
 impl PendingQuery {
@@ -99,6 +102,8 @@ pub struct QueryTicket {
     reserved_bytes: usize,
     reads_archive: bool,
     long_scan: Reservation,
+    /// Present in the first run of a listing.
+    listing: Option<Box<(PendingQuery, FirstDeadline)>>,
     /// Says when a client's query should stop.
     pub cancellation: Option<Cancellation>,
 }
@@ -148,6 +153,8 @@ impl Group {
                     arrival_time: context.now,
                     deadline,
                     is_large: false,
+                    expiry_time: None,
+                    is_repeated: false,
                 };
                 self.leader.queries.0.push(pending);
             }
@@ -200,9 +207,8 @@ impl Group {
         }
         let mut time = self.read_time(context);
         if pending.query.is_listing() {
-            // The next leader continues from the saved time, so only that proves that a TTL has ended.
-            let saved_time = context.machines.get_header(self.id).service_time;
-            time.service = time.service.map(|_| saved_time.unwrap_or_default());
+            pending.expiry_time = (!pending.is_repeated).then_some(time.wall.earliest);
+            time = self.limit_to_applied_time(time, context);
         }
         let lookup = pending.lookup.as_deref().map(Deref::deref);
         let limit = if admits_large_query { usize::MAX } else { MAX_ORDINARY_VISIT_COUNT };
@@ -247,6 +253,7 @@ impl Group {
             reserved_bytes: 0,
             reads_archive: query.needs_archive(None),
             long_scan: context.query_limits.long_scan_budget.create_reservation(),
+            listing: pending.expiry_time.map(|_| Box::new((pending.clone(), query.get_first_deadline()))),
             cancellation: None,
         };
         if !pending.is_internal() {
@@ -281,6 +288,20 @@ impl Shard {
         context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
         context.stored_requests.end_job(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
+        if let Some((pending, first_deadline)) = ticket.listing.map(|listing| *listing)
+            && let Some(time) = pending.expiry_time.filter(|&time| first_deadline.is_reached_at(time))
+            && answer.is_some()
+            && group.get_led_term() == ticket.led_term
+        {
+            let group = self.groups.mark_ready(ticket.group).expect("groups are never dropped");
+            let index = group.save_wall_time(time, context);
+            return group.leader.queries.0.push(PendingQuery {
+                index,
+                is_repeated: true,
+                arrival_time: context.now,
+                ..pending
+            });
+        }
         let reply = match answer {
             // The rows of a former leader may have been replaced or removed before the view was opened.
             _ if group.get_led_term() != ticket.led_term => group.build_not_leader_reply(),

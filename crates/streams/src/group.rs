@@ -94,6 +94,8 @@ pub(crate) struct Group {
     unsaved_indexes: Option<Box<UnsavedIndexes>>,
     /// The index of the entry that is being applied.
     entry_index: LogIndex,
+    /// The lower wall-clock bound of the last entry that was applied since the group was opened.
+    pub applied_wall_time: tailwater_types::UnixMillis,
 }
 
 impl Group {
@@ -111,6 +113,7 @@ impl Group {
             capture: None,
             unsaved_indexes: None,
             entry_index: LogIndex::ZERO,
+            applied_wall_time: Default::default(),
         }
     }
 
@@ -222,6 +225,7 @@ impl Group {
 
     #[inline]
     fn save_service_time(&mut self, time: GroupTime) {
+        self.applied_wall_time = time.wall.earliest;
         if time.service > self.header.service_time {
             self.header.service_time = time.service;
             self.is_header_changed = true;

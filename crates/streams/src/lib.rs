@@ -63,6 +63,7 @@ pub use garbage::{
     list_objects, list_queued_deletions, list_referenced_keys, list_tombstones,
 };
 pub use header::{GroupHeader, TieringStatus};
+pub use listing::FirstDeadline;
 pub use lookup::{RowSource, find_object, has_stream, list_tombstone_segments, locate_range, locate_receipt};
 pub use machines::{MachineConfig, StateMachines};
 pub use manifest::{ErasurePhase, ErasureProgress, QueuedDeletion, Replacement};

@@ -2,13 +2,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, mem};
 
 use bytes::Bytes;
 use bytestring::ByteString;
 use tailwater_types::{
-    Answer, ListedStream, MAX_QUERY_ENTRY_COUNT, MAX_SORTED_STREAM_COUNT, MetadataVersion, StreamError,
-    StreamName, UpdateTime, Visibility,
+    Answer, Expiry, ListedStream, MAX_QUERY_ENTRY_COUNT, MAX_SORTED_STREAM_COUNT, MetadataVersion,
+    StreamError, StreamName, UnixMillis, UpdateTime, Visibility,
 };
 
 use crate::keys;
@@ -16,6 +18,23 @@ use crate::lookup::RowSource;
 use crate::metadata_update::AttributesRow;
 use crate::query::RowScan;
 use crate::rows::{StreamRow, decode_value};
+
+/// The earliest `Stream-Expires-At` among the streams that a listing has found unexpired. Clones share it.
+#[derive(Debug, Clone)]
+pub struct FirstDeadline(Arc<AtomicU64>);
+
+impl Default for FirstDeadline {
+    fn default() -> Self {
+        Self(Arc::new(AtomicU64::new(u64::MAX)))
+    }
+}
+
+impl FirstDeadline {
+    /// Returns whether the listing would have omitted one of them at `time`.
+    pub fn is_reached_at(&self, time: UnixMillis) -> bool {
+        self.0.load(Ordering::Relaxed) <= time.0
+    }
+}
 
 /// A stream whose attributes are still to be read.
 struct Candidate {
@@ -140,6 +159,9 @@ impl RowScan {
             Visibility::SoftDeleted => self.includes_deleted,
             Visibility::Copying => false,
         };
+        if let (true, false, Expiry::At(deadline)) = (is_listed, self.includes_deleted, row.expiry) {
+            self.first_deadline.0.fetch_min(deadline.0, Ordering::Relaxed);
+        }
         // The service clock is the wall clock minus its pauses. A conversion would add every later pause too.
         let estimate_time = || row.lifecycle.last_append_time.into();
         is_listed.then(|| row.lifecycle.update_time.unwrap_or_else(estimate_time))

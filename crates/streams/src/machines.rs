@@ -316,6 +316,11 @@ impl StateMachines {
         get_group(&mut self.groups, group).compute_state_checksum(&mut self.cache)
     }
 
+    /// Returns the lower wall-clock bound of the last entry that `group` has applied, or zero if none since it was opened.
+    pub fn get_applied_wall_time(&self, group: GroupId) -> tailwater_types::UnixMillis {
+        self.find_open_group(group).map(|group| group.applied_wall_time).unwrap_or_default()
+    }
+
     /// Returns the applied header of `group`.
     pub fn get_header(&self, group: GroupId) -> &GroupHeader {
         &self.find_open_group(group).unwrap_or_else(|| panic!("group {group} is not open")).header

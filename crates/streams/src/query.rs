@@ -17,6 +17,7 @@ use crate::changes::RowWrites;
 use crate::feeds::find_outbox_range;
 use crate::header::GroupHeader;
 use crate::keys::{self, RowKey};
+use crate::listing::FirstDeadline;
 use crate::lookup::{RowSource, visit_pages};
 use crate::removal_search::RemovalFilter;
 use crate::rows::{Producer, StreamRow, decode_value};
@@ -81,6 +82,7 @@ pub struct StoredQuery {
 #[derive(Debug)]
 pub(crate) struct RowScan {
     pub(crate) time: GroupTime,
+    pub(crate) first_deadline: FirstDeadline,
     first_uncommitted_segment: SegmentId,
     pub(crate) last_regressed_id: u64,
     pub(crate) epoch_base: u64,
@@ -191,6 +193,7 @@ pub(crate) fn plan_query(
     let first_uncommitted_segment = header.first_uncommitted_segment;
     let scan = RowScan {
         time,
+        first_deadline: FirstDeadline::default(),
         first_uncommitted_segment,
         last_regressed_id: header.get_last_regressed_id(),
         epoch_base: header.get_epoch_base(),
@@ -290,6 +293,11 @@ impl StoredQuery {
                 filter.search_rows(rows, &scan.key_range).map(Answer::Removal)
             }
         }
+    }
+
+    /// Returns a handle that is complete after [`Self::execute`].
+    pub fn get_first_deadline(&self) -> FirstDeadline {
+        self.scan.first_deadline.clone()
     }
 
     /// Returns the memory of the unsaved rows that the query holds.

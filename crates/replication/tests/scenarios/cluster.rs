@@ -318,7 +318,7 @@ impl TestCluster {
     }
 
     /// Runs all nodes without advancing the clock, until no message can be delivered.
-    fn deliver_packets(&mut self) {
+    pub fn deliver_packets(&mut self) {
         let now = self.now;
         loop {
             for (source, node) in (1..).zip(&mut self.nodes).filter(|(_, node)| !node.is_paused) {

@@ -749,6 +749,74 @@ fn keep_stream_expired_after_a_listing_omits_it_and_the_leader_fails() {
     }
 }
 
+/// Returns whether a listing through `leader` has a stream, or `None` if it has no answer yet.
+fn list_stream(cluster: &mut TestCluster, leader: u32) -> Option<bool> {
+    let query = Query::ListStreams {
+        prefix: "".into(),
+        after: None,
+        includes_deleted: false,
+        limit: 10,
+        order: Default::default(),
+    };
+    let request_id = cluster.send_request(leader, leader, Request::Query(Box::new(query)));
+    while let Some(Job::RunQuery { query, ticket, .. }) =
+        cluster[leader].jobs.pop_if(|job| matches!(job, Job::RunQuery { .. }))
+    {
+        cluster[leader].shard.complete_query(ticket, query.execute(&EmptyRows, |_| true).ok());
+        cluster.deliver_packets();
+    }
+    match cluster.find_reply(request_id)? {
+        Reply::Answer(answer) => {
+            Some(matches!(&**answer, Answer::Streams { streams, .. } if !streams.is_empty()))
+        }
+        reply => panic!("the listing got {reply:?}"),
+    }
+}
+
+#[test]
+fn keep_stream_past_its_deadline_expired_under_a_leader_with_older_heartbeats() {
+    for is_transfer in [false, true] {
+        let mut cluster = start_timer(Timer::ExpiresAt);
+        cluster.advance_time(TIMEOUT - Duration::from_millis(400));
+        assert_eq!(list_stream(&mut cluster, 1), Some(true));
+        // Only node 1 learns that a quorum of clocks has passed the deadline.
+        cluster.drop_packets(|packet| {
+            packet.destination != 1 && matches!(packet.message, Message::Heartbeat(_))
+        });
+        cluster.advance_time(Duration::from_millis(520));
+        assert_eq!(list_stream(&mut cluster, 1), Some(false));
+        if is_transfer {
+            cluster[1].shard.set_condition(NodeCondition {
+                fitness: tailwater_types::Fitness::Unfit,
+                ..Default::default()
+            });
+        } else {
+            cluster.restart_node(1);
+            cluster
+                .drop_packets(|packet| packet.source == 1 || matches!(packet.message, Message::Heartbeat(_)));
+        }
+        let leader = cluster.wait_for_leader(&[2, 3]);
+        assert_eq!(list_stream(&mut cluster, leader), Some(false), "is_transfer={is_transfer}");
+        let reply = cluster.call_node(leader, build_read("stream", false));
+        assert_eq!(reply, Reply::Read(Err(StreamError::NotFound)), "is_transfer={is_transfer}");
+    }
+}
+
+#[test]
+fn omit_no_stream_whose_deadline_an_uncommitted_patch_removes() {
+    let mut cluster = start_timer(Timer::ExpiresAt);
+    cluster.advance_time(TIMEOUT - Duration::from_millis(100));
+    (cluster[2].is_wal_hung, cluster[3].is_wal_hung) = (true, true);
+    let update =
+        MetadataUpdate { expected_version: Default::default(), attributes: None, expiry: Expiry::Retention };
+    cluster.send_request(1, 1, build_write(Operation::UpdateMetadata(update)));
+    cluster.advance_time(Duration::from_millis(240));
+    assert_ne!(list_stream(&mut cluster, 1), Some(false));
+    (cluster[2].is_wal_hung, cluster[3].is_wal_hung) = (false, false);
+    cluster.advance_time(Duration::from_millis(100));
+    assert_eq!(list_stream(&mut cluster, 1), Some(true));
+}
+
 #[test]
 fn fire_timer_while_one_voter_is_cut_off_repeatedly() {
     let mut cluster = start_timer(Timer::WriterTimeout);
