@@ -116,7 +116,7 @@ that the producer knows. The bytes of a sequence number never change once they h
 
 | State | Event | Action | Next state |
 |---|---|---|---|
-| Starting | The producer is created, or gets its first value | Finds the incarnation and its barrier index. Completes the process's pending barriers for the stream. With an explicit ID, sends a keep-alive to check that the epoch is unused | Running |
+| Starting | The producer is created, or gets its first value | Finds the incarnation and its barrier index. Completes the process's pending barriers for the stream. With an explicit ID, sends a keep-alive that [claims the epoch](request-ids.md) | Running |
 | Starting | The epoch is used, or one of those requests fails | Reports `epoch_in_use` or that error. No append has been sent | Stopped |
 | Running | A value arrives | Sends it with the next sequence number, or merges it into an unsent append | Running |
 | Running | A value has no encoding, or is too large | Refuses it, and still stores the earlier values. See [refused values](../docs/producers.md#refused-values) | Running |
@@ -161,8 +161,8 @@ No client can remove these limits, because the nodes receive identical requests 
 - **A read cannot show values that the cluster refuses.** That happens at the hot budget, without a valid token, after a barrier, or when the
   Rust producer has reported that its append was not stored. If `retry_append` then succeeds, do not append those values again from the earlier read.
   A producer that does so makes the same calls as one that appends new values.
-- **Two producers that start at the same time with the same ID and epoch are not detected.** One's values are acknowledged as duplicates
-  of the other's. The same applies while the first append of a dead predecessor is still on its way. Never use an epoch twice.
+
+This list also had two producers that start at the same time with one ID and epoch. That was wrong: their requests differ once each sends a [random ID](request-ids.md).
 
 ### The Rust producer
 

@@ -32,6 +32,7 @@ class Scenario:
             for index in range(STOPPED_PRODUCER_COUNT):
                 await self._run_stopped_producer(driver, index)
             await self._reuse_epoch(driver, STOPPED_PRODUCER_COUNT)
+            await self._race_for_epoch([healthy_driver, driver], STOPPED_PRODUCER_COUNT + 1)
             self._is_ending = True
         for token in dict.fromkeys(map(get_token, self.histories)):
             await self._proxy.deliver_kept_requests(token)
@@ -101,6 +102,14 @@ class Scenario:
         for name in ("first-in-epoch", "second-in-epoch"):
             history = await self._open_producer(driver, name, name == "first-in-epoch", epoch)
             await append_values(driver, history, 1)
+
+    async def _race_for_epoch(self, drivers: list[DriverProcess], epoch: int) -> None:
+        """Producers in two processes start at once with one ID and epoch. At most one may succeed."""
+        histories = [
+            await self._open_producer(driver, f"racing-{index}", False, epoch)
+            for index, driver in enumerate(drivers)
+        ]
+        await asyncio.gather(*map(append_values, drivers, histories, [1, 1]))
 
 
 def get_token(history: ProducerHistory) -> str:

@@ -69,8 +69,12 @@ class LossyTransport(httpx.AsyncHTTPTransport):
     def __init__(self):
         super().__init__()
         self.patches, self.loss_count = [], 0
+        self.forwards_request_id = False
 
     async def handle_async_request(self, request):
+        if not self.forwards_request_id:
+            # As at a node that ignores it.
+            request.headers.pop("stream-request-id", None)
         response = await super().handle_async_request(request)
         if request.method == "PATCH":
             self.patches.append(request)
@@ -98,3 +102,17 @@ async def test_survive_lost_answers_concurrent_patches_and_late_attempts(endpoin
         async with httpx.AsyncClient() as http_client:
             assert {(await http_client.send(request)).status_code for request in transport.patches} == {412}
         assert (await handle.get_metadata()).attributes == {}
+
+
+@pytest.mark.anyio
+async def test_recognize_own_patch_after_lost_answer(endpoints, stream):
+    transport = LossyTransport()
+    transport.forwards_request_id = True
+    async with AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=transport)) as client:
+        handle = client.get_stream(stream.name)
+        await handle.create()
+        info = await handle.get_metadata()
+        for options in ({"if_unchanged": info}, {}):
+            transport.loss_count = 1
+            await handle.update_metadata({"attributes": {"a": 1}}, **options)
+        assert int((await handle.get_metadata()).metadata_version) == int(info.metadata_version) + 2

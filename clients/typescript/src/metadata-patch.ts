@@ -6,7 +6,7 @@ import { hasErrorCode, RetryTimeoutError, TailwaterError } from "./errors.js";
 import { fetchNameState, getIncarnationId, requireIncarnation } from "./incarnation.js";
 import type { StreamEntry } from "./metadata.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
-import { buildStreamPath } from "./protocol.js";
+import { buildStreamPath, generateRequestIdHeader } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { sleep } from "./signals.js";
 
@@ -46,11 +46,13 @@ export async function sendPatch(
     refuseInvalidValue,
   );
   const retryState = new RetryState(connection, signal);
+  const requestIdHeader = generateRequestIdHeader();
   const sendToVersion = (incarnationId: string, version: string) => {
     const headers = {
       "Content-Type": "application/merge-patch+json",
       "Stream-Incarnation": incarnationId,
       "Stream-Metadata-Version": version,
+      ...requestIdHeader,
     };
     const request = { method: "PATCH", path: buildStreamPath(name), headers, body: encodeContents([json]) };
     return connection.sendRequest({ ...request, signal, expectedStatus: 204 }, () => {}, retryState);

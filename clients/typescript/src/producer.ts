@@ -5,10 +5,17 @@ import { AppendSequence } from "./append-sequence.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import type { Encoding } from "./encoding.js";
-import { TailwaterError } from "./errors.js";
+import { ResponseError, TailwaterError } from "./errors.js";
 import { IdleMonitor } from "./idle-monitor.js";
 import { submitValues } from "./pipe.js";
-import { buildStreamPath, type CloseReason, type Closure, parseClosure } from "./protocol.js";
+import {
+  buildStreamPath,
+  type CloseReason,
+  type Closure,
+  generateRequestIdHeader,
+  parseClosure,
+  type ResultHeaders,
+} from "./protocol.js";
 
 export interface ProducerOptions {
   /** For fencing: a higher `epoch` stops earlier producers with this `id`. Default: a random ID. */
@@ -28,7 +35,7 @@ export class Producer<T> {
   /** @internal */
   constructor(
     connection: Connection,
-    private readonly batcher: Batcher,
+    batcher: Batcher,
     encoding: Encoding<T>,
     contentType: string,
     { identity, signal }: ProducerOptions,
@@ -121,33 +128,42 @@ export class Producer<T> {
     return this.close();
   }
 
-  /** In an epoch that an earlier producer has used, a node would acknowledge new bytes as duplicates. */
+  /** Claims the epoch. In one that another producer uses, a node would acknowledge new bytes as duplicates. */
   async #checkEpoch(): Promise<void> {
-    const headers = await this.#sequence.raceWithAbort(this.batcher.sendKeepAlive(this.#sequence));
+    const headers = await this.#sendEmptyRequest({
+      "Stream-Keep-Alive": "true",
+      ...generateRequestIdHeader(),
+    });
     if (headers.get("producer-expected-seq") !== "0") throw this.#buildEpochError();
   }
 
   async #fenceEarlierEpochs(): Promise<void> {
+    const earlierEpoch = this.#sequence.identity.epoch - 1;
+    await this.#sendEmptyRequest({ "Producer-Fence": "true", "Producer-Epoch": `${earlierEpoch}` });
+  }
+
+  async #sendEmptyRequest(otherHeaders: Record<string, string>): Promise<ResultHeaders> {
     await this.#sequence.completeBinding();
-    const { connection, identity, signal } = this.#sequence;
+    const { connection, signal } = this.#sequence;
     const request = {
       method: "POST",
       path: buildStreamPath(connection.name),
       requestClass: "producer",
     } as const;
     const { "Stream-Barrier-Index": _, ...producerHeaders } = this.#sequence.headers;
-    const headers = {
-      ...producerHeaders,
-      "Producer-Fence": "true",
-      "Producer-Epoch": `${identity.epoch - 1}`,
-    };
-    await connection.sendRequest({ ...request, headers, signal, expectedStatus: 204 }, () => {});
+    const headers = { ...producerHeaders, ...otherHeaders };
+    return connection.sendRequest({ ...request, headers, signal, expectedStatus: 204 }, (result) => result);
   }
 
   async #closeStream(reason: CloseReason): Promise<Closure> {
     this.#idleMonitor.stopProbes();
     this.#sequence.endValues();
     await this.#sequence.waitForAcknowledgements();
+    if (!this.#sequence.hasValues())
+      await this.#sequence.checkEpoch?.().catch((error) => {
+        // The closure reports its own refusals, and its token need not allow a keep-alive.
+        if (!(error instanceof ResponseError)) throw error;
+      });
     const headers = await this.#sequence.sendClosure(reason);
     // A duplicate of another producer's append succeeds without closing the stream.
     if (headers.get("producer-seq") && !headers.get("stream-closed")) throw this.#buildEpochError();

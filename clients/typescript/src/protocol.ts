@@ -47,6 +47,12 @@ export function buildSegmentCountHeader(path: string): Record<string, string> | 
   };
 }
 
+/** With this header, a node recognizes all attempts and copies of a request as one operation. */
+export function generateRequestIdHeader(): Record<string, string> {
+  const [high = 0, low = 0] = crypto.getRandomValues(new Uint32Array(2));
+  return { "Stream-Request-Id": `${(high >>> 12) * 2 ** 32 + low + 1}` };
+}
+
 export function buildCloseHeaders(reason: CloseReason): Record<string, string> {
   return { "Stream-Closed": "true", "Stream-Close-Reason": reason };
 }

@@ -89,7 +89,7 @@ export class Stream {
     return fetchEntry(this.connection, signal);
   }
 
-  /** Changes the attributes or the expiry, also of a closed stream. Without `ifUnchanged`, it can apply `patch` twice. */
+  /** Changes the attributes or the expiry, also of a closed stream. A retry is recognized within 16 patches. */
   updateMetadata(patch: MetadataPatch, options: UpdateOptions = {}): Promise<void> {
     return sendPatch(this.connection, patch, options);
   }

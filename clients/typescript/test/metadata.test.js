@@ -53,6 +53,8 @@ test("metadata", TEST_OPTIONS, async (context) => {
       const stream = await createStream();
       const attempts = [];
       const loseFirstAnswer = async (url, request) => {
+        // As at a node that ignores it.
+        delete request.headers["Stream-Request-Id"];
         const response = await fetch(url, request);
         if (request.method !== "PATCH" || attempts.push([url, { ...request, signal: null }]) > 1)
           return response;
@@ -79,6 +81,26 @@ test("metadata", TEST_OPTIONS, async (context) => {
       });
     },
   );
+
+  await context.test("recognizes its own patch after a repetition and another patch", async () => {
+    const stream = await createStream();
+    const repeatPatch = async (url, request) => {
+      if (request.method === "PATCH") {
+        await fetch(url, request);
+        await stream.updateMetadata({ attributes: { title: "later" } });
+      }
+      return fetch(url, request);
+    };
+    const repeatingStream = new Client({ endpoints, fetch: repeatPatch, retryTimeoutMs: 5000 }).getStream(
+      stream.name,
+    );
+    await repeatingStream.updateMetadata(
+      { attributes: { title: "a", a: 1 } },
+      { ifUnchanged: await stream.getEntry() },
+    );
+    await repeatingStream.updateMetadata({ attributes: { title: "b", b: 1 } });
+    assert.deepEqual(await getAttributes(stream), { title: "later", a: 1, b: 1 });
+  });
 
   await context.test("refuses a bad patch, which changes nothing", async () => {
     const stream = await createStream();

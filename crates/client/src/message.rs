@@ -78,6 +78,11 @@ impl Request {
         Self { is_conditional: true, ..self }
     }
 
+    /// Lets a node recognize all attempts and copies with `request_id` as one operation.
+    pub fn set_request_id(&mut self, request_id: u64) {
+        self.headers.insert("stream-request-id", request_id.into());
+    }
+
     /// Like [`Self::may_have_executed`], but also counts the copies that a proxy may have sent.
     pub fn may_be_stored(&self) -> bool {
         self.may_have_executed() || self.may_have_accepted_copy.load(Ordering::SeqCst)
@@ -194,4 +199,9 @@ impl Response {
     pub fn require_success(self) -> Result<Self, ClientError> {
         if self.status.is_success() { Ok(self) } else { Err(self.build_rejection()) }
     }
+}
+
+/// Returns a value of `Stream-Request-Id`.
+pub(crate) fn generate_request_id() -> u64 {
+    rand::random_range(1..1 << 53)
 }

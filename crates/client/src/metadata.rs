@@ -12,7 +12,7 @@ use crate::attributes::Attributes;
 use crate::error::ClientError;
 use crate::incarnation::{INCARNATION_HEADER, METADATA_VERSION_HEADER};
 use crate::listing::{ListedStream, convert_to_addressable_name, parse_entries};
-use crate::message::Request;
+use crate::message::{Request, generate_request_id};
 use crate::stream::{Stream, format_expiry_time};
 
 /// The longest random delay before a patch is repeated, after the first conflict with another one.
@@ -51,7 +51,7 @@ impl Stream {
 
     /// Applies `patch`, also to a closed stream. No attempt takes effect after a later patch has succeeded.
     ///
-    /// If an answer is lost, the patch can be applied twice during the call.
+    /// If an answer is lost, and 16 other patches precede the retry, the patch can be applied twice during the call.
     pub async fn update_metadata(&self, patch: &MetadataPatch) -> Result<(), ClientError> {
         let (request, start_time, mut max_delay) =
             (self.build_patch(patch)?, Instant::now(), FIRST_CONFLICT_DELAY);
@@ -110,6 +110,7 @@ impl Stream {
             .expect("expiry_fields is an object");
         let mut request = Request { body: body.into(), ..self.build_request(Method::PATCH) };
         request.set_header("content-type", "application/merge-patch+json")?;
+        request.set_request_id(generate_request_id());
         Ok(request)
     }
 }

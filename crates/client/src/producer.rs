@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use crate::barrier::PendingBarrier;
 use crate::error::ClientError;
 use crate::incarnation::Incarnation;
-use crate::message::Request;
+use crate::message::{Request, generate_request_id};
 use crate::replacement::StopRecord;
 use crate::sender::{AppendSender, Progress};
 use crate::stream::Stream;
@@ -103,13 +103,16 @@ impl Producer {
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
         let incarnation = stream.get_cached_incarnation();
         let progress = watch::Sender::new(Progress { incarnation, ..Progress::default() });
-        Self::with_sender(AppendSender { stream, id, epoch, has_random_id: false, progress }, content_type)
+        Self::with_sender(
+            AppendSender { stream, id, epoch, claim_id: Some(generate_request_id()), progress },
+            content_type,
+        )
     }
 
     pub(crate) fn with_random_id(stream: Stream, content_type: String, incarnation: Incarnation) -> Self {
         let id = format!("{:032x}", rand::random::<u128>());
         let progress = watch::Sender::new(Progress { incarnation: Some(incarnation), ..Progress::default() });
-        Self::with_sender(AppendSender { stream, id, epoch: 0, has_random_id: true, progress }, content_type)
+        Self::with_sender(AppendSender { stream, id, epoch: 0, claim_id: None, progress }, content_type)
     }
 
     fn with_sender(sender: AppendSender, content_type: String) -> Self {

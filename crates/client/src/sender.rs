@@ -14,7 +14,8 @@ pub(crate) struct AppendSender {
     pub stream: Stream,
     pub id: String,
     pub epoch: u64,
-    pub has_random_id: bool,
+    /// Distinguishes this producer from another with the same ID and epoch. Absent if the ID is random.
+    pub claim_id: Option<u64>,
     pub progress: watch::Sender<Progress>,
 }
 
@@ -84,9 +85,13 @@ impl AppendSender {
     async fn prepare_first_append(&self, request: &Request) -> Result<(), ClientError> {
         let incarnation = self.bind_incarnation().await?;
         self.stream.send_pending_barriers().await?;
-        // A closure without bytes reveals a used epoch by itself, and its token need not allow a keep-alive.
-        if !self.has_random_id && !request.body.is_empty() {
-            self.check_epoch(incarnation).await.map_err(ClientError::clear_unknown_outcome)?;
+        if let Some(claim_id) = self.claim_id {
+            match self.claim_epoch(incarnation, claim_id).await {
+                // A closure without bytes reports its own refusals, and its token need not allow a keep-alive.
+                Err(ClientError::Rejected { code, .. })
+                    if request.body.is_empty() && code != "epoch_in_use" => {}
+                result => result.map_err(ClientError::clear_unknown_outcome)?,
+            }
         }
         let is_started = self.update_unless_stopped(|progress| progress.is_started = true);
         if is_started { Ok(()) } else { Err(ClientError::AppendPending) }
@@ -101,9 +106,11 @@ impl AppendSender {
         Ok(incarnation)
     }
 
-    /// In an epoch that an earlier producer has used, a node would acknowledge new bytes as duplicates.
-    async fn check_epoch(&self, incarnation: Incarnation) -> Result<(), ClientError> {
-        let keep_alive = Request { is_append: true, ..self.build_empty_request("stream-keep-alive")? };
+    /// In an epoch that another producer uses, a node would acknowledge new bytes as duplicates.
+    async fn claim_epoch(&self, incarnation: Incarnation, claim_id: u64) -> Result<(), ClientError> {
+        // It is no append, because a batch cannot carry the ID.
+        let mut keep_alive = self.build_empty_request("stream-keep-alive")?;
+        keep_alive.set_request_id(claim_id);
         match self
             .stream
             .send_to_incarnation(keep_alive, incarnation)

@@ -259,6 +259,9 @@ impl ProposalPermit<'_> {
             Operation::Fork(step) if matches!(**step, ForkStep::BeginWithSourceExpiry(_)) => {
                 self.activate_version(ClusterVersion::RELEASE_0_4, context);
             }
+            Operation::ClaimEpoch(..) | Operation::UpdateMetadataOnce(..) => {
+                self.activate_version(ClusterVersion::RELEASE_0_4, context);
+            }
             _ => {}
         }
         context.machines.prefetch_write_rows(self.group.id, &write.command);

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, BarrierIndex, ClusterVersion, EventKind, Outcome, ProducerFence,
-    ProducerIdentity, ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset, TailEvent,
+    Acknowledgement, Append, BarrierIndex, ClientRequestId, ClusterVersion, EventKind, Outcome,
+    ProducerFence, ProducerIdentity, ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset,
+    TailEvent,
 };
 
 use crate::buffer::BufferId;
@@ -114,6 +115,40 @@ impl Transition<'_> {
             return Ok(outcome);
         }
         self.store_append(stream, &keep_alive);
+        Ok(Outcome::Appended(build_acknowledgement(stream, position)))
+    }
+
+    /// Applies [`tailwater_types::Operation::ClaimEpoch`].
+    pub fn claim_epoch(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&mut Option<Producer>>,
+        identity: &ProducerIdentity,
+        ClientRequestId(request_id): ClientRequestId,
+        barrier_index: Option<BarrierIndex>,
+    ) -> Result<Outcome, StreamError> {
+        let outcome =
+            self.apply_producer_keep_alive(row, spilled_producer.as_deref(), identity, barrier_index)?;
+        let (Outcome::Appended(Acknowledgement { producer: None, .. }), Some(stream)) = (&outcome, row)
+        else {
+            return Ok(outcome);
+        };
+        let inline_index = stream.find_inline_producer(identity.id.as_bytes());
+        let is_spilled = spilled_producer.is_some();
+        let producer =
+            find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &identity.id);
+        if producer.epoch < identity.epoch {
+            stream.has_extent_pages |= self.start_epoch(stream.stream_id, producer, identity.epoch);
+        }
+        if producer.sequence == 0 {
+            producer.sequence = request_id.get();
+        }
+        let is_used = producer.sequence != request_id.get();
+        if is_spilled {
+            // As after a fence, an eviction must notice the changed producer row.
+            self.record_change(stream, &[]);
+        }
+        let position = is_used.then_some(ProducerPosition { epoch: identity.epoch, sequence: 0 });
         Ok(Outcome::Appended(build_acknowledgement(stream, position)))
     }
 

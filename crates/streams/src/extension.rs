@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    BarrierIndex, Bytes, CloseReason, EventKind, Expiry, Incarnation, Lineage, MessagePosition,
-    MetadataVersion, Outcome, StreamError, StreamOffset, TailEvent, UnixMillis, Visibility,
+    BarrierIndex, Bytes, ClientRequestId, CloseReason, EventKind, Expiry, Incarnation, Lineage,
+    MessagePosition, MetadataVersion, Outcome, StreamError, StreamOffset, TailEvent, UnixMillis, Visibility,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
@@ -86,6 +86,7 @@ pub(crate) struct Extension {
 
 /// The fields that [`tailwater_types::ClusterVersion::FIRST_GATED`] has added. Not stored while all have their defaults.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSuffix", into = "StoredSuffix")]
 pub(crate) struct ExtensionSuffix {
     pub barrier_index: BarrierIndex,
     /// See [`crate::Command::HoldTtl`].
@@ -94,6 +95,43 @@ pub(crate) struct ExtensionSuffix {
     pub metadata_version: MetadataVersion,
     /// Present if the stream has an attributes row.
     pub attributes: Option<AttributesLocation>,
+    /// Empty before [`tailwater_types::ClusterVersion::RELEASE_0_4`].
+    pub recent_updates: RecentUpdates,
+}
+
+/// The request IDs of a stream's last metadata updates, from the oldest, each with the version that it has produced.
+type RecentUpdates = Box<[(ClientRequestId, MetadataVersion)]>;
+
+#[derive(Serialize, Deserialize)]
+struct StoredSuffix(BarrierIndex, UnixMillis, MetadataVersion, StoredMetadata);
+
+/// The first two variants have the encoding of an `Option<AttributesLocation>`, which earlier rows have.
+#[derive(Serialize, Deserialize)]
+enum StoredMetadata {
+    Absent,
+    Attributes(AttributesLocation),
+    WithUpdates(Option<AttributesLocation>, RecentUpdates),
+}
+
+impl From<ExtensionSuffix> for StoredSuffix {
+    fn from(suffix: ExtensionSuffix) -> Self {
+        let metadata = match suffix.recent_updates.is_empty() {
+            true => suffix.attributes.map_or(StoredMetadata::Absent, StoredMetadata::Attributes),
+            false => StoredMetadata::WithUpdates(suffix.attributes, suffix.recent_updates),
+        };
+        Self(suffix.barrier_index, suffix.ttl_hold_end, suffix.metadata_version, metadata)
+    }
+}
+
+impl From<StoredSuffix> for ExtensionSuffix {
+    fn from(StoredSuffix(barrier_index, ttl_hold_end, metadata_version, metadata): StoredSuffix) -> Self {
+        let (attributes, recent_updates) = match metadata {
+            StoredMetadata::Absent => (None, Box::default()),
+            StoredMetadata::Attributes(location) => (Some(location), Box::default()),
+            StoredMetadata::WithUpdates(location, updates) => (location, updates),
+        };
+        Self { barrier_index, ttl_hold_end, metadata_version, attributes, recent_updates }
+    }
 }
 
 impl Suffixed for Box<Extension> {
@@ -111,7 +149,10 @@ impl Suffixed for Box<Extension> {
 impl Extension {
     pub fn get_heap_bytes(&self) -> usize {
         let name_bytes = self.origin.as_ref().map_or(0, |origin| origin.source.name.as_str().len());
-        size_of::<Self>() + name_bytes + size_of_val(self.lineage.get_ancestors())
+        size_of::<Self>()
+            + name_bytes
+            + size_of_val(&*self.suffix.recent_updates)
+            + size_of_val(self.lineage.get_ancestors())
     }
 }
 

@@ -589,6 +589,16 @@ impl Group {
                     change.update_metadata(row, update).into()
                 })
             }
+            Operation::ClaimEpoch(identity, request_id) => {
+                self.change_stream(cache, slots, name, time, |change, row, producer| {
+                    change.claim_epoch(row, producer, identity, *request_id, barrier_index).into()
+                })
+            }
+            Operation::UpdateMetadataOnce(update, request_id) => {
+                self.change_stream(cache, slots, name, time, |change, row, _| {
+                    change.update_metadata_once(row, update, *request_id).into()
+                })
+            }
             Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),
             Operation::Feed(step) => self.apply_feed_step(cache, slots, name, time, step),
         }

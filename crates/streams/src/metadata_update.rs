@@ -5,14 +5,17 @@
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    ClusterVersion, Expiry, MetadataUpdate, MetadataVersion, Outcome, RunAttributes, SegmentId, StreamError,
-    StreamId, TailEvent, UnixMillis, UpdateTime,
+    ClientRequestId, ClusterVersion, Expiry, MetadataUpdate, MetadataVersion, Outcome, RunAttributes,
+    SegmentId, StreamError, StreamId, TailEvent, UnixMillis, UpdateTime,
 };
 
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
 use crate::keys;
 use crate::rows::{StreamRow, TombstoneKind};
 use crate::transition::{STREAM_OVERHEAD_BYTES, Transition};
+
+/// The number of a stream's last [`tailwater_types::Operation::UpdateMetadataOnce`] whose repetition is recognized.
+const MAX_RECENT_UPDATE_COUNT: usize = 16;
 
 /// Where a stream's current attributes were written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +83,29 @@ impl Transition<'_> {
             self.set_attributes(stream, RunAttributes { version, text: text.clone() });
         }
         Ok(Outcome::MetadataUpdated(version))
+    }
+
+    /// Applies [`tailwater_types::Operation::UpdateMetadataOnce`].
+    pub fn update_metadata_once(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        update: &MetadataUpdate,
+        request_id: ClientRequestId,
+    ) -> Result<Outcome, StreamError> {
+        let extension = self.find_visible_stream(row)?.extension.as_ref();
+        let mut earlier_updates = extension.iter().flat_map(|extension| &extension.suffix.recent_updates);
+        if let Some(&(_, version)) = earlier_updates.find(|(id, _)| *id == request_id) {
+            return Ok(Outcome::MetadataUpdated(version));
+        }
+        let outcome = self.update_metadata(row, update)?;
+        let extension = row.as_mut().and_then(|stream| stream.extension.as_mut());
+        let suffix = &mut extension.expect("an updated stream has a version").suffix;
+        let excess_count = suffix.recent_updates.len().saturating_sub(MAX_RECENT_UPDATE_COUNT - 1);
+        suffix.recent_updates =
+            [&suffix.recent_updates[excess_count..], &[(request_id, suffix.metadata_version)]]
+                .concat()
+                .into();
+        Ok(outcome)
     }
 
     fn raise_metadata_version(&self, stream: &mut StreamRow) -> MetadataVersion {

@@ -88,7 +88,8 @@ pub(crate) struct Producer {
     /// The receipt of `sequence`.
     pub end_offset: StreamOffset,
     /// The segments that hold the latest receipts. Earlier entries are in page rows. Empty only after a
-    /// fence, until `epoch` has its first append; `sequence` and `end_offset` then have no meaning.
+    /// fence or a claim, until `epoch` has its first append. `sequence` is then the claim's request ID or zero, and
+    /// `end_offset` has no meaning.
     pub segments: SegmentIndex,
     /// The newest receipt buffer of this epoch. Local to the replica.
     #[serde(skip)]

@@ -79,6 +79,10 @@ pub struct ProducerIdentity {
     pub epoch: u64,
 }
 
+/// A client's random number for one operation, which is equal in all its attempts (`Stream-Request-Id`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientRequestId(pub std::num::NonZeroU64);
+
 /// A change to one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -108,6 +112,12 @@ pub enum Operation {
     UpdateMetadata(MetadataUpdate),
     /// See [`FeedStep`]. Only for a cluster at [`crate::ClusterVersion::FEEDS`].
     Feed(Box<FeedStep>),
+    /// A [`Self::ProducerKeepAlive`] that reserves an unused epoch for the first request ID, and fences the earlier
+    /// epochs. For any other ID, the epoch counts as used. Only for a cluster at [`crate::ClusterVersion::RELEASE_0_4`].
+    ClaimEpoch(Box<ProducerIdentity>, ClientRequestId),
+    /// An [`Self::UpdateMetadata`] that repeats its first outcome if one of the stream's recent updates has this ID.
+    /// Only for a cluster at [`crate::ClusterVersion::RELEASE_0_4`].
+    UpdateMetadataOnce(MetadataUpdate, ClientRequestId),
 }
 
 impl Operation {
@@ -133,7 +143,9 @@ impl Operation {
             | Self::FenceProducer(_)
             | Self::Barrier(_)
             | Self::ProducerKeepAlive(_)
-            | Self::UpdateMetadata(_) => 0,
+            | Self::ClaimEpoch(..)
+            | Self::UpdateMetadata(_)
+            | Self::UpdateMetadataOnce(..) => 0,
         }
     }
 
@@ -172,7 +184,10 @@ impl Operation {
             Self::Feed(step) => size_of_val(step.get_feeds()),
             Self::FenceProducer(fence) => fence.id.len(),
             Self::ProducerKeepAlive(identity) => identity.id.len(),
-            Self::UpdateMetadata(update) => update.attributes.as_deref().map_or(0, str::len),
+            Self::ClaimEpoch(identity, _) => identity.id.len(),
+            Self::UpdateMetadata(update) | Self::UpdateMetadataOnce(update, _) => {
+                update.attributes.as_deref().map_or(0, str::len)
+            }
             Self::Delete | Self::Trim(_) | Self::CheckTimer | Self::Barrier(_) => 0,
         };
         name.as_str().len() + metadata_bytes + self.get_byte_count()
@@ -190,7 +205,9 @@ impl Operation {
     pub fn adds_data(&self) -> bool {
         match self {
             Self::Create(_) => true,
-            Self::UpdateMetadata(update) => update.attributes.as_ref().is_some_and(|text| !text.is_empty()),
+            Self::UpdateMetadata(update) | Self::UpdateMetadataOnce(update, _) => {
+                update.attributes.as_ref().is_some_and(|text| !text.is_empty())
+            }
             Self::Fork(step) if matches!(**step, ForkStep::Begin(_) | ForkStep::BeginWithSourceExpiry(_)) => {
                 true
             }
@@ -217,6 +234,7 @@ impl Operation {
         match self {
             Self::FenceProducer(ProducerFence { id, epoch })
             | Self::ProducerKeepAlive(ProducerIdentity { id, epoch }) => Some((id, *epoch)),
+            Self::ClaimEpoch(identity, _) => Some((&identity.id, identity.epoch)),
             _ => None,
         }
     }

@@ -95,7 +95,7 @@ fn is_operation_valid(operation: &Operation) -> bool {
         return step.get_byte_count() <= MAX_APPEND_BYTES
             && step.get_feeds().iter().all(|feed| feed.config.is_well_formed());
     }
-    if let Operation::UpdateMetadata(update) = operation {
+    if let Operation::UpdateMetadata(update) | Operation::UpdateMetadataOnce(update, _) = operation {
         return update.attributes.as_ref().is_none_or(|text| text.len() <= MAX_ATTRIBUTE_BYTES);
     }
     let is_tuple_valid =

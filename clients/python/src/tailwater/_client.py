@@ -156,7 +156,7 @@ class AsyncStream:
         """Changes the attributes or the expiry, also of a closed stream.
 
         With `if_unchanged`, from `get_metadata` or a listing, the patch is applied at most once, and fails
-        with `stale_metadata_version` after any other patch. Otherwise it can be applied twice in the call.
+        with `stale_metadata_version` after any other patch. A retry is recognized within 16 patches.
         `None`, which `get_metadata` returns for an absent stream, is refused.
         """
         if isinstance(if_unchanged, EllipsisType):

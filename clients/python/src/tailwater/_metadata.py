@@ -8,7 +8,13 @@ from collections.abc import Mapping
 from ._connection import Connection
 from ._errors import ResponseError, RetryTimeoutError, TailwaterError
 from ._incarnation import add_condition, fetch_name_state
-from ._protocol import MetadataPatch, StreamInfo, build_stream_path, get_incarnation_id
+from ._protocol import (
+    MetadataPatch,
+    StreamInfo,
+    build_stream_path,
+    generate_request_id_header,
+    get_incarnation_id,
+)
 from ._retry import RetryState
 from ._transport import Request
 
@@ -25,7 +31,7 @@ def convert_mapping(value: object) -> dict[object, object]:
 
 def build_patch(name: str, patch: MetadataPatch) -> Request:
     body = json.dumps(patch, allow_nan=False, default=convert_mapping).encode()
-    headers = {"content-type": "application/merge-patch+json"}
+    headers = {"content-type": "application/merge-patch+json", **generate_request_id_header()}
     return Request("PATCH", build_stream_path(name), headers, body, expected_status=204)
 
 

@@ -38,6 +38,7 @@ from ._protocol import (
     Incarnation,
     build_close_headers,
     build_stream_path,
+    generate_request_id_header,
     get_stored_name,
     parse_closure,
     parse_incarnation,
@@ -95,7 +96,8 @@ class AsyncProducer(Generic[T]):
         self._batcher = batcher
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
-        self._needs_epoch_check = identity is not None
+        # Set until an explicit identity has claimed its epoch.
+        self._claim_header = generate_request_id_header() if identity else None
         # A node trims a header, so a batch item must have the trimmed ID too.
         headers = {
             "producer-id": self._identity.id.strip(" \t\r\n"),
@@ -197,6 +199,10 @@ class AsyncProducer(Generic[T]):
             completion.set()
 
         await self._complete_binding()
+        if self._claim_header:
+            # The closure reports its own refusals, and its token need not allow a keep-alive.
+            with suppress(ResponseError):
+                await self._claim_epoch()
         head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
         completion = asyncio.Event()
         append = Append(head, self._acknowledged_count, b"", apply_outcome)
@@ -206,10 +212,18 @@ class AsyncProducer(Generic[T]):
             raise append.error
         return self._parse_own_closure(append.response_headers)
 
-    async def _send_keep_alive(self) -> str:
+    async def _claim_epoch(self) -> None:
+        """In an epoch that another producer uses, a node would acknowledge new bytes as duplicates."""
+        if await self._send_keep_alive(self._claim_header) != "0":
+            raise self._build_epoch_error()
+        self._claim_header = None
+
+    async def _send_keep_alive(self, other_headers: Mapping[str, str] | None = None) -> str:
         """Returns the next sequence number of this producer's epoch."""
         connection = self._head.connection
-        request = build_renewal_request(connection.name, await self._build_identity_headers())
+        request = build_renewal_request(
+            connection.name, {**await self._build_identity_headers(), **(other_headers or {})}
+        )
         return await connection.send_request(
             request, lambda headers, _: parse_offset(headers, "producer-expected-seq")
         )
@@ -330,7 +344,7 @@ class AsyncProducer(Generic[T]):
         self._head.set_headers(self._head.headers | condition)
 
     def _can_send(self) -> bool:
-        return self._is_bound and not self._needs_epoch_check
+        return self._is_bound and not self._claim_header
 
     async def _complete_binding(self) -> None:
         if self._error and not self._is_bound:
@@ -347,15 +361,13 @@ class AsyncProducer(Generic[T]):
     async def _prepare_first_append(self) -> None:
         try:
             await self._complete_binding()
-            # In an epoch that an earlier producer has used, new bytes would be acknowledged as duplicates.
-            if self._needs_epoch_check and await self._send_keep_alive() != "0":
-                raise self._build_epoch_error()
+            if self._claim_header:
+                await self._claim_epoch()
         except asyncio.CancelledError:
             self._record_failure(TailwaterError("producer_closed", "a request was cancelled"))
         except Exception as error:
             self._record_failure(error)
         else:
-            self._needs_epoch_check = False
             self._start_appends()
 
     async def _wait_for_count(self, acknowledged_count: int) -> str | None:

@@ -1,6 +1,7 @@
 """Names and formats of the HTTP API. Header names are in lower case, as batches require."""
 
 import json
+import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal, NamedTuple, TypedDict, cast
@@ -101,6 +102,11 @@ def add_segment_count(target: str, headers: Mapping[str, str]) -> Mapping[str, s
 
 def build_optional_headers(values: Mapping[str, object]) -> dict[str, str]:
     return {name: str(value) for name, value in values.items() if value is not None}
+
+
+def generate_request_id_header() -> dict[str, str]:
+    """With this header, a node recognizes all attempts and copies of a request as one operation."""
+    return {"stream-request-id": str(secrets.randbits(52) + 1)}
 
 
 def build_close_headers(reason: CloseReason) -> dict[str, str]:

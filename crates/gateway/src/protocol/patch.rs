@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailwater_text::JsonText;
-use tailwater_types::{Expiry, MediaType, MetadataVersion, StreamId, StreamName};
+use tailwater_types::{ClientRequestId, Expiry, MediaType, MetadataVersion, StreamId, StreamName};
 
 use super::attributes::Json;
 use super::problem::{ErrorCode, Problem};
@@ -18,6 +18,7 @@ pub struct PatchHead {
     pub name: StreamName,
     pub stream_id: Option<StreamId>,
     pub version: Option<MetadataVersion>,
+    pub request_id: Option<ClientRequestId>,
     /// False if the token may not delete the stream.
     pub allows_earlier_expiry: bool,
 }
@@ -38,9 +39,12 @@ impl PatchHead {
         {
             return Err(reject_header("Content-Type", "of a PATCH must be application/merge-patch+json"));
         }
+        let request_id = headers.parse_request_id()?;
         match (headers.parse_incarnation()?, headers.parse_metadata_version()?) {
             (None, Some(_)) => Err(reject_header("Stream-Metadata-Version", "requires Stream-Incarnation")),
-            (stream_id, version) => Ok(Self { name, stream_id, version, allows_earlier_expiry: true }),
+            (stream_id, version) => {
+                Ok(Self { name, stream_id, version, request_id, allows_earlier_expiry: true })
+            }
         }
     }
 }

@@ -7,8 +7,8 @@ use percent_encoding::percent_decode_str;
 use tailwater_access::{Action, Denial, TokenValidity};
 use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_READ_PAGE_BYTES};
 use tailwater_types::{
-    Append, ByteString, ClusterId, Create, CreationToken, IncarnationCondition, MediaType, OffsetToken,
-    Precondition, ProducerIdentity, ReadStart, StreamName,
+    Append, ByteString, ClientRequestId, ClusterId, Create, CreationToken, IncarnationCondition, MediaType,
+    OffsetToken, Precondition, ProducerIdentity, ReadStart, StreamName,
 };
 
 use super::entity_tag::ConditionalHeaders;
@@ -78,8 +78,8 @@ pub struct AppendHead {
     pub name: StreamName,
     pub append: Append,
     pub conditions: WriteConditions,
-    /// The producer that a keep-alive names.
-    pub idle_producer: Option<Box<ProducerIdentity>>,
+    /// The producer that a keep-alive names, and the ID with which it claims its epoch.
+    pub idle_producer: Option<Box<(ProducerIdentity, Option<ClientRequestId>)>>,
     pub trace: Option<std::rc::Rc<crate::service::timing::TraceOptions>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
@@ -218,7 +218,10 @@ impl AppendHead {
             Ok(content_type) => (content_type.map(MediaType::parse), None),
             Err(problem) => (None, Some(problem)),
         };
-        let idle_producer = headers.parse_idle_producer()?;
+        let idle_producer = match headers.parse_idle_producer()? {
+            Some(identity) => Some(Box::new((*identity, headers.parse_request_id()?))),
+            None => None,
+        };
         let append = Append {
             media_type,
             data: Bytes::new(),

@@ -5,8 +5,8 @@ use tailwater_types::limits::{
     MAX_HEADER_VALUE_BYTES, MAX_NAME_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER,
 };
 use tailwater_types::{
-    BarrierIndex, CloseReason, CreationToken, Expiry, IncarnationCondition, MetadataVersion, ProducerFence,
-    ProducerIdentity, ProducerTuple, SegmentId, StreamId, UnixMillis,
+    BarrierIndex, ClientRequestId, CloseReason, CreationToken, Expiry, IncarnationCondition, MetadataVersion,
+    ProducerFence, ProducerIdentity, ProducerTuple, SegmentId, StreamId, UnixMillis,
 };
 
 use super::entity_tag::ConditionalHeaders;
@@ -51,6 +51,7 @@ pub struct RequestHeaders<'a> {
     source_incarnation: Option<&'a [u8]>,
     creation_token: Option<&'a [u8]>,
     metadata_version: Option<&'a [u8]>,
+    request_id: Option<&'a [u8]>,
 }
 
 impl<'a> RequestHeaders<'a> {
@@ -68,6 +69,7 @@ impl<'a> RequestHeaders<'a> {
             "stream-source-incarnation" => (&mut self.source_incarnation, false),
             "stream-creation-token" => (&mut self.creation_token, false),
             "stream-metadata-version" => (&mut self.metadata_version, false),
+            "stream-request-id" => (&mut self.request_id, false),
             "stream-seq" => (&mut self.stream_sequence, false),
             "stream-closed" => (&mut self.closed, false),
             "stream-close-reason" => (&mut self.close_reason, false),
@@ -264,6 +266,13 @@ impl<'a> RequestHeaders<'a> {
         header.map_or(Ok(()), |(name, _)| {
             Err(reject_header(name, "is not supported on a PATCH, whose body has the changes"))
         })
+    }
+
+    pub fn parse_request_id(&self) -> Result<Option<ClientRequestId>, Problem> {
+        let Some(value) = self.request_id else { return Ok(None) };
+        let id = parse_number("Stream-Request-Id", value, MAX_PRODUCER_NUMBER)?.try_into();
+        id.map(|id| Some(ClientRequestId(id)))
+            .map_err(|_| reject_header("Stream-Request-Id", "must not be 0"))
     }
 
     pub fn parse_creation_token(&self) -> Result<Option<CreationToken>, Problem> {

@@ -93,7 +93,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
          Stream-Barrier, Stream-Barrier-Index, Stream-Name-Segments, Stream-Metadata-Version, If-Match, \
-         traceparent, tracestate, baggage, *",
+         Stream-Request-Id, traceparent, tracestate, baggage, *",
     ),
 ];
 

@@ -34,7 +34,7 @@ impl StreamService {
             let stream_id = stream.info.stream_id;
             let write = self.router.submit_write_with_timeout(
                 head.name.clone(),
-                Operation::UpdateMetadata(self.build_update(head, &patch, &stream)?),
+                self.build_operation(head, &patch, &stream)?,
                 Some(IncarnationCondition::Equals(stream_id)),
                 ClientClass::Busy,
                 deadline.get_remaining_time(),
@@ -61,18 +61,36 @@ impl StreamService {
         ))
     }
 
+    fn build_operation(
+        &self,
+        head: &PatchHead,
+        patch: &MetadataPatch,
+        stream: &ListedStream,
+    ) -> Result<Operation, Problem> {
+        if head.stream_id.is_some_and(|stream_id| stream_id != stream.info.stream_id) {
+            return Err(StreamError::IncarnationMismatch.into());
+        }
+        let request_id = head.request_id.filter(|_| self.accepts_request_ids());
+        let update = match head.version.filter(|&version| version != stream.metadata_version) {
+            None => self.build_update(head, patch, stream)?,
+            // Only the group knows whether an earlier attempt has raised the version. This update cannot apply.
+            Some(version) if version < stream.metadata_version && request_id.is_some() => {
+                MetadataUpdate { expected_version: version, attributes: None, expiry: stream.info.expiry }
+            }
+            Some(_) => return Err(StreamError::StaleMetadataVersion(stream.metadata_version).into()),
+        };
+        Ok(match request_id {
+            Some(request_id) => Operation::UpdateMetadataOnce(update, request_id),
+            None => Operation::UpdateMetadata(update),
+        })
+    }
+
     fn build_update(
         &self,
         head: &PatchHead,
         patch: &MetadataPatch,
         stream: &ListedStream,
     ) -> Result<MetadataUpdate, Problem> {
-        if head.stream_id.is_some_and(|stream_id| stream_id != stream.info.stream_id) {
-            return Err(StreamError::IncarnationMismatch.into());
-        }
-        if head.version.is_some_and(|version| version != stream.metadata_version) {
-            return Err(StreamError::StaleMetadataVersion(stream.metadata_version).into());
-        }
         let expiry = patch.patch_expiry(stream.info.expiry);
         if !head.allows_earlier_expiry && self.can_expire_earlier(expiry, stream.info.expiry) {
             let detail =

@@ -39,7 +39,10 @@ impl CompleteAppend {
         let (name, append) = head.attach_body(body)?;
         let operation = match (idle_producer, conditions.precondition) {
             (None, precondition) => Mutation::Append(append).into_operation(precondition),
-            (Some(identity), None) => Operation::ProducerKeepAlive(*identity),
+            (Some(producer), None) => match *producer {
+                (identity, None) => Operation::ProducerKeepAlive(identity),
+                (identity, Some(request_id)) => Operation::ClaimEpoch(Box::new(identity), request_id),
+            },
             (Some(_), Some(_)) => {
                 let requirement = "with Producer-Id cannot be combined with If-Match or If-None-Match";
                 return Err(reject_header("Stream-Keep-Alive", requirement));
@@ -50,6 +53,11 @@ impl CompleteAppend {
 }
 
 impl StreamService {
+    /// Until the upgrade is finalized, a node ignores `Stream-Request-Id`, as those of earlier releases do.
+    pub(super) fn accepts_request_ids(&self) -> bool {
+        self.router.get_feed_limits().cluster_version >= tailwater_types::ClusterVersion::RELEASE_0_4
+    }
+
     /// Submits an append at once, so that a caller's appends keep their order. `timeout` shortens the router's.
     pub(super) fn submit_append(
         &self,
@@ -59,7 +67,14 @@ impl StreamService {
     ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
         let byte_count = operation.get_byte_count();
         let sequence = operation.get_producer().map(|producer| producer.sequence);
-        let is_producer_keep_alive = matches!(operation, Operation::ProducerKeepAlive(_));
+        let operation = match operation {
+            Operation::ClaimEpoch(identity, _) if !self.accepts_request_ids() => {
+                Operation::ProducerKeepAlive(*identity)
+            }
+            operation => operation,
+        };
+        let is_producer_keep_alive =
+            matches!(operation, Operation::ProducerKeepAlive(_) | Operation::ClaimEpoch(..));
         let start_time = std::time::Instant::now();
         self.router.submit_write_with_timeout(name.clone(), operation, condition, class, timeout).map(
             move |(outcome, timing)| {

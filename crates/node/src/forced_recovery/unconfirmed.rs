@@ -76,7 +76,10 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
         Operation::FenceProducer(fence) => json!({ "operation": "fence", "producer": fence }),
         Operation::Barrier(index) => json!({ "operation": "barrier", "barrier_index": index }),
         Operation::ProducerKeepAlive(identity) => json!({ "operation": "keep_alive", "producer": identity }),
-        Operation::UpdateMetadata(update) => json!({ "operation": "patch", "metadata": update }),
+        Operation::ClaimEpoch(identity, _) => json!({ "operation": "keep_alive", "producer": identity }),
+        Operation::UpdateMetadata(update) | Operation::UpdateMetadataOnce(update, _) => {
+            json!({ "operation": "patch", "metadata": update })
+        }
     };
     let client_condition = match command.condition {
         Some(IncarnationCondition::Equals(id) | IncarnationCondition::AtBarrier(id, _)) => {

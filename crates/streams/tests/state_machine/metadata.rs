@@ -281,3 +281,69 @@ fn copy_only_the_unsaved_rows_that_can_be_in_the_answer() {
         assert!(stored.get_byte_count() <= max_bytes, "{query:?} holds {} bytes", stored.get_byte_count());
     }
 }
+
+fn build_request_id(id: u64) -> ClientRequestId {
+    ClientRequestId(id.try_into().unwrap())
+}
+
+#[test]
+fn recognize_repeated_update_among_the_last_sixteen() {
+    let mut replica = create_replica();
+    replica.execute_command(build_create("a", Expiry::Retention));
+    let mut send_update = |version: u64, id| {
+        let attributes = Some(format!("{{\"id\":{id}}}").into());
+        let update = MetadataUpdate {
+            expected_version: MetadataVersion(version),
+            attributes,
+            expiry: Expiry::Retention,
+        };
+        let outcome =
+            execute_operation(&mut replica, "a", Operation::UpdateMetadataOnce(update, build_request_id(id)));
+        replica.write_checkpoint();
+        outcome
+    };
+    let build_refusal =
+        |version| Outcome::Rejected(StreamError::StaleMetadataVersion(MetadataVersion(version)));
+    for version in 0..16 {
+        assert_eq!(send_update(version, version + 1), Outcome::MetadataUpdated(MetadataVersion(version + 1)));
+    }
+    for version in [0, 16] {
+        assert_eq!(send_update(version, 1), Outcome::MetadataUpdated(MetadataVersion(1)));
+    }
+    assert_eq!(send_update(0, 99), build_refusal(16));
+    assert_eq!(send_update(16, 99), Outcome::MetadataUpdated(MetadataVersion(17)));
+    assert_eq!(send_update(0, 1), build_refusal(17));
+}
+
+/// The later producers do not fit into the stream's row.
+#[test]
+fn reserve_epoch_for_first_claim() {
+    let mut replica = create_replica();
+    replica.execute_command(build_create("a", Expiry::Retention));
+    let mut execute = |operation| {
+        let outcome = execute_operation(&mut replica, "a", operation);
+        replica.write_checkpoint();
+        outcome
+    };
+    for index in 0..20 {
+        let id = &format!("producer-{index}")[..];
+        let build_claim = |epoch, request_id| {
+            Operation::ClaimEpoch(
+                Box::new(ProducerIdentity { id: id.into(), epoch }),
+                build_request_id(request_id),
+            )
+        };
+        let is_granted =
+            |outcome| matches!(outcome, Outcome::Appended(Acknowledgement { producer: None, .. }));
+        let append = |epoch| Operation::Append(build_append(b"data", Some((id, epoch, 0))));
+        assert_eq!(
+            [7, 8, 7].map(|request_id| is_granted(execute(build_claim(0, request_id)))),
+            [true, false, true]
+        );
+        assert!(matches!(execute(append(0)), Outcome::Appended(_)));
+        assert!(!is_granted(execute(build_claim(0, 7))));
+        assert_eq!([8, 7].map(|request_id| is_granted(execute(build_claim(1, request_id)))), [true, false]);
+        assert!(matches!(execute(build_claim(0, 7)), Outcome::Rejected(StreamError::StaleEpoch { .. })));
+        assert!(matches!(execute(append(1)), Outcome::Appended(_)));
+    }
+}

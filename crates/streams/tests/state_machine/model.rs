@@ -261,6 +261,8 @@ impl Model {
             | Operation::FenceProducer(_)
             | Operation::Barrier(_)
             | Operation::UpdateMetadata(_)
+            | Operation::UpdateMetadataOnce(..)
+            | Operation::ClaimEpoch(..)
             | Operation::ProducerKeepAlive(_) => {
                 unreachable!("the model has no forks or timers")
             }
