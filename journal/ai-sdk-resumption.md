@@ -138,7 +138,7 @@ a chat has the same messages and has sent the same messages as with `DefaultChat
 | The route names a response to the chat's last user message | Rebuilds that response's message, keeps its tool outputs and approvals, and follows the stream. `onData` gets the data parts again |
 | The route names a response to the message that follows the chat's last answer, sent by another device | Appends that response. The question appears only if a chat with the same transport has it, so load the messages first |
 | The route names any other response, such as one from before an edit | Leaves the chat unchanged |
-| The route answers 204 | Completes the last response if `stop`, a remount or a reload of this tab has interrupted it |
+| The route answers 204 | Completes the last response if `stop`, a remount or a reload of this tab has interrupted it, and the chat still has its question or its message |
 | The route fails | Calls `onError`, and sets the status `error`, unless the chat is reading a response |
 
 An automatic request never carries a truncated message. If an output arrives after `stop` or an unmount has interrupted the response, the

@@ -1,6 +1,7 @@
 """Which requests wait for each other, and which failures end an operation. A mock stands for the nodes."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 
 import httpx
@@ -124,3 +125,32 @@ async def test_refuse_synchronous_token_function() -> None:
     async with AsyncClient(["http://a.test"], token=lambda _: "token") as client:
         with pytest.raises(TailwaterError, match="async token function"):
             await client.get_stream("a").get_info()
+
+
+async def test_repeat_large_appends_one_at_a_time_after_timeout() -> None:
+    attempted_sequences, stored_sequences, early_retries = {0}, set(), []
+
+    async def fail_first_attempts(request: httpx.Request) -> None:
+        sequence = int(request.headers.get("producer-seq", 0))
+        is_first_attempt = sequence not in attempted_sequences
+        attempted_sequences.add(sequence)
+        if sequence and not is_first_attempt and sequence - 1 not in stored_sequences:
+            early_retries.append(sequence)
+        while sequence and len(attempted_sequences) < 5:
+            await asyncio.sleep(0)
+        await asyncio.sleep(0.05)
+        if is_first_attempt:
+            raise TimeoutError
+        stored_sequences.add(sequence)
+
+    async with create_client(fail_first_attempts) as client:
+        producer = client.get_stream("a").create_producer()
+        await producer.append("a")
+        await asyncio.gather(*(producer.append(bytes(1 << 20)) for _ in range(4)))
+    assert (early_retries, len(stored_sequences)) == ([], 5)
+
+
+def test_start_retry_timeout_at_first_failure() -> None:
+    state = _retry.RetryState(60, start_time=time.monotonic() - 100)
+    state.take_delay(ConnectionError(), 1)
+    assert not state.exceeds_timeout()

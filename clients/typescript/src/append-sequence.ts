@@ -9,6 +9,7 @@
  */
 
 import { Append, AppendSource, MAX_ITEM_BYTES, type ProducerIdentity } from "./append.js";
+import { IdleTimeoutError } from "./attempt.js";
 import { startBarrier } from "./barriers.js";
 import { BatchResult } from "./batch.js";
 import type { Batcher } from "./batcher.js";
@@ -52,7 +53,6 @@ interface Waiter {
 export class AppendSequence<T> extends AppendSource implements EncodingState {
   highSurrogate = "";
   /** Invariant: `acknowledgedCount <= #sentCount <= #appendCount`. */
-  acknowledgedCount = 0;
   #sentCount = 0;
   #appendCount = 0;
   #isClosing = false;
@@ -161,7 +161,8 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     }
     if (this.acknowledgedCount === this.#sentCount) this.#setNeedsBarrier(false);
     if (append?.failure) {
-      if (append.mayOvertake && isSequenceGap(append.failure.error)) {
+      const { error } = append.failure;
+      if (append.mayOvertake && (isSequenceGap(error) || error instanceof IdleTimeoutError)) {
         append.mayOvertake = false;
         append.failure = undefined;
         this.batcher.submitAppend(append);
@@ -294,6 +295,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     if (inFlightCount === 0) return true;
     // Sequence number 0 establishes the epoch, so it is sent alone.
     if (this.acknowledgedCount === 0 || inFlightCount === MAX_IN_FLIGHT_COUNT) return false;
+    if (this.uploadTimeoutCount > 0) return false;
     // Beside other producers, small values merge until the acknowledgement, so a backlog needs fewer appends.
     return byteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this);
   }

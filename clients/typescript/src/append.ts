@@ -21,6 +21,9 @@ import type { HttpRequest } from "./transport.js";
 /** A larger append is a request of its own. */
 export const MAX_ITEM_BYTES = 256 * 1024;
 
+/** From this size, a timeout of an append suggests a slow link. */
+export const MIN_UPLOAD_BYTES = 64 * 1024;
+
 export interface ProducerIdentity {
   id: string;
   epoch: number;
@@ -33,6 +36,13 @@ export class AppendSource extends Abortable implements RoutedStream {
   pendingCount = 0;
   /** The approximate time at which the last acknowledged append was sent. */
   activityTime = 0;
+  /** The number of its appends that are acknowledged in order. */
+  acknowledgedCount = 0;
+  /**
+   * Positive from the timeout of a large append until a fast one. Appends are then sent one at a time, because they
+   * would share the link and all time out. Each large one starts with the timeout for this count.
+   */
+  uploadTimeoutCount = 0;
   /** Called after each result. */
   onActivity: (() => void) | undefined;
   /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
@@ -155,6 +165,12 @@ export class Append {
     return (
       this.#reportedBarrierIndex > previousIndex && this.source.adoptBarrierIndex(this.#reportedBarrierIndex)
     );
+  }
+
+  /** Returns the count from which its next attempt gets its timeout. */
+  getTimeoutCount(): number {
+    const minCount = this.byteCount >= MIN_UPLOAD_BYTES ? this.source.uploadTimeoutCount : 0;
+    return Math.max(this.retryState?.timeoutCount ?? 0, minCount);
   }
 
   isBatchable(): boolean {

@@ -139,7 +139,7 @@ async function sendBackgroundBarriers(transport: Transport): Promise<void> {
     const { connection } = barrier;
     const storedName = getStoredName(connection.name);
     // A single attempt, because the timers of retries would keep the process running.
-    const retryState = new RetryState(connection, undefined, undefined, -1);
+    const retryState = new RetryState(connection, undefined, -1);
     try {
       if (
         barriersByName.getValues(storedName).has(barrier) &&

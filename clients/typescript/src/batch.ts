@@ -29,13 +29,13 @@ export class Batch {
 
   /** Returns `false`, without any effect, if the batch has no capacity for `append`. */
   addAppend(append: Append): boolean {
-    const { source, sequence, content, byteCount, closeReason, retryState } = append;
+    const { source, sequence, content, byteCount, closeReason } = append;
     const maxByteCount = this.#maxByteCount + source.linePrefixBytes + MAX_LINE_SUFFIX_BYTES + byteCount;
     const itemCount = this.appends.length;
     if (itemCount === MAX_ITEM_COUNT || (itemCount > 0 && maxByteCount > MAX_BATCH_BYTES)) return false;
     this.appends.push(append);
     this.#maxByteCount = maxByteCount;
-    if (retryState) this.timeoutCount = Math.max(this.timeoutCount, retryState.timeoutCount);
+    this.timeoutCount = Math.max(this.timeoutCount, append.getTimeoutCount());
     const parts = this.#textParts;
     if (sequence === undefined) parts.push(source.linePrefix ?? "", ',"stream-keep-alive":true');
     else parts.push(source.linePrefix ?? "", ',"producer-seq":', sequence);

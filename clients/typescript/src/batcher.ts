@@ -3,7 +3,8 @@
  * one producer is active, each append is a request of its own. Otherwise they are batched by leader and token.
  */
 
-import { Append, type AppendSource, buildSingleRequest } from "./append.js";
+import { Append, type AppendSource, buildSingleRequest, MIN_UPLOAD_BYTES } from "./append.js";
+import { IdleTimeoutError } from "./attempt.js";
 import { Batch, type BatchResult, BatchResultParser } from "./batch.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
@@ -11,7 +12,7 @@ import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { sleep } from "./signals.js";
-import type { Transport } from "./transport.js";
+import { type Transport, UPLOAD_BYTES_PER_MS } from "./transport.js";
 
 /** The number of concurrent appends from which a worker thread sends the requests. */
 const WORKER_APPEND_COUNT = 256;
@@ -22,6 +23,9 @@ const DELAYED_BATCH_INTERVAL_MS = 20;
 const MAX_SMALL_BATCH_DELAY_MS = 20;
 /** Time for which appends are sent singly after a refusal of `/v1/batch`, for example by a proxy. */
 const BATCH_SUSPENSION_MS = 60_000;
+/** At this rate, all of a producer's appends in flight finish within the timeout of one. */
+const FAST_UPLOAD_BYTES_PER_MS = 4 * UPLOAD_BYTES_PER_MS;
+const MAX_UPLOAD_TIMEOUT_COUNT = 3;
 
 /** Appends that can share a request. */
 interface Queue {
@@ -97,20 +101,18 @@ export class Batcher {
   }
 
   #dispatchWithNewToken(append: Append): void {
-    const startTime = performance.now();
     append.source.connection.loadToken(append.source.signal).then(
       () => this.#dispatchAppend(append),
-      (error) => this.#retryAppend(append, error, this.transport.endpoints.current, startTime),
+      (error) => this.#retryAppend(append, error, this.transport.endpoints.current),
     );
   }
 
   #dispatchSingle(append: Append, endpoint: Endpoint, token: string | undefined): void {
-    const startTime = performance.now();
     this.transport
       .runWithPermit(endpoint, endpoint.appendPermits, append.source.signal, () =>
         this.#sendSingle(append, endpoint, token),
       )
-      .catch((error) => this.#retryAppend(append, error, endpoint, startTime));
+      .catch((error) => this.#retryAppend(append, error, endpoint));
   }
 
   #isBatchingSuspended(): boolean {
@@ -162,7 +164,6 @@ export class Batcher {
   async #sendQueuedAppends(queue: Queue, onStart: (isBatchFull: boolean) => void): Promise<void> {
     const { endpoint, token } = queue;
     let unanswered: (Append | undefined)[] | undefined;
-    const startTime = performance.now();
     queue.requestCount++;
     try {
       await this.transport.runWithPermit(endpoint, endpoint.appendPermits, undefined, () => {
@@ -176,7 +177,7 @@ export class Batcher {
       });
     } catch (error) {
       for (const append of unanswered ?? queue.batches.splice(0).flatMap(({ appends }) => appends)) {
-        if (append) this.#retryAppend(append, error, endpoint, startTime);
+        if (append) this.#retryAppend(append, error, endpoint);
       }
       onStart(false);
     }
@@ -185,9 +186,9 @@ export class Batcher {
   }
 
   async #sendSingle(append: Append, endpoint: Endpoint, token: string | undefined): Promise<void> {
-    const { retryState, byteCount, source } = append;
+    const { byteCount, source } = append;
     const startTime = performance.now();
-    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, byteCount, source.signal);
+    const attempt = this.transport.startAttempt(append.getTimeoutCount(), byteCount, source.signal);
     try {
       const response = await this.transport.fetchResponse(
         endpoint,
@@ -200,6 +201,8 @@ export class Batcher {
       parseOffset(response.headers);
       source.recordActivity(startTime);
       endpoint.acknowledgementTime = performance.now();
+      if (byteCount > FAST_UPLOAD_BYTES_PER_MS * (endpoint.acknowledgementTime - startTime))
+        source.uploadTimeoutCount = 0;
       this.#acknowledgeAppend(append, response.headers);
     } finally {
       attempt.release();
@@ -226,7 +229,7 @@ export class Batcher {
           if (result.isSuccess()) unanswered[result.getIndex()]?.source.recordActivity(startTime);
         }
         if (results.some((result) => result.isSuccess())) endpoint.acknowledgementTime = performance.now();
-        for (const result of results) this.#handleResult(result, unanswered, endpoint, startTime);
+        for (const result of results) this.#handleResult(result, unanswered, endpoint);
       }
       if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");
     } catch (error) {
@@ -239,12 +242,7 @@ export class Batcher {
     }
   }
 
-  #handleResult(
-    result: BatchResult,
-    unanswered: (Append | undefined)[],
-    endpoint: Endpoint,
-    startTime: number,
-  ): void {
+  #handleResult(result: BatchResult, unanswered: (Append | undefined)[], endpoint: Endpoint): void {
     const index = result.getIndex();
     const append = unanswered[index];
     if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
@@ -252,7 +250,7 @@ export class Batcher {
       if (!result.hasOffsetParts()) parseOffset(result);
       this.#acknowledgeAppend(append, result);
     } else {
-      this.#retryAppend(append, result.buildError(), endpoint, startTime);
+      this.#retryAppend(append, result.buildError(), endpoint);
     }
     unanswered[index] = undefined;
   }
@@ -264,17 +262,33 @@ export class Batcher {
     this.#finishAppend(append);
   }
 
-  #retryAppend(append: Append, error: unknown, endpoint: Endpoint, startTime: number): void {
+  #retryAppend(append: Append, error: unknown, endpoint: Endpoint): void {
     if (append.tryAdoptBarrier(error)) {
       this.#dispatchAppend(append);
       return;
     }
-    const { connection, signal } = append.source;
-    append.retryState ??= new RetryState(connection, signal, startTime);
+    const { source } = append;
+    if (error instanceof IdleTimeoutError && append.byteCount >= MIN_UPLOAD_BYTES) {
+      const hasPredecessor = (append.sequence ?? 0) > source.acknowledgedCount;
+      if (hasPredecessor) {
+        this.#deferAppend(append, error);
+        return;
+      }
+      source.uploadTimeoutCount = Math.min(append.getTimeoutCount() + 1, MAX_UPLOAD_TIMEOUT_COUNT);
+    }
+    append.retryState ??= new RetryState(source.connection, source.signal);
     append.retryState.prepareRetry(error, endpoint).then(
       () => this.#dispatchAppend(append),
       (finalError) => this.#failAppend(append, finalError),
     );
+  }
+
+  /** Its producer submits `append` again after its predecessors, and its retry timeout starts only then. */
+  #deferAppend(append: Append, error: IdleTimeoutError): void {
+    append.retryState?.reportSuccess();
+    append.retryState = new RetryState(append.source.connection, append.source.signal);
+    append.retryState.isOutcomeUnknown = true;
+    this.#failAppend(append, error);
   }
 
   #failAppend(append: Append, error: unknown): void {

@@ -80,7 +80,10 @@ export class Connection implements RoutedStream {
         const result = await transport.runWithPermit(endpoint, permits, signal, async () => {
           const timeoutCount =
             requestClass === "long-running" ? Number.POSITIVE_INFINITY : retryState.timeoutCount;
-          const attempt = transport.startAttempt(timeoutCount, 0, signal);
+          const isRead = requestClass === "read" && request.method === "GET";
+          const attempt = isRead
+            ? transport.startRead(timeoutCount, signal)
+            : transport.startAttempt(timeoutCount, 0, signal);
           try {
             const response = await transport.fetchResponse(endpoint, request, this.token, attempt);
             if (response.status !== (request.expectedStatus ?? response.status))

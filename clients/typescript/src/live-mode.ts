@@ -1,7 +1,7 @@
 /** The choice among the kinds of live read. See journal/typescript-readers.md. */
 
 import type { ClientOptions, LiveReadMode } from "./options.js";
-import { CAN_SHARE_WORK, IS_BROWSER } from "./runtime.js";
+import { CAN_SHARE_WORK, IS_BROWSER, isFetchBuffered } from "./runtime.js";
 
 /** After this time the client tries events again, because the device may have changed its network. */
 const LONG_POLL_PERIOD_MS = 300_000;
@@ -16,8 +16,7 @@ export class LiveModeSelector {
   constructor({ liveReadMode, fetch }: ClientOptions) {
     if (liveReadMode && !["sse", "shared", "long-poll"].includes(liveReadMode))
       throw new TypeError(`liveReadMode must be "sse", "shared" or "long-poll", but is ${liveReadMode}`);
-    // The `fetch` of React Native returns a response only when that has ended.
-    const canStream = fetch !== undefined || "body" in Response.prototype;
+    const canStream = fetch !== undefined || !isFetchBuffered();
     const mode = liveReadMode ?? (!canStream ? "long-poll" : IS_BROWSER ? "shared" : "sse");
     this.#preferredMode = mode === "shared" && !CAN_SHARE_WORK ? "sse" : mode;
   }

@@ -122,7 +122,7 @@ export async function fetchMetadata(
           connection.createdIncarnation = undefined;
         return parseMetadata(headers);
       },
-      new RetryState(connection, signal, undefined, retryTimeoutMs),
+      new RetryState(connection, signal, retryTimeoutMs),
     );
   } catch (error) {
     connection.createdIncarnation = undefined;

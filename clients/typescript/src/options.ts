@@ -28,7 +28,7 @@ export interface ClientOptions {
    * By default, requests are sent only to `endpoints`. A promise counts as `false`.
    */
   isNodeAllowed?: (url: URL) => boolean;
-  /** Time after which a failing request is no longer retried. Default: 60 s. */
+  /** How long a request is retried after its first failure. Default: 60 s. */
   retryTimeoutMs?: number;
   /** Upper limit of the time without received bytes after which a connection is replaced. Default: 30 s. */
   idleTimeoutMs?: number;

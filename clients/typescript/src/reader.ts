@@ -87,7 +87,7 @@ class Reader {
   ) {
     this.#offset = `${options.offset ?? "-1"}`;
     this.#retryTimeoutMs = options.retryTimeoutMs;
-    this.#retryState = new RetryState(connection, options.signal, undefined, this.#retryTimeoutMs);
+    this.#retryState = new RetryState(connection, options.signal, this.#retryTimeoutMs);
   }
 
   /** Reconnects until the read is complete. */
@@ -145,7 +145,7 @@ class Reader {
   #resetRetryState(): void {
     const { live = true, signal } = this.options;
     if (live) this.#retryTimeoutMs = Number.POSITIVE_INFINITY;
-    this.#retryState = new RetryState(this.connection, signal, undefined, this.#retryTimeoutMs);
+    this.#retryState = new RetryState(this.connection, signal, this.#retryTimeoutMs);
   }
 
   async #prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
@@ -179,7 +179,7 @@ class Reader {
         signal,
       });
     this.#partialMessage = [];
-    const attempt = transport.startAttempt(timeoutCount, 0, signal);
+    const attempt = transport.startRead(timeoutCount, signal);
     try {
       if (kind === "sse") yield* this.#fetchEvents(endpoint, attempt);
       else yield await this.#fetchPage(endpoint, attempt, kind === "long-poll");
@@ -228,7 +228,11 @@ class Reader {
     const query = { max_bytes: `${pageBytes}`, ...(isLongPoll && LONG_POLL_QUERY) };
     // A node before release 0.4 ignores `heartbeat`, and answers after 20 s by default.
     if (isLongPoll)
-      attempt.idleTimeoutMs = Math.max(DEFAULT_IDLE_TIMEOUT_MS, this.connection.transport.maxIdleTimeoutMs);
+      attempt.idleTimeoutMs = Math.max(
+        attempt.idleTimeoutMs,
+        DEFAULT_IDLE_TIMEOUT_MS,
+        this.connection.transport.maxIdleTimeoutMs,
+      );
     this.#pageBytes = Math.max(PAGE_BYTES.min, Math.floor(pageBytes / 4));
     const chunk = await readRawChunk(await this.#fetchResponse(endpoint, attempt, query), attempt);
     const mayGrow =

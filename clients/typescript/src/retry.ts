@@ -51,6 +51,8 @@ export class RetryState {
   /** Whether a node may execute a copy of a refused attempt, which a browser or a proxy has sent by itself. */
   mayHaveAcceptedCopy = false;
   #failureCount = 0;
+  /** The first failure restarts it, because a long download or a suspended process must not use up the retries. */
+  #startTime = performance.now();
   #retryAfterMs = 0;
   #hasRefreshedToken = false;
   #wasTokenAccepted = false;
@@ -60,7 +62,6 @@ export class RetryState {
   constructor(
     private readonly connection: Connection,
     private readonly signal: AbortSignal | undefined,
-    private readonly startTime = performance.now(),
     private readonly timeoutMs = connection.transport.options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS,
   ) {}
 
@@ -70,7 +71,7 @@ export class RetryState {
   }
 
   exceedsTimeout(delayMs: number): boolean {
-    return performance.now() + delayMs - this.startTime > this.timeoutMs;
+    return performance.now() + delayMs - this.#startTime > this.timeoutMs;
   }
 
   reportSuccess(): void {
@@ -104,6 +105,7 @@ export class RetryState {
       const isUnsent = !transport.options.fetch && isRefusedConnection(error);
       this.isOutcomeUnknown ||= !isUnsent && !isDefiniteRefusal(error);
       if (error instanceof IdleTimeoutError) this.timeoutCount++;
+      if (this.#failureCount === 0) this.#startTime = performance.now();
       this.#followsRoute = this.#failureCount === 0 && endpoint.isBusy(error);
       if (!this.#followsRoute) transport.endpoints.advanceFrom(endpoint);
       const delayMs = this.#takeDelayMs(error);

@@ -9,6 +9,7 @@ import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { buildSegmentCountHeader } from "./protocol.js";
 import { RouteTable } from "./routes.js";
+import { IS_WORKERD, isFetchBuffered } from "./runtime.js";
 import { SetMap } from "./set-map.js";
 import { SharedReads } from "./shared-reads.js";
 
@@ -23,8 +24,10 @@ export interface HttpRequest {
 /** Above the longest pause of a leader change, and the 1 s for which a node holds an out-of-order append. */
 const MIN_IDLE_TIMEOUT_MS = 2500;
 /** The first attempt allows for an upload at this rate, because `fetch` reports no upload progress. */
-const UPLOAD_BYTES_PER_MS = 100;
+export const UPLOAD_BYTES_PER_MS = 100;
 const MAX_UPLOAD_FACTOR = 8;
+/** The growth of a buffered download's timeout. The aborted attempts then take less than the successful one may. */
+const DOWNLOAD_FACTOR = 4;
 const BUSY_REQUEST_COUNT = 8;
 /** A browser reports every redirect as 0. */
 const REDIRECT_STATUSES = [0, 301, 302, 303, 307, 308];
@@ -77,6 +80,19 @@ export class Transport {
     return new Attempt(Math.round(idleTimeoutMs + uploadTimeMs), signal);
   }
 
+  /** If `fetch` reveals no progress, the timeout covers the whole download, so no upper limit suits every message. */
+  startRead(timeoutCount: number, signal: AbortSignal | undefined): Attempt {
+    const attempt = this.startAttempt(timeoutCount, 0, signal);
+    if (isFetchBuffered()) {
+      const firstTimeoutMs = Math.min(MIN_IDLE_TIMEOUT_MS, this.maxIdleTimeoutMs);
+      attempt.idleTimeoutMs = Math.max(
+        attempt.idleTimeoutMs,
+        firstTimeoutMs * DOWNLOAD_FACTOR ** timeoutCount,
+      );
+    }
+    return attempt;
+  }
+
   /**
    * Runs `exchange` with one of `permits`. If `endpoint` fails in the meantime, it throws that error without
    * running `exchange`, so that the queued requests fail over together.
@@ -126,7 +142,8 @@ export class Transport {
       body: body ?? null,
     };
     // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
-    if (query?.live || query?.max_bytes || query?.incarnation) options.cache = "no-store";
+    // Cloudflare's runtime refuses this option before the compatibility date 2024-11-11.
+    if (!IS_WORKERD && (query?.live || query?.max_bytes || query?.incarnation)) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
       this.isBusy && !this.options.fetch && canUseNodeHttp()
@@ -135,6 +152,9 @@ export class Transport {
     );
     if (REDIRECT_STATUSES.includes(response.status))
       throw new TypeError(`unexpected redirect ${response.status}`);
+    // The `fetch` of React Native follows redirects despite the mode `manual`, and can turn a write into a `GET`.
+    if (method !== "GET" && method !== "HEAD" && response.headers.get("stream-up-to-date"))
+      throw new TypeError(`the response to ${method} is that of a GET, as after a redirect`);
     if (response.status < 200 || response.status >= 300) {
       const text = await attempt.readText(response);
       const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";

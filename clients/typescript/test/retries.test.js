@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "@tailwater/client";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import { AbstractChat } from "ai";
@@ -141,3 +142,54 @@ for (const isBusy of [true, false]) {
     },
   );
 }
+
+test("a failure after a long attempt is retried", TEST_OPTIONS, async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  const fetch = async () => {
+    if (time > 0) return buildSuccess();
+    time = 100_000;
+    throw new TypeError("the connection was reset");
+  };
+  await assert.doesNotReject(new Client({ endpoints, fetch }).getStream("a").readBytePage());
+});
+
+test("large appends that have timed out are repeated one at a time", TEST_OPTIONS, async () => {
+  const [attemptedSequences, earlyRetries] = [new Set([0]), []];
+  let storedCount = 0;
+  const fetch = async (_, { headers }) => {
+    const sequence = Number(headers["Producer-Seq"] ?? 0);
+    if (!attemptedSequences.has(sequence) && attemptedSequences.add(sequence)) return createGate();
+    if (sequence > storedCount) earlyRetries.push(sequence);
+    await sleep(10);
+    storedCount = Math.max(storedCount, sequence + 1);
+    return buildSuccess();
+  };
+  const producer = new Client({ endpoints, idleTimeoutMs: 200, fetch }).getStream("a").createProducer();
+  await producer.append("a");
+  await Promise.all(Array.from({ length: 4 }, () => producer.append(new Uint8Array(1 << 20))));
+  assert.deepEqual([earlyRetries, storedCount], [[], 5]);
+});
+
+test("large batches that have timed out are repeated one at a time", {
+  ...TEST_OPTIONS,
+  todo: "see journal/bugs/slow-uplink-fails-producers.md",
+}, async () => {
+  const gate = createGate();
+  let [activeCount, peakRetryCount, hasTimedOut] = [0, 0, false];
+  const fetch = async (url, { signal }) => {
+    if (!url.endsWith("/v1/batch")) return buildSuccess();
+    activeCount++;
+    if (hasTimedOut) peakRetryCount = Math.max(peakRetryCount, activeCount);
+    signal.addEventListener("abort", () => activeCount--);
+    return gate;
+  };
+  const onRetry = () => {
+    hasTimedOut = true;
+  };
+  const client = new Client({ endpoints, idleTimeoutMs: 200, retryTimeoutMs: 500, fetch, onRetry });
+  const appendValue = (_, index) =>
+    client.getStream(`${index}`).createProducer().append(new Uint8Array(25_000));
+  await Promise.allSettled(Array.from({ length: 200 }, appendValue));
+  assert.equal(peakRetryCount, 1);
+});

@@ -13,7 +13,7 @@ import workerd from "workerd";
 import { collectText, startCluster, TEST_OPTIONS } from "./support.js";
 
 /** Returns a function that calls a handler of workerd-worker.js. The worker can reach only `endpoint`. */
-async function startWorker(context, endpoint) {
+async function startWorker(context, endpoint, compatibilityDate = "2026-12-01") {
   const directory = await mkdtemp(join(tmpdir(), "tailwater-workerd-"));
   context.after(() => rm(directory, { recursive: true }));
   await cp(new URL("../dist", import.meta.url), directory, { recursive: true });
@@ -28,7 +28,7 @@ async function startWorker(context, endpoint) {
           modules = [${moduleNames.map((name) => `(name = "${name}", esModule = embed "${name}")`)}],
           bindings = [(name = "ENDPOINT", text = "${endpoint}")],
           globalOutbound = "node",
-          compatibilityDate = "2026-12-01")),
+          compatibilityDate = "${compatibilityDate}")),
       ],
       sockets = [(name = "http", address = "127.0.0.1:0", http = (), service = "main")]);`;
   await writeFile(join(directory, "config.capnp"), configuration);
@@ -91,6 +91,10 @@ test("one client serves all requests in workerd", TEST_OPTIONS, async (context) 
       assert.ok((await callWorker("readHistory", { name })) === `${values.join("")} end`);
     },
   );
+
+  await context.test("a worker with an old compatibility date writes and reads", async (subtest) => {
+    await writeAndRead(await startWorker(subtest, endpoints[0], "2024-09-23"));
+  });
 
   await context.test("the calls that a request abandons delay no other request", async (subtest) => {
     const callWorker = await startWorker(subtest, endpoints[0]);

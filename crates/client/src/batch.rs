@@ -219,7 +219,7 @@ impl ClientState {
                 endpoint.batch_queue.is_unsupported.store(true, Ordering::Relaxed);
                 return Ok(None);
             }
-            _ => return self.receive_response(response).await.map(Some),
+            _ => return self.receive_response(endpoint, response).await.map(Some),
         }
         let (mut body, mut lines) = (Limited::new(response.into_body(), MAX_RESULT_BYTES), BytesMut::new());
         let fail_attempt =

@@ -1,6 +1,7 @@
 //! The client's settings and its connection pool.
 
 use std::error::Error;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -37,7 +38,7 @@ pub struct ClientConfig {
     /// Time without progress after which an attempt fails. For a tail, it must exceed one second, and the
     /// `http.long_poll_timeout` of a node before release 0.4. Default: 30 s.
     pub attempt_timeout: Duration,
-    /// How long a request is retried after its first failure. Default: 60 s.
+    /// How long a request is retried after its first failure, apart from the time in which it receives a body. Default: 60 s.
     pub retry_timeout: Duration,
     /// Whether all requests to an endpoint share one HTTP/2 connection, which suits thousands of tails.
     /// Off by default, because a proxy may not accept HTTP/2 without negotiation.
@@ -196,7 +197,7 @@ impl ClientState {
         endpoint: &Endpoint,
         request: http::Request<UploadBody>,
     ) -> Result<Response, AttemptFailure> {
-        self.receive_response(self.open_response(endpoint, request).await?).await
+        self.receive_response(endpoint, self.open_response(endpoint, request).await?).await
     }
 
     /// Sends `request` and waits for the response's head.
@@ -226,19 +227,36 @@ impl ClientState {
 
     pub async fn receive_response(
         &self,
+        endpoint: &Endpoint,
         response: http::Response<Incoming>,
     ) -> Result<Response, AttemptFailure> {
         let (head, body) = response.into_parts();
-        let body =
-            self.receive_body(body).await.map_err(|error| AttemptFailure::from_error(&*error, true))?;
-        Ok(Response { status: head.status, headers: head.headers, body })
+        let mut progress_times: Option<Range<Instant>> = None;
+        let record_progress = || {
+            let now = endpoint.record_body_bytes();
+            progress_times.get_or_insert(now..now).end = now;
+        };
+        match self.receive_body(body, record_progress).await {
+            Ok(body) => Ok(Response { status: head.status, headers: head.headers, body }),
+            Err(error) => {
+                let mut failure = AttemptFailure::from_error(&*error, true);
+                failure.download_time =
+                    progress_times.map_or(Duration::ZERO, |times| times.end - times.start);
+                Err(failure)
+            }
+        }
     }
 
-    async fn receive_body(&self, body: Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
+    async fn receive_body(
+        &self,
+        body: Incoming,
+        mut record_progress: impl FnMut(),
+    ) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
         let mut body = Limited::new(body, MAX_RESPONSE_BYTES);
         let mut data = BytesMut::with_capacity(body.size_hint().lower() as usize);
         while let Some(frame) = timeout(self.config.attempt_timeout, body.frame()).await? {
             data.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            record_progress();
         }
         Ok(data.freeze())
     }

@@ -44,6 +44,7 @@ struct Health {
     /// Postponed by each response.
     next_probe_time: Option<Instant>,
     last_response_time: Option<Instant>,
+    last_body_time: Option<Instant>,
     /// An upper bound of the round trip.
     min_response_time: Option<Duration>,
     monitor: Option<JoinHandle<()>>,
@@ -79,6 +80,13 @@ impl Endpoint {
         (health.last_response_time, health.next_probe_time) = (Some(now), Some(now + PROBE_INTERVAL));
         health.min_response_time =
             Some(health.min_response_time.unwrap_or(Duration::MAX).min(now - send_time));
+    }
+
+    /// Records that a body is arriving, which can delay a probe on a slow link. Returns the current time.
+    pub fn record_body_bytes(&self) -> Instant {
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        (health.last_body_time, health.next_probe_time) = (Some(now), Some(now + PROBE_INTERVAL));
+        now
     }
 
     /// Registers an attempt. The endpoint is monitored while the receiver exists, and while it is suspended.
@@ -145,11 +153,14 @@ impl Endpoint {
         MAX_PROBE_TIMEOUT
     }
 
-    /// Returns when no response has arrived for `duration` after `start_time`. A probe waits behind the other input of a
-    /// busy node, and a failover would only send that node the same requests again, through its peers.
-    async fn wait_for_silence(&self, start_time: Instant, duration: Duration) {
+    /// Returns when no body bytes have arrived for `duration` after `start_time`, and from a leader no response either.
+    /// A probe waits behind the other input of a busy node, and a failover would only send a leader the same requests
+    /// again, through its peers.
+    async fn wait_for_silence(&self, start_time: Instant, duration: Duration, is_leader: bool) {
         let get_deadline = || {
-            self.health.lock().last_response_time.map_or(start_time, |time| time.max(start_time)) + duration
+            let health = self.health.lock();
+            let last_time = health.last_body_time.max(health.last_response_time.filter(|_| is_leader));
+            last_time.map_or(start_time, |time| time.max(start_time)) + duration
         };
         while Instant::now() < get_deadline() {
             sleep_until(get_deadline()).await;
@@ -162,11 +173,10 @@ impl Endpoint {
         let wait_for_timeout = async {
             let round_trip = self.estimate_round_trip(state).await;
             let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
-            if state.routes.is_routed_to(self) {
-                self.wait_for_silence(start_time, probe_timeout.max(MIN_LEADER_PROBE_TIMEOUT)).await;
-            } else {
-                sleep_until(start_time + probe_timeout).await;
-            }
+            let is_leader = state.routes.is_routed_to(self);
+            let duration =
+                if is_leader { probe_timeout.max(MIN_LEADER_PROBE_TIMEOUT) } else { probe_timeout };
+            self.wait_for_silence(start_time, duration, is_leader).await;
             probe_timeout
         };
         let is_ready = tokio::select! {

@@ -1,9 +1,13 @@
 //! The resuming reader.
 
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::{HeaderValue, Method};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, MediaType, OffsetToken, ReadStart};
+use tokio::time::Instant;
 
 use crate::error::ClientError;
 use crate::message::Request;
@@ -11,6 +15,12 @@ use crate::range::{RangeOptions, RangeStart};
 use crate::stream::Stream;
 
 const MAX_HEARTBEAT_SECONDS: u64 = 15;
+/// A page is lost with its connection, so its size follows the speed of the link. The largest is the node's own limit.
+const PAGE_BYTES_RANGE: RangeInclusive<u64> = 16 << 10..=16 << 20;
+const INITIAL_PAGE_BYTES: u64 = 1 << 20;
+const PAGE_SIZE_FACTOR: u64 = 4;
+/// A faster page is followed by a larger one, and a slower or failed page by a smaller one.
+const PAGE_DURATION_RANGE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
 
 /// Consecutive bytes of a stream.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,6 +49,7 @@ pub struct Reader {
     has_completed_barriers: bool,
     close_reason: Option<CloseReason>,
     cursor: Option<String>,
+    page_bytes: u64,
 }
 
 impl Reader {
@@ -52,6 +63,7 @@ impl Reader {
             has_completed_barriers: false,
             close_reason: None,
             cursor: None,
+            page_bytes: INITIAL_PAGE_BYTES,
         }
     }
 
@@ -83,7 +95,12 @@ impl Reader {
             self.has_completed_barriers = true;
         }
         while !self.has_ended {
-            let response = self.stream.send_request(&self.build_request()).await?;
+            let start_time = Instant::now();
+            let result = self.stream.send_request(&self.build_request()).await;
+            if !self.is_up_to_date {
+                self.adapt_page_size(if result.is_ok() { start_time.elapsed() } else { Duration::MAX });
+            }
+            let response = result?;
             let (end, data) = (response.get_next_offset()?, response.body.clone());
             let media_type = match data.is_empty() {
                 true => None,
@@ -112,6 +129,14 @@ impl Reader {
         Ok(None)
     }
 
+    fn adapt_page_size(&mut self, duration: Duration) {
+        if duration < PAGE_DURATION_RANGE.start {
+            self.page_bytes = (self.page_bytes * PAGE_SIZE_FACTOR).min(*PAGE_BYTES_RANGE.end());
+        } else if duration > PAGE_DURATION_RANGE.end {
+            self.page_bytes = (self.page_bytes / PAGE_SIZE_FACTOR).max(*PAGE_BYTES_RANGE.start());
+        }
+    }
+
     /// The first request never waits. A retried long-poll from `now` would skip the bytes appended
     /// since its first attempt.
     fn build_request(&self) -> Request {
@@ -128,6 +153,9 @@ impl Reader {
             }
         } else if self.range.max_bytes.is_none() {
             request.target += "&paged=true";
+            if self.page_bytes < *PAGE_BYTES_RANGE.end() {
+                request.target += &format!("&max_bytes={}", self.page_bytes);
+            }
         }
         if self.range.is_compressed {
             request.headers.insert("accept-encoding", HeaderValue::from_static("gzip"));

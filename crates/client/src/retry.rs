@@ -26,6 +26,8 @@ pub(crate) struct AttemptFailure {
     kind: FailureKind,
     may_have_executed: bool,
     retry_delay: Option<Duration>,
+    /// The time from the first to the last byte of an incomplete body.
+    pub download_time: Duration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,12 +48,19 @@ impl AttemptFailure {
             kind: FailureKind::Transport,
             may_have_executed,
             retry_delay: None,
+            download_time: Duration::ZERO,
         }
     }
 
     fn for_failover() -> Self {
         let cause = "the endpoint is silent or not ready".to_owned();
-        Self { cause, kind: FailureKind::Failover, may_have_executed: true, retry_delay: None }
+        Self {
+            cause,
+            kind: FailureKind::Failover,
+            may_have_executed: true,
+            retry_delay: None,
+            download_time: Duration::ZERO,
+        }
     }
 
     fn is_response(&self) -> bool {
@@ -79,7 +88,7 @@ impl Client {
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         let (state, routes) = (&self.0, &self.0.routes);
         let (mut round_failure_count, mut failover_count, mut round_count) = (0, 0, 0);
-        let (mut first_failure_time, mut previous_endpoint) = (None, None);
+        let (mut first_failure_time, mut previous_endpoint) = (None::<Instant>, None);
         loop {
             // The later attempts of a round go to the configured endpoints, in case the route map is wrong.
             let name = request.stream.as_ref().filter(|_| round_failure_count <= 1);
@@ -116,6 +125,8 @@ impl Client {
             round_failure_count += 1;
             failover_count += usize::from(failure.kind == FailureKind::Failover);
 
+            // The endpoint was available while it sent the body.
+            first_failure_time = first_failure_time.map(|time| time + failure.download_time);
             let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
             let remaining = state.config.retry_timeout.saturating_sub(elapsed);
             let have_all_failed = round_failure_count == routes.configured_endpoints.len();
@@ -198,5 +209,5 @@ pub(crate) fn check_retryable_status(response: Response) -> Result<Response, Att
         _ => FailureKind::Status,
     };
     let (cause, retry_delay) = (rejection.to_string(), response.get_retry_delay());
-    Err(AttemptFailure { cause, kind, may_have_executed, retry_delay })
+    Err(AttemptFailure { cause, kind, may_have_executed, retry_delay, download_time: Duration::ZERO })
 }

@@ -180,6 +180,37 @@ async fn repeat_a_read_that_a_proxy_ends_as_if_it_were_complete() {
 }
 
 #[tokio::test]
+async fn request_a_smaller_page_after_a_failure() {
+    let last_page = build_response(200, 0, "stream-up-to-date: true\r\n", "");
+    let (url, server) = start_server(vec![DISCONNECT, last_page]).await;
+    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+    let mut reader = get_stream(&[&url], config).open_reader(ReadStart::Beginning);
+    assert!(reader.read_page().await.is_err());
+    assert_eq!(reader.read_page().await, Ok(None));
+    let requests = server.await.unwrap();
+    assert!(requests[0].contains("&max_bytes=1048576 ") && requests[1].contains("&max_bytes=262144 "));
+}
+
+#[tokio::test]
+async fn retry_after_a_download_that_outlasts_the_retry_timeout() {
+    let config = ClientConfig { retry_timeout: Duration::from_secs(3), ..ClientConfig::default() };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let page = build_response(200, 3, "stream-up-to-date: true\r\n", "abc");
+    tokio::spawn(async move {
+        drop(accept_request(&listener).await);
+        let (mut connection, _) = accept_request(&listener).await;
+        connection.write_all(&page.as_bytes()[..page.len() - 2]).await.unwrap();
+        tokio::time::sleep(config.retry_timeout).await;
+        connection.write_all(b"b").await.unwrap();
+        drop(connection);
+        accept_request(&listener).await.0.write_all(page.as_bytes()).await.unwrap();
+    });
+    let mut reader = get_stream(&[&url], config).open_reader(ReadStart::Beginning);
+    assert_eq!(reader.read_page().await.unwrap().unwrap().data, "abc");
+}
+
+#[tokio::test]
 async fn leave_an_endpoint_that_stalls() {
     let (stalling_url, _) = start_server(vec![STALL.to_owned()]).await;
     let (url, _) = start_server(vec![build_response(200, 4, "", ""); 100]).await;

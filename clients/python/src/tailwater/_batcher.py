@@ -30,6 +30,7 @@ from ._retry import (
     RetryState,
     get_retry_after,
     is_retryable,
+    is_timeout,
 )
 from ._routing import Route
 from ._transport import Request, Response
@@ -41,6 +42,11 @@ MAX_ITEM_COUNT = 1000
 REQUEST_INTERVAL_SECONDS = 0.005
 MAX_PACED_QUEUE_COUNT = 4
 BATCH_REFUSAL_SECONDS = 60.0
+# From this size, a timeout of an append suggests a slow link.
+MIN_UPLOAD_BYTES = 64 * 1024
+# At this rate, all of a producer's appends in flight finish within the timeout of one.
+FAST_UPLOAD_BYTES_PER_SECOND = 4 * MIN_UPLOAD_BYTES_PER_SECOND
+MAX_UPLOAD_TIMEOUT_SECONDS = 8 * FIRST_ATTEMPT_TIMEOUT_SECONDS
 ITEM_FORMAT = b'%b,"producer-seq":%d,"length":%d}\n%b'
 MAX_ITEM_OVERHEAD_BYTES = len(ITEM_FORMAT % (b"", 2**53, 2**23, b""))
 
@@ -52,6 +58,12 @@ class AppendHead:
         self.connection = connection
         self.cancellation_barrier: PendingBarrier | None = None
         """Set from the cancellation of a producer's call until its values so far have an outcome."""
+        self.acknowledged_count = 0
+        self.upload_timeout = 0.0
+        """The least attempt timeout of large appends, from the timeout of one until a fast one.
+
+        While it is positive, appends are sent one at a time. They would share the link and all time out.
+        """
         self.set_headers(headers)
 
     def set_headers(self, headers: dict[str, str]) -> None:
@@ -92,6 +104,13 @@ class Append:
         self.retry_state: RetryState | None = None
         self.reported_barrier_index = 0
         self.is_sent = self.is_abandoned = self.may_overtake = False
+
+    def is_large(self) -> bool:
+        return len(self.body) >= MIN_UPLOAD_BYTES
+
+    def get_attempt_timeout(self) -> float:
+        timeout = self.retry_state.attempt_timeout if self.retry_state else FIRST_ATTEMPT_TIMEOUT_SECONDS
+        return self.head.upload_timeout if self.head.upload_timeout > timeout and self.is_large() else timeout
 
     def try_adopt_barrier(self, error: BaseException) -> bool:
         """Returns whether `error` reports a new barrier, whose index the next attempt then has.
@@ -165,11 +184,10 @@ class Batcher:
                 self._schedule_dispatch()
 
     async def _fetch_token(self, append: Append) -> None:
-        start_time = time.monotonic()
         try:
             await append.head.connection.fetch_token()
         except (Exception, asyncio.CancelledError) as error:
-            self._retry_append(append, error, None, start_time)
+            self._retry_append(append, error, None)
         else:
             self._enqueue_append(append)
 
@@ -216,16 +234,17 @@ class Batcher:
         start_time = time.monotonic()
         unanswered = dict(enumerate(appends))
         is_batch = len(appends) > 1
-        timeouts = [append.retry_state.attempt_timeout for append in appends if append.retry_state]
-        timeout = max(timeouts, default=FIRST_ATTEMPT_TIMEOUT_SECONDS)
+        timeout = max(map(Append.get_attempt_timeout, appends))
         try:
             request = build_batch_request(appends) if is_batch else build_single_request(appends[0])
             async with self._cluster.open_response(route, token, request, timeout) as response:
                 if is_batch:
-                    await self._read_results(response, unanswered, route, start_time)
+                    await self._read_results(response, unanswered, route)
                 else:
                     await response.read_body()
                     self._acknowledge_append(appends[0], response.headers, route)
+                    if len(request.body) > FAST_UPLOAD_BYTES_PER_SECOND * (time.monotonic() - start_time):
+                        appends[0].head.upload_timeout = 0
         except (Exception, asyncio.CancelledError) as error:
             if is_batch and is_batch_refusal(error):
                 self._next_batch_time = time.monotonic() + BATCH_REFUSAL_SECONDS
@@ -238,7 +257,7 @@ class Batcher:
                     else []
                 )
                 for append in [*unanswered.values(), *queued_appends]:
-                    self._retry_append(append, error, route.url, start_time)
+                    self._retry_append(append, error, route.url)
         finally:
             self._request_counts[route.url] -= 1
             self._batch_counts[route.url] -= is_batch
@@ -249,9 +268,7 @@ class Batcher:
         keys = [key for key in self._queues if key[0].url == url]
         return [append for key in keys for append in self._queues.pop(key)]
 
-    async def _read_results(
-        self, response: Response, unanswered: dict[int, Append], route: Route, start_time: float
-    ) -> None:
+    async def _read_results(self, response: Response, unanswered: dict[int, Append], route: Route) -> None:
         """Applies each line as it arrives, so that a group without a leader delays only its own appends."""
         partial_line = b""
         async for chunk in response.chunks:
@@ -262,7 +279,7 @@ class Batcher:
                     if result["status"] < 300:
                         self._acknowledge_append(append, result, route)
                     else:
-                        self._retry_append(append, build_item_error(result), route.url, start_time)
+                        self._retry_append(append, build_item_error(result), route.url)
                     del unanswered[result["index"]]
             except (ValueError, KeyError, TypeError) as error:
                 raise InvalidResponseError("the response is not a list of batch results") from error
@@ -277,15 +294,21 @@ class Batcher:
         self.unfinished_count -= 1
         append.record_outcome()
 
-    def _retry_append(self, append: Append, error: BaseException, url: str | None, start_time: float) -> None:
+    def _retry_append(self, append: Append, error: BaseException, url: str | None) -> None:
         if append.try_adopt_barrier(error):
             self._enqueue_append(append)
             return
         if not isinstance(error, Exception):
             error = TailwaterError("producer_closed", "a request was cancelled")
-        # The time that the first attempt allows for its upload must not use up the time for retries.
+        if is_timeout(error) and append.is_large():
+            if append.sequence > append.head.acknowledged_count:
+                # Its producer sends it again after its predecessors, and its retry timeout starts only then.
+                self._fail_append(append, error)
+                return
+            append.head.upload_timeout = min(2 * append.get_attempt_timeout(), MAX_UPLOAD_TIMEOUT_SECONDS)
+        # The time that an attempt allows for its upload must not use up the time for retries.
         timeout = self._cluster.policy.retry_timeout + len(append.body) / MIN_UPLOAD_BYTES_PER_SECOND
-        state = append.retry_state or RetryState(timeout, start_time, url)
+        state = append.retry_state or RetryState(timeout, endpoint_url=url)
         append.retry_state = state
         try:
             delay = append.head.connection.plan_retry(error, state)

@@ -19,9 +19,10 @@ from ._retry import (
     RetryPolicy,
     is_endpoint_failure,
     is_retryable,
+    is_timeout,
 )
 from ._routing import Route, RouteTable
-from ._transport import NetworkError, Request, RequestClass, Response, Transport
+from ._transport import Request, RequestClass, Response, Transport
 
 # For each endpoint. Appends and each `RequestClass` have a pool of this size. Readers have no limit.
 POOL_SIZE = 32
@@ -109,7 +110,7 @@ class Cluster:
         Other nodes would only forward the requests to it. Other responses prove less, because a node without
         a quorum sends them too.
         """
-        if not (url and isinstance(error, NetworkError) and isinstance(error.__cause__, TimeoutError)):
+        if not (url and is_timeout(error)):
             return False
         return time.monotonic() - self.acknowledgement_times.get(url, -math.inf) < MAX_BUSY_SILENCE_SECONDS
 

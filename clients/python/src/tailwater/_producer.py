@@ -45,6 +45,7 @@ from ._protocol import (
     parse_offset,
 )
 from ._renewal import Creation, Renewer, build_renewal_request
+from ._retry import is_timeout
 from ._transport import Request
 
 T = TypeVar("T")
@@ -406,6 +407,8 @@ class AsyncProducer(Generic[T]):
         # Sequence number 0 establishes the epoch, so it is sent alone.
         if self._acknowledged_count == 0 or self._started_count == MAX_IN_FLIGHT_COUNT:
             return False
+        if self._head.upload_timeout:
+            return False
         return append is not self._appends[-1] or self._batcher.unfinished_count < BUSY_APPEND_COUNT
 
     def _apply_outcomes(self) -> None:
@@ -414,6 +417,7 @@ class AsyncProducer(Generic[T]):
             self.acknowledged_offset = appends.popleft().offset
             self._acknowledged_count += 1
             self._started_count -= 1
+        self._head.acknowledged_count = self._acknowledged_count
         if (barrier := self._head.cancellation_barrier) and self._acknowledged_count >= self._cancelled_count:
             remove_barrier(barrier)
             self._head.cancellation_barrier = None
@@ -425,7 +429,8 @@ class AsyncProducer(Generic[T]):
             self._wake_waiters()
 
     def _apply_error(self, append: Append, error: Exception) -> None:
-        if append.may_overtake and isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES:
+        is_gap = isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES
+        if append.may_overtake and (is_gap or is_timeout(error)):
             state = self._head.connection.create_retry_state()
             state.is_outcome_unknown = True
             append.may_overtake, append.error, append.retry_state = False, None, state

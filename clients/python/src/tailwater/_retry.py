@@ -29,7 +29,7 @@ ATTEMPT_ERRORS = (NetworkError, ResponseError, InvalidResponseError, TokenProvid
 @dataclass(frozen=True)
 class RetryPolicy:
     retry_timeout: float = 60
-    """Seconds after which a failing request is no longer retried."""
+    """The seconds for which a request is retried after its first failure."""
     idle_timeout: float = 30
     """The most seconds without progress after which a connection is replaced."""
 
@@ -64,6 +64,9 @@ class RetryState:
 
     def take_delay(self, error: Exception, endpoint_count: int) -> float:
         """There is no delay until every endpoint has failed, or one reports an overload."""
+        if self.failure_count == 0:
+            # A long download or a suspended process must not use up the retries.
+            self.start_time = time.monotonic()
         self.failure_count += 1
         if isinstance(error.__cause__, TimeoutError):
             self.attempt_timeout *= 2
@@ -76,6 +79,10 @@ class RetryState:
         delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)
         self.retry_after, self.backoff = 0, min(MAX_BACKOFF_SECONDS, self.backoff * 2)
         return delay
+
+
+def is_timeout(error: BaseException) -> bool:
+    return isinstance(error, NetworkError) and isinstance(error.__cause__, TimeoutError)
 
 
 def is_retryable(error: Exception) -> bool:

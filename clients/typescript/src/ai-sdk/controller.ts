@@ -41,6 +41,13 @@ export interface ResumeRoute {
   getStream(name: string): Stream;
 }
 
+interface StoredResponse {
+  stream: Stream;
+  page: Page;
+  /** Whether the route has named it. Otherwise only this tab remembers it, because its read was interrupted. */
+  isNamed: boolean;
+}
+
 /** A chat leaves a response for a later one if it has had no chunk for this long. */
 const STALLED_READ_TIMEOUT_MS = 5000;
 const READ_POLL_INTERVAL_MS = 50;
@@ -148,8 +155,10 @@ export class ChatController {
       await this.binding.reportError(outcome.reason);
       if (lookup.signal.aborted || this.#getUnreadResponse()) return;
     } else {
-      const response = outcome.value && this.history.matchResponse(...outcome.value, chat.messages);
-      if (outcome.value && response) return this.#replayResponse(response, outcome.value[1], sendOptions);
+      const stored = outcome.value;
+      const response = stored && this.history.matchResponse(stored.stream, stored.page, chat.messages);
+      if (response && (stored.isNamed || this.#hasTurn(response)))
+        return this.#replayResponse(response, stored.page, sendOptions);
       chat.clearError();
     }
     this.#lookup = undefined;
@@ -244,7 +253,7 @@ export class ChatController {
     route: ResumeRoute,
     options: ChatRequestOptions,
     abortSignal: AbortSignal,
-  ): Promise<[Stream, Page] | undefined> {
+  ): Promise<StoredResponse | undefined> {
     await raceWithSignal(this.history.lastAnswer, abortSignal);
     const current = this.history.getCurrentResponse();
     if (current && !this.#response) this.#joinResponse(current, true);
@@ -261,7 +270,8 @@ export class ChatController {
     if (!stream) return undefined;
     await raceWithSignal(Promise.allSettled([this.#toolCallback]), abortSignal);
     try {
-      return [stream, await readStoredPage(stream, abortSignal)];
+      const isNamed = stream === namedStream || stream === this.#laterStream;
+      return { stream, isNamed, page: await readStoredPage(stream, abortSignal) };
     } catch (error) {
       if (namedStream || !isAbsentStream(error)) throw error;
       return undefined;
@@ -283,6 +293,15 @@ export class ChatController {
     const messageId = response.header.data?.id;
     const target = { messageId, trigger: messageId ? "submit-message" : "regenerate-message" };
     return chat.sendMessage(undefined, { ...options, ...target });
+  }
+
+  /** Whether the chat has the question or the message of `response`. Otherwise the application has deleted both. */
+  #hasTurn(response: ChatResponse): boolean {
+    const questionId = response.header.userMessage?.id;
+    return (
+      !questionId ||
+      this.#selectPrompt(response).some(({ id }) => id === questionId || response.messageIds.has(id))
+    );
   }
 
   /** Returns the chat's messages, or if they lack the question of `response`, those of the chat that has it. */

@@ -87,6 +87,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const currentResponse = history.getCurrentResponse() ?? (await lastAnswer);
     const response = currentResponse ?? lastResponse;
     const wasActive = response && !response.isClosed && !response.isCancelled;
+    // After `stop`, no read sees the closure, so a reload would still complete the response.
+    if (response && !response.isClosed) history.markResponseEnded(response);
     const isCancelled = await response?.cancelStream();
     // The route could name the response to a message that another device sends after this cancellation.
     if (currentResponse && isCancelled) return;

@@ -145,4 +145,32 @@ export async function testSnapshots(context, { ChatClass, backendClient }) {
       }
     },
   );
+
+  for (const [kind, keptCount, isCancelled] of [
+    ["turn", 2, false],
+    ["chat", 0, false],
+    ["cancelled answer", 3, true],
+  ]) {
+    for (const isReload of [false, true]) {
+      await context.test(
+        `a stopped and deleted ${kind} does not return, isReload = ${isReload}`,
+        async (subtest) => {
+          installSessionStorage(subtest);
+          const { chat, createChat, createTransport, startResponse } = await startConversation();
+          const { producer } = await startResponse(() => chat.sendMessage({ text: "b" }));
+          for (const chunk of buildText("B.")) await producer.append(chunk);
+          await waitForText(chat, "A.B.");
+          await chat.stop();
+          if (isCancelled) await chat.givenTransport.cancelResponse(chat.id);
+          else await producer.close();
+          chat.messages = chat.messages.slice(0, keptCount);
+          const timeOrigin = performance.timeOrigin + performance.now() + 1;
+          subtest.mock.getter(Object.getPrototypeOf(performance), "timeOrigin", () => timeOrigin);
+          const laterChat = createChat(chat.messages, isReload ? { transport: createTransport() } : {});
+          await laterChat.resumeStream();
+          assert.deepEqual([laterChat.status, laterChat.messages.length], ["ready", keptCount]);
+        },
+      );
+    }
+  }
 }

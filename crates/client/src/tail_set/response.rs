@@ -65,7 +65,7 @@ async fn receive_lines(
     let request = state.build_http_request(endpoint, request).map_err(ResponseMessage::Refused)?;
     let response = state.open_response(endpoint, request).await?;
     if !response.status().is_success() {
-        let response = check_retryable_status(state.receive_response(response).await?)?;
+        let response = check_retryable_status(state.receive_response(endpoint, response).await?)?;
         return Err(ResponseMessage::Refused(response.build_rejection()));
     }
     if !response
