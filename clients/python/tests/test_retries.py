@@ -129,6 +129,7 @@ async def test_refuse_synchronous_token_function() -> None:
 
 async def test_repeat_large_appends_one_at_a_time_after_timeout() -> None:
     attempted_sequences, stored_sequences, early_retries = {0}, set(), []
+    has_all_appends = asyncio.Event()
 
     async def fail_first_attempts(request: httpx.Request) -> None:
         sequence = int(request.headers.get("producer-seq", 0))
@@ -136,8 +137,10 @@ async def test_repeat_large_appends_one_at_a_time_after_timeout() -> None:
         attempted_sequences.add(sequence)
         if sequence and not is_first_attempt and sequence - 1 not in stored_sequences:
             early_retries.append(sequence)
-        while sequence and len(attempted_sequences) < 5:
-            await asyncio.sleep(0)
+        if len(attempted_sequences) == 5:
+            has_all_appends.set()
+        if sequence:
+            await has_all_appends.wait()
         await asyncio.sleep(0.05)
         if is_first_attempt:
             raise TimeoutError

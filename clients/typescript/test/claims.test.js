@@ -1,0 +1,80 @@
+// Routes that receive the request for one step twice.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { claimResponse, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { AbstractChat } from "ai";
+import { buildText, installSessionStorage } from "./ai-sdk/fixtures.js";
+import { createMemoryChat } from "./memory-chat.js";
+import { createGate, startCluster, TEST_OPTIONS } from "./support.js";
+
+const question = { id: "question", role: "user", parts: [{ type: "text", text: "Pay" }] };
+const buildRequest = (output) => ({
+  messages: [
+    question,
+    { id: "answer", role: "assistant", parts: [{ type: "tool-ask", toolCallId: "a", output }] },
+  ],
+});
+
+test("claims of responses", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const claim = (prefix, request) => claimResponse(new Client({ endpoints }), prefix, request);
+  const countStreams = (claims) => new Set(claims.map(({ stream }) => stream.name)).size;
+
+  await context.test("equal steps share one response, also after its end", async () => {
+    const requests = [
+      { a: 1, b: 2 },
+      { b: 2, a: 1 },
+      { a: 1, b: 2 },
+    ].map(buildRequest);
+    const claims = await Promise.all(requests.map((request) => claim("equal/", request)));
+    const producers = claims.flatMap(({ producer }) => producer ?? []);
+    assert.equal(producers.length, 1);
+    await producers[0].pipeFrom([{ type: "finish" }]);
+    const lateClaim = await claim("equal/", requests[0]);
+    assert.deepEqual([lateClaim.producer, countStreams([...claims, lateClaim])], [undefined, 1]);
+  });
+
+  await context.test("questions, regenerations and other outputs get their own", async () => {
+    const [send, regeneration] = [
+      { messages: [question] },
+      { ...buildRequest(1), trigger: "regenerate-message" },
+    ];
+    const requests = [send, send, regeneration, regeneration, buildRequest(1), buildRequest(2)];
+    const claims = await Promise.all(requests.map((request) => claim("other/", request)));
+    assert.ok(countStreams(claims) === requests.length && claims.every(({ producer }) => producer));
+  });
+
+  await context.test(
+    "a reloaded page gets the response to an unanswered request",
+    { todo: "see journal/bugs/reload-repeats-or-misses-step.md" },
+    async (subtest) => {
+      installSessionStorage(subtest);
+      const { stream, producer } = await claim("reload/", { messages: [question] });
+      await producer.pipeFrom(buildText("Paid"));
+      const loadPage = (answerPost) => {
+        const fetch = async (_, { method }) =>
+          method === "POST" ? answerPost() : new Response(null, { status: 204 });
+        const transport = new TailwaterChatTransport({ client: new Client({ endpoints }), fetch });
+        return createMemoryChat(AbstractChat, { id: "reload", transport, messages: [question] });
+      };
+      const arrival = createGate();
+      void loadPage(() => arrival.resolve() ?? createGate()).sendMessage();
+      await arrival;
+      const chat = loadPage(() => Response.json({ stream: stream.name }));
+      await chat.resumeStream();
+      assert.equal(chat.getResponseText(), "Paid");
+    },
+  );
+
+  await context.test("a step runs again after a failure, a cancellation or an error", async () => {
+    for (const endResponse of [
+      (producer) => producer.close("failed"),
+      (producer) => producer.close("cancelled"),
+      (producer) => producer.pipeFrom([{ type: "error", errorText: "429" }, { type: "finish" }]),
+      (producer) => producer.close(),
+    ])
+      await endResponse((await claim("failed/", buildRequest(1))).producer);
+  });
+});
