@@ -106,17 +106,7 @@ test("answer other clients while a reader does not read its socket", TEST_OPTION
     for (const response of responses) assert.equal(response.resume().statusCode, 200);
     await sleep(200);
   }
-  // The same holds for the requests of one HTTP/2 client, whose connection window exceeds that of a stream.
-  const session = connect(proxyUrl);
-  context.after(() => session.destroy());
-  await once(session, "connect");
-  session.setLocalWindowSize(16 * 1024 * 1024);
-  const path = `${url.slice(proxyUrl.length)}&offset=-1`;
-  const stalledStream = session.request({ ":path": path });
-  await once(stalledStream, "response");
-  const responses = [session.request({ ":path": path }), stalledStream, stalledResponse];
-  for (const response of responses)
-    assert.ok(Buffer.concat(await response.toArray()).equals(Buffer.concat(chunks)));
+  assert.ok(Buffer.concat(await stalledResponse.toArray()).equals(Buffer.concat(chunks)));
 });
 
 test("let an EventSource reconnect while no node is reachable", TEST_OPTIONS, async (context) => {
@@ -146,7 +136,16 @@ test("abort a browser's event stream over TLS when its node dies", TEST_OPTIONS,
     await once(socket, "secureConnect");
     return socket;
   };
-  assert.equal((await openSocket(["h2"])).alpnProtocol, "h2");
+  // A client that has only HTTP/2 must fail, with and without TLS, instead of reading a truncated body.
+  const http2Socket = await openSocket(["h2"]);
+  for (const options of [{ createConnection: () => http2Socket }, {}]) {
+    const session = connect(proxyUrl, options).on("error", () => {});
+    context.after(() => session.destroy());
+    const probe = session.request({ ":path": "/readyz" }).on("error", () => {});
+    await new Promise((resolve, reject) =>
+      probe.on("close", resolve).on("response", () => reject(new Error("HAProxy has answered over HTTP/2"))),
+    );
+  }
 
   const path = "/v1/stream/chat/42?route=n1&offset=-1&live=sse";
   await DurableStream.create({ url: `${proxyUrl}/v1/stream/chat/42`, contentType: "text/plain" });
@@ -158,10 +157,7 @@ test("abort a browser's event stream over TLS when its node dies", TEST_OPTIONS,
   });
   const socket = await openSocket(["h2", "http/1.1"]);
   const options = { createConnection: () => socket };
-  const response =
-    socket.alpnProtocol === "h2"
-      ? connect(proxyUrl, options).request({ ":path": path })
-      : (await once(request(`${proxyUrl}${path}`, options).end(), "response"))[0];
+  const [response] = await once(request(`${proxyUrl}${path}`, options).end(), "response");
   await once(response, "readable");
   cluster.killNode(0);
   await assert.rejects(response.toArray());
