@@ -206,6 +206,20 @@ fn list_inherited_expiry_commands() -> Vec<Command> {
     vec![Command::ActivateVersion(ClusterVersion::RELEASE_0_4), begin_fork(600), begin_fork(900)]
 }
 
+fn list_request_id_commands() -> Vec<Command> {
+    let request_id = ClientRequestId(7.try_into().unwrap());
+    let identity = Box::new(ProducerIdentity { id: "producer".into(), epoch: 1 });
+    let Operation::UpdateMetadata(update) = build_update(10_000_000_000_000, "{\"a\":1}", Expiry::Retention)
+    else {
+        unreachable!()
+    };
+    vec![
+        build_create("request-ids", Expiry::Retention),
+        build_command("request-ids", None, Operation::ClaimEpoch(identity, request_id)),
+        build_command("request-ids", None, Operation::UpdateMetadataOnce(update, request_id)),
+    ]
+}
+
 fn format_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -234,6 +248,7 @@ fn match_golden_entries_headers_and_rows() {
     apply_archive_commands(&mut replica, &mut apply_command);
     list_writer_timeout_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     list_inherited_expiry_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
+    list_request_id_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()
