@@ -108,7 +108,7 @@ The [manual](../docs/http-api.md#overload) leaves out these details.
 | Live reads of one token subject, and their connections | Seven times what is still free of each limit, so at most seven eighths of it | 503 |
 | Unsent output, incomplete input and unfinished downloads | A share of that budget | The longest stalled client is aborted |
 | Time to an answer, apart from sending the body and a long-poll's wait | 27 s | 503, or 504 if the request may have had an effect |
-| A large body's wait for memory; all waits of a large write | 15 s; 20 s, of which an upload that waits for memory uses up to 18 s | 503 |
+| A large body's wait for memory; all waits of a large write | 15 s; 20 s, or 25.5 s if they include a slow upload that has waited for memory | 503 |
 | Forks above 64 KiB that copy at once | 8 per worker | 503 after 5 s |
 | Stalled client | 30-45 s; 5 minutes for a whole upload or an idle connection | 408 or closed |
 

@@ -16,6 +16,8 @@ conditional headers and [health checks](bugs/readiness-checks-exhaust-memory.md)
 3. **One deadline** around the whole request, a second after those of its steps. Long-polls and administrative requests have none.
 4. **A connection begins 256 requests in a turn,** as many as the turn polls. A refusal holds no permit, and 16 KiB of HPACK can be 1,300 requests.
 5. **Unused request slots are reserved** or released. Each connection could keep 1,024 for 15 s.
+6. **A complete response that waits for its window** has no permit. It is charged its slot in a backlog of its own, and is reset at once above 88% of the memory budget.
+7. **A first page** that waits while its read searches for a boundary is reserved, or cut to 2 KiB.
 
 | Alternative, only reasoned about | Why not |
 |---|---|
@@ -43,6 +45,21 @@ for each request. They include about 550 of the connection and 900 of the router
 The guess had been 3 KiB for all but the procedures. The first version also held each request's future three times: once inline for long-polls, and twice in a box, because an
 `async fn` that pins its argument stores it twice. It is now pinned once, and the timers borrow it.
 
+## What the first version missed
+
+Without a token, 4,000 connections sent 1,000 requests for `/readyz` each, to a node with 256 MiB. These are its peaks, in one run each:
+
+| Version | Windows open | Windows of zero |
+|---|---|---|
+| Release 0.3 | 18,235 MiB | 22,593 MiB |
+| Permits, and blocked responses charged their slots | 138 MiB | 302 MiB |
+| Also reset near the memory limit, and in their own backlog | 136 MiB | 231 MiB |
+
+An evicted response frees its slot only in its connection's next turn, and 4,000 other connections come first.
+
+Charging blocked responses their slots in the common backlog was a mistake. It then held a third as many, and a flood turned it over so fast that connections lost their unparsed
+input. Half of the flood test's requests were never read, and it failed in 3 of 20 runs. With the separate backlog it passed 20 of 20, four at a time on three cores, with peaks of 179-189 MiB.
+
 ## Cost
 
 An append takes one reservation, as before, and adds the lengths of its headers. A batch also updates its subject's share, and has one more timer. The main job was not timed with this change alone.
@@ -52,4 +69,5 @@ With 256 MiB for each worker, one worker holds about 3,000 waiting batches, 2,80
 ## Open
 
 - A client with a `write` token and many connections can still fill the budget of appends with incomplete bodies. There are no quotas.
+- A client that does not read its socket fills the common backlog, and so can get slow readers evicted.
 - Tokens without a common subject, and the clients of a node without keys, have a share each.

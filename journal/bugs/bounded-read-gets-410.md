@@ -8,7 +8,7 @@ Requests without any token also got 410 `stream_recreated`.
 **Cause.** The search for the message's end reads again, at a position and in an incarnation that the gateway has chosen, and its refusal reached the client.
 [The same bug](first-offset-gets-410.md) had been fixed for live reads, and reads from the end had a retry of their own.
 
-**Fix.** One loop around every kind of read replaces both. It starts again unless the refusal concerns what the request has named: a position before the new start,
+**Fix** (f0025df6). One loop around every kind of read replaces both. It starts again unless the refusal concerns what the request has named: a position before the new start,
 or an incarnation. A live read from `now` that has missed trimmed bytes still gets 410. The tester's script then had no 410 in 9,381 reads.
 
 **Remains.** A trim that passes a response after its head was sent aborts that response. The script saw that in 2.5% of its reads, as before.

@@ -27,7 +27,12 @@ The full run then passed at its first attempt, with a peak of 398 MiB. In one of
 **Remaining failures.** In two of the twelve runs, 70 and 71 requests had no answer. In the one that was examined, they ended 14 to 16 s after their connections opened. That fits the client's
 timeout of 40 s, which includes its wait for a connection: its event loop stalled for 25 of the first 26 s. Since daafa825 that timeout starts with the connection. [Later runs](../promise-check.md#release-03) still had late answers.
 
-**Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After a counted upload of 18 to 27 s, a write waits
-for only 2 s in queues, and has 9 s in all. Such an upload can still be answered after 30 s, which the [limits](../../docs/http-api.md#limits) allow.
+**A second attempt** (d143a5f6). An upload that had paused counted at most 18 s, so one of 26 s could be answered after 35 s. It now counts up to 24 s, which ends its request within 30 s.
+A client that polls its 3,000 sockets without stalling did not show the bug in either version: three nodes on three cores answered every append within 17 s, in two runs each. The full promise check was not repeated.
+
+**Open.** An upload that takes over 27 s counts only its pause, and one without a pause counts nothing. A node cannot tell a slow client from a stalled one, and an upload may take 5 minutes.
+Counting every upload would leave one of 26 s no time for an election, and [had refused batches](slow-upload-shortens-waits-of-batch.md). `keep_all_waits_of_slow_upload_that_did_not_lack_memory` shows an answer after 37 s.
+
+**Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After a counted upload of 24 to 27 s, a write has only 3 s.
 
 **Tests.** `defer_bulk_writes_behind_an_uncommitted_largest_append` in `crates/replication` and `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` in `crates/gateway` fail without their fixes.

@@ -11,7 +11,7 @@
 **Cause.** A token was checked once, with the head. After that, only a timer ended a tail. It fires at the runtime's next tick, and first let the open event finish
 with whatever the next part held. A tail knew only that the key file had changed, not whether its own key was gone, so all tails ended at random times within 60 s.
 
-**Fix.** A grant has its expiry and a flag that the removal of its key sets. The rule is that a token which is valid now may have every byte that the worker knows of now. So it is checked:
+**Fix** (f0025df6). A grant has its expiry and a flag that the removal of its key sets. The rule is that a token which is valid now may have every byte that the worker knows of now. So it is checked:
 
 - When the body has arrived.
 - When the answer to a read, `HEAD`, listing or inspection is ready, and its range is fixed.

@@ -10,8 +10,9 @@
 
 **Cost.** A batch that was slow and has also waited for memory can still have its later items refused.
 
-**Open.** The same tester had three clients upload 8 MB each in 19 s to a node with 512 MiB. Two got 503 after 20.3 s, although memory was free after 22 s.
-That is the cost of ending the wait in time. `let_slow_upload_wait_for_memory_that_is_free_before_its_deadline` in `crates/gateway` is expected to fail.
+**A second bug.** The same tester had three clients upload 8 MB each in 19 s to a node with 512 MiB. Two got 503 after 20.3 s, although memory was free after 22 s.
+The pause ended 7 s before the deadline, which a write keeps for an election. Since d143a5f6, it ends 3 s before, and a write keeps at most half of its remaining time.
+A write that starts that late can get 504 in an election. `let_slow_upload_wait_for_memory_that_is_free_before_its_deadline` in `crates/gateway` fails without that.
 
 **Test.** `keep_all_waits_of_slow_upload_that_did_not_lack_memory` in `crates/gateway` fails without the fix.
 `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` now lets its upload wait for memory in both cases.

@@ -36,7 +36,7 @@ an upload, which reserves a quarter of its share but decodes a whole segment. Th
 Only the first change was kept at the time. With all of them, nodes still exceeded the budget, and two producers of 8 MiB appends still took them to 146 of 128 MiB. Beside those producers,
 the p99 of small appends rose from 0.08 to 0.51 s.
 
-**Fix.** A node refuses to start with less than 256 MiB for each worker, and names the minimum. Both attempts show that a smaller budget cannot hold: a worker must be able to
+**Fix** (d6422814). A node refuses to start with less than 256 MiB for each worker, and names the minimum. Both attempts show that a smaller budget cannot hold: a worker must be able to
 carry appends of 8 MiB through each of its queues. The warning and the start without huge pages are gone. `tailwater dev` gives its nodes only as many workers as their budget allows.
 
 **Cost.** A node that ran within a smaller budget under a light load needs a larger value or fewer `node.threads`. That includes one in a container of less than 342 MiB without an explicit budget.

@@ -16,11 +16,11 @@
 - A batch's results and a download's TTL renewal waited for their leader after their client had gone.
 - The root budget omitted the reads that wait for their token. With every budget full, the backlog would have found nothing to evict, and aborted the node. No load was seen to do that.
 
-**Fix.** [Every request has a permit](../request-permits.md). Shares follow the reduced limit. A worker continues eight purges. The top-level budgets have no common root,
+**Fix** (3e35cd19, 1acd140f, b7342f20, fdc49418). [Every request has a permit](../request-permits.md). Shares follow the reduced limit. A worker continues eight purges. The top-level budgets have no common root,
 and a backlog that cannot reserve evicts the new entry.
 
 **Cost.** More kinds of request get 503 `overloaded` in a flood, and a live read with a large head counts as several.
 
 **Tests.** `bound_memory_and_serve_other_clients_in_a_flood_of_every_route` in `crates/cli` floods every route beside a paused node, and `include_every_route_in_the_flood` fails if a route is missing.
-In `crates/gateway`: `charge_each_waiting_request_its_real_memory`, `begin_few_requests_of_each_connection_in_one_turn`, `leave_other_clients_a_share_of_a_restricted_budget`
-and `evict_new_entry_if_a_sibling_holds_the_memory`.
+In `crates/gateway`: `charge_each_waiting_request_its_real_memory`, `begin_few_requests_of_each_connection_in_one_turn`, `leave_other_clients_a_share_of_a_restricted_budget`,
+`evict_new_entry_if_a_sibling_holds_the_memory`, `continue_only_few_purges_after_their_deadline`, and the other tests in `tests/http/permits.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** The comparison of two expiries assumed that the stream's last activity was now. But a TTL and the retention move with each use, and a fixed time does not.
 
-**Fix.** A change needs `delete` if any future use lets the new expiry remove the stream earlier. That adds a fixed time in place of a TTL or the retention. It also adds
+**Fix** (f0025df6). A change needs `delete` if any future use lets the new expiry remove the stream earlier. That adds a fixed time in place of a TTL or the retention. It also adds
 the retention in place of a TTL, because reads postpone only the latter.
 
 **Cost.** An application that sends `"ttl_seconds": null` or a first `expires_at` needs `delete` for it. With `write` alone, it can still set a longer TTL.

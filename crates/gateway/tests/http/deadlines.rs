@@ -237,6 +237,31 @@ fn answer_long_purge_in_time_and_finish_it_afterwards() {
 }
 
 #[test]
+fn continue_only_few_purges_after_their_deadline() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        for chain in 0..12 {
+            client.create_stream(&format!("{chain}/0"), &[TEXT], "x").await;
+            for index in 1..10 {
+                send_fork(&client, &format!("{chain}/{index}"), &format!("{chain}/{}", index - 1)).await;
+            }
+        }
+        server.set_reply_delay(|_| STORE_LATENCY);
+        pause();
+        let send_to_roots = async |method, query| {
+            join_all((0..12).map(async |chain| {
+                client.send(method, &format!("{chain}/0{query}"), &[], "").await.get_status()
+            }))
+            .await
+        };
+        assert_eq!(send_to_roots("DELETE", "?purge=true").await, [504; 12]);
+        server.set_reply_delay(|_| Duration::ZERO);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(send_to_roots("HEAD", "").await.iter().filter(|&&status| status == 404).count(), 8);
+    });
+}
+
+#[test]
 fn find_end_of_large_cold_message_in_time() {
     run_test(async |server| {
         let client = server.create_memory_client();
