@@ -1,6 +1,8 @@
 //! Delivers messages to the workers that they are addressed to, in batches.
 
-use tailwater_types::{AttemptId, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, extensible};
+use tailwater_types::{
+    AttemptId, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, WriteOffer, extensible,
+};
 
 use crate::mailbox::{Event, Mailboxes};
 use crate::relay_payload::build_backlog_notice;
@@ -138,6 +140,7 @@ impl MessageDispatcher {
             | Message::Request { group, .. }
             | Message::DelayedRequests { group, .. }
             | Message::Cancel(AttemptId { group, .. })
+            | Message::OfferWrite(WriteOffer { attempt: AttemptId { group, .. }, .. })
             | Message::Unsubscribe { group, .. } => group.get_worker(worker_count),
             Message::Reply { worker, .. } | Message::Pong { worker, .. } => *worker,
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {

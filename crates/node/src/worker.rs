@@ -412,6 +412,7 @@ impl Worker {
             | Message::DelayProbeAnswer(_)
             | Message::Unsubscribe { .. }
             | Message::Cancel(_)
+            | Message::OfferWrite(_)
             | Message::Heartbeat(_) => {
                 shard.receive_message(source, message, now);
             }

@@ -39,6 +39,7 @@ use crate::subscriptions::SubscriberCounts;
 use crate::successor::TransferBudget;
 use crate::target::Target;
 use crate::wall_clocks::WallClocks;
+use crate::write_grants::WriteGrants;
 use crate::{NodeCondition, ShardConfig, ShardStats};
 
 /// The part of a shard that its groups use while they handle an event.
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub(crate) health: FailureDetector,
     pub(crate) wall_clocks: WallClocks,
     pub(crate) admission: Admission,
+    pub(crate) write_grants: WriteGrants,
     pub(crate) memory: MemoryPressure,
     pub(crate) proposals: ProposalContext,
     pub(crate) subscriber_counts: SubscriberCounts,
@@ -81,6 +83,7 @@ impl Context {
             health: FailureDetector::default(),
             wall_clocks: WallClocks::default(),
             admission: Admission::default(),
+            write_grants: WriteGrants::default(),
             memory: MemoryPressure::default(),
             proposals: ProposalContext::default(),
             subscriber_counts: SubscriberCounts::default(),
@@ -90,7 +93,7 @@ impl Context {
             parking_budget: ParkingBudget::default(),
             postponement_budget: PostponementBudget::default(),
             delay_watermarks: DelayWatermarks::default(),
-            page_windows: PageWindows::default(),
+            page_windows: PageWindows::new(&config),
             query_limits: QueryLimits::new(&config),
             stored_requests: StoredRequests::default(),
             archive_lookups: ArchiveLookups::new(&config),

@@ -60,6 +60,7 @@ mod version_1;
 mod version_2;
 mod wal;
 mod wall_clocks;
+mod write_grants;
 mod writes;
 
 pub use archive_lookups::LookupTicket;

@@ -16,7 +16,7 @@ use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::subscriptions::HoldOutcome;
-use crate::{Job, ReadTicket, Shard, StoredReadFailure};
+use crate::{Job, ReadTicket, Shard, StoredReadFailure, TICK_INTERVAL};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
 /// A read is refused after it has been planned again this many times.
@@ -143,14 +143,12 @@ impl Group {
             context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
         }
-        let node = read.requester.node;
-        if node != context.config.node_id {
-            read.request.max_bytes = context.page_windows.limit_page_bytes(
-                node,
-                read.request.max_bytes,
-                context.config.read_budget_bytes,
-            );
+        let (node, max_bytes) = (read.requester.node, read.request.max_bytes as usize);
+        if context.page_windows.must_delay_page(node, max_bytes) {
+            let not_before = context.now + TICK_INTERVAL;
+            return (not_before < read.deadline).then_some(PendingRead { not_before, ..read });
         }
+        read.request.max_bytes = context.page_windows.limit_page_bytes(node, max_bytes) as u32;
         // This saves a lookup, or the decoding of its record.
         if let Some(index) = self.leader.proposals.find_revival(&read.request.name) {
             return Some(PendingRead { index, ..read });

@@ -150,9 +150,11 @@ impl Shard {
             Message::Cancel(AttemptId { worker, request_id, .. }) => {
                 let requester = Requester { node: from, worker, request_id, is_low_rate: false };
                 self.context.stored_requests.cancel_attempt(requester);
+                self.context.write_grants.end_grant(requester);
             }
             Message::DelayProbe(probe) => self.context.answer_delay_probe(from, probe),
             Message::DelayProbeAnswer(answer) => self.context.receive_delay_probe_answer(from, answer),
+            Message::OfferWrite(offer) => self.receive_offer(from, offer),
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat),
             _ => {}
         }
@@ -179,11 +181,9 @@ impl Shard {
         request: Request,
         request_context: RequestContext,
     ) {
+        self.context.write_grants.end_grant(requester);
         let Some(group) = self.groups.mark_ready(id) else {
-            let target = self.pending_targets.get(&id);
-            let voters = target.map_or_else(NodeList::new, |target| target.get_voters().clone());
-            let reply = Reply::NotLeader { leader: None, term: Term::ZERO, voters };
-            return self.context.send_reply(requester, reply);
+            return self.context.send_reply(requester, self.build_not_leader_reply(id));
         };
         group.add_load(&request);
         match request {
@@ -201,6 +201,14 @@ impl Shard {
                 group.handle_read(requester, request, request_context, &mut self.context)
             }
         }
+    }
+
+    pub(crate) fn build_not_leader_reply(&self, id: GroupId) -> Reply {
+        self.groups.get(id).map(Group::build_not_leader_reply).unwrap_or_else(|| {
+            let target = self.pending_targets.get(&id);
+            let voters = target.map_or_else(NodeList::new, |target| target.get_voters().clone());
+            Reply::NotLeader { leader: None, term: Term::ZERO, voters }
+        })
     }
 
     /// Reports that the node's WAL is durable through `sequence`.
@@ -254,6 +262,7 @@ impl Shard {
         self.start_row_loads(now);
         self.context.output.flush_messages(outbox);
         self.check_memory();
+        self.answer_offers();
     }
 
     fn record_group(&mut self, id: GroupId, wal: &mut impl WalSink) {

@@ -109,6 +109,9 @@ pub enum Reply {
         /// The greatest size that the page can have.
         page_bytes: u32,
     },
+    /// The answer to a [`Message::OfferWrite`] for this group: the router sends the write under the same request ID, or
+    /// else a [`Message::Cancel`].
+    Granted(GroupId),
 }
 
 /// How well a node can lead. Leadership moves only to a fitter node, or to a fit preferred leader.
@@ -215,6 +218,15 @@ pub struct AttemptId {
     pub request_id: u64,
 }
 
+/// Begins an attempt of a large write, without its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOffer {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The write's size.
+    pub byte_count: u32,
+}
+
 // A message is moved about eight times on its way. A larger one is moved by calls of `memcpy`.
 const _: () = assert!(size_of::<Message>() <= 120);
 
@@ -313,12 +325,16 @@ pub enum Message {
     },
     /// To the forwarding of the worker that it names.
     Forwarded(crate::ForwardedMessage),
-    /// To the shard that owns the attempt's group: the router no longer waits for the reply to this read or query.
+    /// To the shard that owns the attempt's group: the router no longer waits for the reply to this read or query,
+    /// or will not use its grant.
     Cancel(#[serde(with = "crate::extensible")] AttemptId),
     /// To all shards, each of which answers. From [`crate::ClusterVersion::RELEASE_0_4`] on.
     DelayProbe(#[serde(with = "crate::extensible")] DelayProbe),
     /// To the shard that has sent the probe. It follows the earlier [`Message::DelayedRequests`] of its worker.
     DelayProbeAnswer(#[serde(with = "crate::extensible")] DelayProbeAnswer),
+    /// To the shard that owns the attempt's group, which answers it like a request, or with [`Reply::Granted`]. From
+    /// [`crate::ClusterVersion::RELEASE_0_4`] on.
+    OfferWrite(#[serde(with = "crate::extensible")] WriteOffer),
 }
 
 /// Measures how far the [`Message::DelayedRequests`] of a node have arrived.

@@ -18,6 +18,9 @@ impl Message {
             Self::Unsubscribe { worker, .. } | Self::Ping { worker } | Self::Pong { worker, .. } => {
                 is_worker(*worker)
             }
+            Self::OfferWrite(offer) => {
+                is_worker(offer.attempt.worker) && offer.byte_count as usize <= MAX_MESSAGE_BYTES
+            }
             Self::Heartbeat(heartbeat) => {
                 heartbeat.worker < heartbeat.worker_count
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT

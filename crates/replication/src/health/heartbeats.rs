@@ -112,6 +112,7 @@ impl Shard {
         self.context.delay_watermarks.record_link_reset(node, now);
         self.handle_node_failure(node);
         self.drop_subscriber(node);
+        self.context.write_grants.end_grants_of_node(node);
     }
 
     /// Reports that the link from or to `node` is moving bytes that hold up other messages. With

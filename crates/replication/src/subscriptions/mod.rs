@@ -14,6 +14,7 @@ pub(crate) use self::ttl_holds::HoldOutcome;
 use self::ttl_holds::{TtlHolds, UnknownTails};
 use crate::Shard;
 use crate::group::Context;
+use crate::page_window::MIN_PAGE_BYTES;
 
 const SUBSCRIBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node with subscriptions is probed after this much silence.
@@ -136,8 +137,17 @@ impl Subscriptions {
         let Some(subscribers) = self.subscribers.get(&stream_id) else { return };
         let is_last_event =
             matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted | TailEvent::Unsubscribed);
-        for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
+        for (&(node, workers), mut event) in
+            subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
+            if let TailEvent::Appended { offset, data, .. } = &mut event
+                && data.len() >= MIN_PAGE_BYTES
+            {
+                // The router's window restarts after a gap, and its readers fetch the rest in pages.
+                let omitted_bytes = data.len() - context.page_windows.limit_page_bytes(node, data.len());
+                (*offset, *data) = (*offset + omitted_bytes as u64, data.slice(omitted_bytes..));
+                context.page_windows.record_page(node, data.len());
+            }
             context.output.send_message(node, Message::Push { workers, group, stream_id, event });
             if is_last_event {
                 context.subscriber_counts.decrement(node);

@@ -335,8 +335,9 @@ impl TestCluster {
                 let is_in_transit = matches!(packet.message, Message::Heartbeat(_))
                     && (self.heartbeat_delays.get(&(packet.source, packet.destination)))
                         .is_some_and(|&delay| now < packet.sent_at + delay);
+                // The other nodes have only a router.
                 if is_in_transit
-                    || self[packet.destination].is_paused
+                    || (NODES.contains(&packet.destination) && self[packet.destination].is_paused)
                     || (is_remote && (self.is_delayed)(&packet))
                 {
                     self.packets_in_flight.push(packet);
@@ -349,6 +350,7 @@ impl TestCluster {
                     Message::Push { .. } | Message::SubscriptionsLost { .. } => {
                         self.router_inbox.push(packet)
                     }
+                    _ if !NODES.contains(&packet.destination) => {}
                     message => {
                         self[packet.destination].shard.receive_message(NodeId(packet.source), message, now)
                     }

@@ -9,6 +9,7 @@ mod forced_recovery;
 mod leadership;
 mod load_limits;
 mod malformed_input;
+mod many_nodes;
 mod memory;
 mod packet_loss;
 mod parking;

@@ -38,6 +38,8 @@ pub enum ClientClass {
 struct QueuedWrite {
     request: WaitingRequest,
     unit_count: u16,
+    /// The hash of its stream's name.
+    stream: u64,
     /// On the clock of the [`Account`].
     arrival_time: Millis,
 }
@@ -82,6 +84,8 @@ struct Account {
     /// Indexed by [`ClientClass`].
     queues: [FairQueue<QueuedWrite>; 2],
     monitors: [QueueMonitor; 2],
+    /// The hash of the stream of each write that waits for a grant.
+    blocked_streams: Vec<u64>,
     next_queue_index: usize,
     /// Advances only while the node answers writes.
     clock: Millis,
@@ -106,7 +110,10 @@ impl Account {
             .filter(|&index| self.balance.has_credit([ClientClass::LowRate, ClientClass::Busy][index]))
             .find_map(|index| {
                 let write = self.queues[index].pop_item(
-                    |write| self.balance.blocks_bulk_write(write.unit_count),
+                    |write| {
+                        self.balance.blocks_bulk_write(write.unit_count)
+                            || self.blocked_streams.contains(&write.stream)
+                    },
                     |write| self.clock - write.arrival_time > MAX_CREDIT_WAIT,
                 )?;
                 self.next_queue_index = index ^ 1;
@@ -142,6 +149,18 @@ impl Credits {
         self.has_sendable_writes |= account.has_queued_writes();
     }
 
+    /// Holds back the writes to the stream with the hash `stream`, until [`Self::unblock_stream`].
+    pub fn block_stream(&mut self, node: NodeId, stream: u64) {
+        self.accounts.entry(node).or_default().blocked_streams.push(stream);
+    }
+
+    pub fn unblock_stream(&mut self, node: NodeId, stream: u64) {
+        let account = self.accounts.entry(node).or_default();
+        account.blocked_streams.retain(|&blocked_stream| blocked_stream != stream);
+        account.queues.iter_mut().for_each(FairQueue::unblock_flows);
+        self.has_sendable_writes |= account.has_queued_writes();
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.is_shedding
     }
@@ -169,6 +188,7 @@ impl Credits {
                 || used_unit_counts != [0; 2]
                 || bulk_unit_count > 0
                 || account.has_queued_writes()
+                || !account.blocked_streams.is_empty()
         });
     }
 }
@@ -179,13 +199,14 @@ impl Requests {
         let (account, entry) = (self.credits.accounts.entry(node).or_default(), &mut self.entries[slot]);
         let unit_count = u16::try_from(1 + entry.reserved_bytes / UNIT_BYTES).unwrap_or(u16::MAX);
         if account.has_queued_writes()
+            || !account.blocked_streams.is_empty()
             || !account.balance.has_credit(entry.client_class)
             || account.balance.blocks_bulk_write(unit_count)
         {
             let request = WaitingRequest { slot, sequence: entry.sequence };
-            let write = QueuedWrite { request, unit_count, arrival_time: account.clock };
-            self.credits.has_sendable_writes |= account.balance.has_credit(entry.client_class);
             let stream = hash_name(&super::get_stream_name(&entry.request));
+            let write = QueuedWrite { request, unit_count, stream, arrival_time: account.clock };
+            self.credits.has_sendable_writes |= account.balance.has_credit(entry.client_class);
             return account.queues[entry.client_class as usize].push_item(stream, write);
         }
         account.spend_credit(entry, unit_count);
@@ -208,7 +229,7 @@ impl Requests {
     /// Returns `None` if no queued write can leave.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let account = self.credits.accounts.get_mut(&node)?;
-        let QueuedWrite { request, unit_count, arrival_time } = account.pop_sendable_write()?;
+        let QueuedWrite { request, unit_count, arrival_time, .. } = account.pop_sendable_write()?;
         let wait = account.clock - arrival_time;
         if !self.is_waiting(request) {
             return Some(());

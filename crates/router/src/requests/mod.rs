@@ -3,6 +3,7 @@
 mod credits;
 mod delays;
 mod fair_queue;
+mod offers;
 mod peers;
 mod prefetch;
 mod read_admission;
@@ -20,8 +21,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 use tailwater_types::{
-    AttemptId, ClientId, GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest,
-    ReadResult, Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName, UnixMillis,
+    AttemptId, ClientId, ClusterVersion, GroupId, IncarnationCondition, Message, NodeId, Operation, Query,
+    ReadRequest, ReadResult, Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName,
+    UnixMillis,
 };
 
 pub use self::credits::ClientClass;
@@ -119,6 +121,8 @@ struct Entry {
     is_ambiguous: bool,
     /// Whether the current attempt has reached its leader, and waits there for its predecessor.
     is_parked: bool,
+    /// Whether the current attempt has only offered its write.
+    awaits_grant: bool,
     /// Whether a leader has reported that the page of this read is in the object store.
     is_cold: bool,
     /// Whether the router has added the write's condition, which its client therefore does not know.
@@ -143,6 +147,7 @@ pub(crate) struct Requests {
     pub now: Millis,
     /// Only schedules reads; leaders decide expiry.
     pub wall_time: tailwater_types::UnixMillis,
+    pub cluster_version: ClusterVersion,
     pub peers: Peers,
     pub outgoing: Vec<(NodeId, Message)>,
     /// The group of each recent subscribing attempt that got no reply, by request ID.
@@ -188,6 +193,7 @@ impl Requests {
             config,
             now: 0,
             wall_time: UnixMillis::ZERO,
+            cluster_version: ClusterVersion::default(),
             peers: Peers::default(),
             outgoing: Vec::new(),
             abandoned_subscribes: BTreeMap::new(),
@@ -360,6 +366,7 @@ impl Requests {
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
             is_parked: false,
+            awaits_grant: false,
             is_cold: false,
             has_implicit_condition: false,
             credit_unit_count: 0,
@@ -390,11 +397,20 @@ impl Requests {
             }
         }
         self.last_attempt_number += 1;
-        let number = self.last_attempt_number;
         let entry = &mut self.entries[slot];
-        entry.state = State::InFlight(Attempt { node, number, deadline: self.now + entry.attempt_timeout });
+        let attempt =
+            Attempt { node, number: self.last_attempt_number, deadline: self.now + entry.attempt_timeout };
+        entry.state = State::InFlight(attempt);
         entry.last_attempt = (node, self.now);
         self.peers.add_attempt(node, self.now);
+        if !self.offer_write(slot, attempt) {
+            self.send_request(slot, attempt);
+        }
+    }
+
+    #[inline]
+    fn send_request(&mut self, slot: usize, Attempt { node, number, .. }: Attempt) {
+        let entry = &self.entries[slot];
         let remaining_time = Duration::from_millis(entry.deadline.saturating_sub(self.now));
         let message = Message::Request {
             group: entry.group,
@@ -427,6 +443,7 @@ impl Requests {
         (entry.state, entry.is_parked) = (State::Waiting, false);
         self.peers.remove_attempt(attempt.node);
         self.credits.release_units(attempt.node, entry, None);
+        self.end_offer(slot, attempt.node);
         Some(attempt)
     }
 

@@ -73,13 +73,22 @@ impl Requests {
     /// Ignores replies to attempts that have ended.
     pub fn receive_reply(&mut self, sender: NodeId, request_id: u64, reply: Reply) {
         let slot = (request_id % (1 << SLOT_BITS)) as usize;
-        let Some(entry) = self.entries.get(slot) else { return };
-        let State::InFlight(attempt) = entry.state else { return };
-        if attempt.node != sender || build_request_id(attempt.number, slot) != request_id {
-            return;
-        }
+        let (entry, attempt) = match self.entries.get(slot) {
+            Some(entry @ &Entry { state: State::InFlight(attempt), .. })
+                if attempt.node == sender && build_request_id(attempt.number, slot) == request_id =>
+            {
+                (entry, attempt)
+            }
+            _ => {
+                if let Reply::Granted(group) = reply {
+                    self.return_grant(sender, group, request_id);
+                }
+                return;
+            }
+        };
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
         match reply {
+            Reply::Granted(_) => self.send_granted_write(slot, attempt),
             Reply::Parked => {
                 self.entries[slot].is_parked = true;
                 self.credits.release_units(sender, &mut self.entries[slot], None);
@@ -186,9 +195,10 @@ impl Requests {
 
     /// Abandons the current attempt without knowing its effect.
     pub(super) fn abandon_attempt(&mut self, slot: usize) -> Option<Attempt> {
+        let was_sent = !self.entries[slot].awaits_grant;
         let attempt = self.end_attempt(slot)?;
         let entry = &mut self.entries[slot];
-        entry.is_ambiguous = matches!(entry.request, Request::Write(_));
+        entry.is_ambiguous |= was_sent && matches!(entry.request, Request::Write(_));
         if matches!(&entry.request, Request::Read(read) if read.subscribes) {
             self.abandoned_subscribes.insert(build_request_id(attempt.number, slot), entry.group);
             if self.abandoned_subscribes.len() > MAX_ABANDONED_SUBSCRIBE_COUNT {

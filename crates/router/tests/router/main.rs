@@ -5,6 +5,7 @@ mod forks;
 mod harness;
 mod listings;
 mod model;
+mod offers;
 mod overload;
 mod pending_tasks;
 mod random_faults;

@@ -83,7 +83,9 @@ fn report_unknown_outcome<E>(_: E) -> FeedError {
 impl RouterHandle {
     /// Replaces the limits. Until the first call, every request for feeds is refused.
     pub fn set_feed_limits(&self, limits: FeedLimits) {
-        self.update_router(|router| router.feed_limits = limits);
+        self.update_router(|router| {
+            (router.feed_limits, router.requests.cluster_version) = (limits, limits.cluster_version);
+        });
     }
 
     /// Returns the last argument of [`Self::set_feed_limits`].
