@@ -84,10 +84,18 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
     // Recovery would take a checkpoint that is ahead of the synced WAL for a loss of data.
     let minimum_next_sequence = shared.wal.queue.get_next_sequence();
     wait_for_wal_sync(shared, minimum_next_sequence - 1).await;
-    let (store, group_count) = (shared.store.clone(), captures.len());
+    let (writer_shared, group_count) = (shared.clone(), captures.len());
     let write = move || {
+        let stream_bytes: u64 = captures.iter().map(count_stream_bytes).sum();
         let groups = captures.into_iter().map(convert_capture).collect();
-        store.write_checkpoint(Checkpoint { wal_replay_from, minimum_next_sequence, groups }, wall_time)
+        let checkpoint = Checkpoint { wal_replay_from, minimum_next_sequence, groups };
+        let result = writer_shared.store.write_checkpoint(checkpoint, wall_time);
+        // The store counts these bytes now.
+        writer_shared
+            .checkpoints
+            .pending_stream_bytes
+            .fetch_sub(stream_bytes.cast_signed(), Ordering::Relaxed);
+        result
     };
     *shared.disk_health.checkpoint_start_time.lock() = Some(Instant::now());
     node.environment
@@ -131,6 +139,13 @@ fn find_cluster_version((capture, snapshot): &Capture) -> Option<ClusterVersion>
         CheckpointAction::Update(changes) => Some(changes.as_ref()?.header.cluster_version),
         CheckpointAction::Install => Some(snapshot.as_ref()?.header.as_ref()?.cluster_version),
         CheckpointAction::Remove => None,
+    }
+}
+
+fn count_stream_bytes((capture, _): &Capture) -> u64 {
+    match &capture.action {
+        CheckpointAction::Update(Some(changes)) => changes.get_stream_byte_count(),
+        _ => 0,
     }
 }
 

@@ -278,6 +278,8 @@ impl Worker {
     }
 
     fn update_condition(&mut self) {
+        let byte_change = self.context.shard.take_stream_byte_change();
+        self.shared.checkpoints.pending_stream_bytes.fetch_add(byte_change, Ordering::Relaxed);
         let condition = self.condition_source.get_node_condition();
         self.is_superseded = condition.is_cluster_superseded;
         self.context.router.set_feed_limits(FeedLimits {

@@ -169,6 +169,11 @@ impl Context {
 }
 
 impl Shard {
+    /// See [`tailwater_streams::StateMachines::take_stream_byte_change`].
+    pub fn take_stream_byte_change(&mut self) -> i64 {
+        self.context.machines.take_stream_byte_change()
+    }
+
     pub(crate) fn check_memory(&mut self) {
         let Context { config, condition, .. } = &self.context;
         let log_budget_bytes = self.context.get_log_budget_bytes();

@@ -109,6 +109,12 @@ impl GroupBuffers {
         }
     }
 
+    /// Returns the number of stream bytes since the last capture.
+    #[inline]
+    pub fn get_open_stream_bytes(&self) -> u64 {
+        self.open.stream_byte_count
+    }
+
     /// Makes all existing buffers immutable.
     pub fn end_buffers(&mut self) {
         self.first_writable_run = self.open.runs.get_next_id();

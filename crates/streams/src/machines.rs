@@ -40,6 +40,8 @@ pub struct StateMachines {
     faulty_name: Option<&'static str>,
     last_generation: u32,
     unsaved_bytes: usize,
+    /// See [`Self::take_stream_byte_change`].
+    stream_byte_change: i64,
 }
 
 #[inline]
@@ -63,6 +65,7 @@ impl StateMachines {
             faulty_name: None,
             last_generation: 0,
             unsaved_bytes: 0,
+            stream_byte_change: 0,
         }
     }
 
@@ -100,6 +103,7 @@ impl StateMachines {
     pub fn close_group(&mut self, group: GroupId) {
         if let Some(state) = self.groups.get_mut(group.0 as usize).and_then(Option::take) {
             self.unsaved_bytes -= state.get_unsaved_bytes();
+            self.stream_byte_change -= state.buffers.get_open_stream_bytes().cast_signed();
             state.close(&mut self.cache);
         }
     }
@@ -216,10 +220,13 @@ impl StateMachines {
         let state = get_group(&mut self.groups, group);
         prefetch_value(state);
         let previous_bytes = state.get_unsaved_bytes();
+        let previous_stream_bytes = state.buffers.get_open_stream_bytes();
         let previous_progress = cfg!(debug_assertions).then(|| HeaderProgress::new(&state.header));
         let result = change(state, &mut self.cache);
         previous_progress.inspect(|progress| progress.assert_successor(&state.header));
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;
+        self.stream_byte_change +=
+            (state.buffers.get_open_stream_bytes() - previous_stream_bytes).cast_signed();
         result
     }
 
@@ -319,6 +326,12 @@ impl StateMachines {
     /// Returns the lower wall-clock bound of the last entry that `group` has applied, or zero if none since it was opened.
     pub fn get_applied_wall_time(&self, group: GroupId) -> tailwater_types::UnixMillis {
         self.find_open_group(group).map(|group| group.applied_wall_time).unwrap_or_default()
+    }
+
+    /// Returns the stream bytes that were applied since the last call, minus those that closed groups have dropped before
+    /// a capture. All others appear once in [`CapturedChanges::get_stream_byte_count`].
+    pub fn take_stream_byte_change(&mut self) -> i64 {
+        std::mem::take(&mut self.stream_byte_change)
     }
 
     /// Returns the applied header of `group`.

@@ -206,7 +206,7 @@ impl HealthMonitor {
 
 impl ConditionSource for HealthMonitor {
     fn get_node_condition(&self) -> NodeCondition {
-        let is_over_budget = self.shared.store.get_stats().untiered_bytes >= self.node.get_hot_budget_bytes();
+        let is_over_budget = self.shared.check_hot_budget(self.node.get_hot_budget_bytes());
         let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         NodeCondition {

@@ -1,6 +1,6 @@
 //! Requests for a checkpoint, and the notice of its commit.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -22,6 +22,8 @@ pub(crate) struct CheckpointState {
     /// Notified after each checkpoint.
     pub committed: Notify,
     pub committed_count: AtomicU64,
+    /// The applied stream bytes that no checkpoint has. Workers add theirs once in a tick, so it can briefly be negative.
+    pub pending_stream_bytes: AtomicI64,
 }
 
 impl CheckpointState {

@@ -4,7 +4,7 @@ mod checkpoint_requests;
 mod job_queues;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tailwater_replica_store::{ReplicaStore, SnapshotService};
@@ -36,6 +36,20 @@ pub(crate) struct Shared {
     pub disk_space: Mutex<DiskSpace>,
     pub disk_health: Arc<DiskHealth>,
     pub is_cut_off_from_store: Arc<AtomicBool>,
+}
+
+impl Shared {
+    /// Returns whether the bytes that wait for upload have reached `budget_bytes`. If that is due to those in memory, it
+    /// requests their checkpoint, which uploads and metrics depend on.
+    pub fn check_hot_budget(&self, budget_bytes: u64) -> bool {
+        let pending_bytes = self.checkpoints.pending_stream_bytes.load(Ordering::Relaxed);
+        let saved_bytes = self.store.get_stats().untiered_bytes;
+        let is_exhausted = saved_bytes + pending_bytes.max(0).cast_unsigned() >= budget_bytes;
+        if is_exhausted && saved_bytes < budget_bytes {
+            self.checkpoints.request_now();
+        }
+        is_exhausted
+    }
 }
 
 /// What the node knows about the condition of its disk.

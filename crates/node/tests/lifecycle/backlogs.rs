@@ -1,14 +1,15 @@
-//! The rate at which an idle cluster completes background work.
+//! The rate at which an idle cluster completes background work, and the limit of the backlog of uploads.
 
 use std::time::Duration;
 
 use tailwater_node::MemberChange;
-use tailwater_router::{ForkRequest, ProcedureError};
+use tailwater_router::{ForkRequest, ProcedureError, RouteError, UnavailableCause};
 use tailwater_storage::RowStore;
 use tailwater_types::{Bytes, NodeId, Operation, StreamError};
 use tokio::time::sleep;
 
 use crate::cluster::{Machine, run_test, wait_until};
+use crate::failover::build_append;
 use crate::{build_name, create_streams};
 
 #[test]
@@ -55,5 +56,27 @@ fn purge_removed_replicas_in_consecutive_checkpoints() {
         assert_eq!((stats.checkpoint_count, stats.store.live_bytes), (final_count, 0));
         assert!(final_count - initial_count >= 100, "each checkpoint purges one of over 100 fragments");
         assert_eq!(machines[2].rows.snapshot().scan(b"r"..b"s", 1).unwrap(), [], "replicated rows remain");
+    });
+}
+
+#[test]
+fn count_bytes_before_their_checkpoint_against_the_hot_budget() {
+    const APPEND_BYTES: usize = 64 << 10;
+    run_test(async |mut launcher| {
+        launcher.hot_budget_bytes = 16 * APPEND_BYTES as u64;
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let (router, mut append_count) = (processes[0].wait_for_router().await, 0);
+        let error = loop {
+            match router.submit_write(build_name(0), build_append(vec![b'x'; APPEND_BYTES])).await {
+                Ok(_) => append_count += 1,
+                Err(error) => break error,
+            }
+            sleep(Duration::from_millis(10)).await;
+        };
+        assert_eq!(error, RouteError::Unavailable(UnavailableCause::HotBudgetExhausted));
+        // A node notices within a tick of 20 ms.
+        assert!((16..=18).contains(&append_count), "{append_count} appends were accepted");
     });
 }
