@@ -806,14 +806,17 @@ fn keep_stream_past_its_deadline_expired_under_a_leader_with_older_heartbeats() 
 fn omit_no_stream_whose_deadline_an_uncommitted_patch_removes() {
     let mut cluster = start_timer(Timer::ExpiresAt);
     cluster.advance_time(TIMEOUT - Duration::from_millis(100));
-    (cluster[2].is_wal_hung, cluster[3].is_wal_hung) = (true, true);
+    cluster.drop_packets(|packet| {
+        matches!(&packet.message, Message::Raft { message, .. }
+            if matches!(&message.body, tailwater_types::RaftBody::Append { entries, .. } if !entries.is_empty()))
+    });
     let update =
         MetadataUpdate { expected_version: Default::default(), attributes: None, expiry: Expiry::Retention };
     cluster.send_request(1, 1, build_write(Operation::UpdateMetadata(update)));
-    cluster.advance_time(Duration::from_millis(240));
+    cluster.advance_time(Duration::from_millis(300));
     assert_ne!(list_stream(&mut cluster, 1), Some(false));
-    (cluster[2].is_wal_hung, cluster[3].is_wal_hung) = (false, false);
-    cluster.advance_time(Duration::from_millis(100));
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_secs(1));
     assert_eq!(list_stream(&mut cluster, 1), Some(true));
 }
 
