@@ -9,5 +9,7 @@ No rule can therefore be right in both. The [manual](../../docs/tiering.md#reten
 | A client retries, and reaches no node | The client has stopped |
 | A node that showed no congestion is cut off, and then gets an append | That node has crashed, or gets no append |
 
+A download also has no hold in its first 100 ms. That case could be told apart, but only by two log entries for every read of a stream with a short TTL.
+
 A longer wait moves the first limit, and delays the expiry after every crash by as much. For the third, every silent node would have to hold all timers of the cluster,
 and each leader would have to [probe all nodes](../delay-watermarks.md#options) to notice the silence.

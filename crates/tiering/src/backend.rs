@@ -84,15 +84,16 @@ pub enum BackendError {
 /// Returns a client whose successful PUTs are durable and which never retries by itself.
 /// Sends no request.
 pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_connector(config, PacingConnector { resolver: None })
+    build_store_with_connector(config, PacingConnector { resolver: None, clock: Arc::default() })
 }
 
-/// Like [`build_object_store`], with `resolver` for host names.
+/// Like [`build_object_store`], with `resolver` for host names. The responses set `clock`.
 pub fn build_store_with_resolver(
     config: &ObjectStoreConfig,
     resolver: Arc<dyn DnsResolver>,
+    clock: Arc<crate::StoreClock>,
 ) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_connector(config, PacingConnector { resolver: Some(resolver) })
+    build_store_with_connector(config, PacingConnector { resolver: Some(resolver), clock })
 }
 
 fn build_store_with_connector(
