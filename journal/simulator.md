@@ -111,11 +111,13 @@ also fails if:
 - a Raft safety property is violated, or replicas differ at the same log index, or report different state checksums;
 - a crash or power loss destroys synced data;
 - an object key is reused, or a referenced object is missing;
-- accounted memory exceeds its budget;
+- accounted memory exceeds its budget, or a WAL batch its limit, which shrinks with the log budget;
 - an append takes over 15 s while only a minority is faulty;
 - two minutes after the faults, a group is unhealthy, or untiered bytes, orphans, deleted bytes or requests remain.
 
 ### Scenarios
+
+The scenario `archive-bursts` sends 200 requests at once to one archived stream with a large record.
 
 The scenario `forwarding` is the swarm on 6 to 21 nodes that [forward through a grid](forwarding-grid.md#rules-in-detail).
 

@@ -17,10 +17,14 @@ waiting in a queue two mean hold times before its deadline, because it would oth
 **Test.** The scenario `slow-decoding` failed 15 of 20 seeds before, and passes 100 of 100. `bound_decode_tasks_of_expired_reads_and_let_later_reads_wait_for_them` and
 `refuse_later_pages_that_would_start_too_late_to_finish` in `crates/tiering` fail without the fix.
 
-**What remains.** A router cannot cancel a read, which would need a new message. An overloaded leader therefore spends a part of its time on refused reads. The refused reads of one client
-also keep no order, so one of them can be refused for as long as that client's others exceed the capacity. With 100 streams instead of 64, `slow-decoding` still answers one to three pages
-a second, but 5 of 12 seeds leave a stream unanswered for 120 s. So did `archive-barriers` 5242 at c6ba2d10, whose budget admits one cold read at a time.
+**A second cause.** A router could not cancel a read, so an overloaded leader spent most of its time on refused ones. With 100 streams instead of 64, 5 of 12 seeds of `slow-decoding` left a stream
+unanswered for 120 s. In swarm seed 11004580 at 06648d02, the leader sent 1,242 pages in a minute, and clients received 49.
 
-**Status: open** for that remainder. Swarm seed 11004580 at 06648d02 shows how large the wasted part can be. Its routers have 83 KB each, and its leader runs one cold read at a time. In one minute
-the leader sent 1,242 pages, and clients received 49. The admitted reads wait behind those that the routers have refused, so a message that cancels a read is the next fix.
-Swarm seed 12010993 at 3726fb31 has similar budgets and the same symptom.
+**Its fix** (6f8899ba). A router sends `Cancel` for each read or query that it refuses or repeats after a timeout, or whose client has gone. The leader drops the job from its queues, and its threads skip the job's tasks. It remembers
+at least 4,096 cancellations that find no job, because the request may still wait for its quorum round. Older releases ignore the message, so it needs no cluster version.
+
+**Cost.** One small message for each abandoned read. A client that always gives up before the store answers no longer fills the cache for its next attempt.
+
+**Test.** `slow-decoding` now has 100 streams, and passes 24 of 24 seeds. `cancel_the_attempts_of_refused_and_abandoned_reads` in `crates/router` checks the message.
+
+The refused reads of one client still keep no order among themselves. An archive lookup, which requests share, runs to its end.
