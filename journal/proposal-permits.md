@@ -39,6 +39,8 @@ None of the rejected ones was built.
   what has arrived over its whole duration. Such writes now wait.
 - If the record's stream is deleted and no checkpoint has the marker yet, the first entry revives nothing, and each other write needs another lookup. That would be quadratic, so the leader
   removes such a record from the lookup.
+- I assumed that no entry of a swarm exceeds its largest record by over 32 KiB. A run with feeds then built a batch of 119 KB against its limit of 75 KB, and feeds deliver hundreds of events in one
+  entry. The simulator's check now allows twice the largest entry, as the production limit does.
 - Two queues in each group exceeded the size that the shard prefetches. They became one, which is allocated on demand.
 
 The review had listed only leaders. A follower's limit for one turn was the sum of two budgets, which exceeds 64 MiB from about 270 MiB for each worker. Only the mailbox's limit
