@@ -123,7 +123,7 @@ impl RowScan {
             unsaved_rows.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect();
         let mut next_key = Some(self.key_range.start.to_vec()).filter(|key| key[..] < self.key_range.end[..]);
         let (mut candidates, mut row_count, mut stream_count) =
-            (Vec::new(), self.older_streams.get_length(), 0);
+            (Vec::new(), self.older_streams.get_length() + self.archive.older_stream_count, 0);
         unsaved_rows.append(&mut BTreeMap::from_iter(mem::take(&mut self.older_streams).into_sorted_rows()));
         loop {
             row_count += page.len();

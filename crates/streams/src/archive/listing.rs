@@ -23,7 +23,7 @@ pub struct ArchiveListing {
     pub prefix: Bytes,
     /// The lowest name.
     pub start: Bytes,
-    /// The most names that it visits.
+    /// The most names that it visits. A listing of the newest streams counts only those that it could return.
     pub limit: usize,
 }
 
@@ -34,6 +34,8 @@ pub(crate) struct ArchiveScan {
     eviction_count: u64,
     /// Present in a listing of a group with archived streams.
     pub listing: Option<Box<ListingState>>,
+    /// The archived streams that the listing has found, and that are too old for its answer.
+    pub older_stream_count: usize,
 }
 
 #[derive(Debug)]
@@ -87,7 +89,7 @@ impl ArchiveScan {
             }
             _ => None,
         };
-        Self { eviction_count: get_eviction_count(header), listing }
+        Self { eviction_count: get_eviction_count(header), listing, older_stream_count: 0 }
     }
 
     pub fn get_visited_count(&self) -> usize {
@@ -146,13 +148,17 @@ impl StoredQuery {
             listing.streams.push((update_time, archived.retain_listed_rows()));
         }
         // One stream beyond the limit shows that the answer is incomplete.
+        let older_stream_count = &mut self.scan.archive.older_stream_count;
         if listing.streams.len() > 2 * listing.limit {
             listing.streams.sort_by_key(|(update_time, _)| Reverse(*update_time));
-            listing.streams.truncate(listing.limit + 1);
+            *older_stream_count += listing.streams.drain(listing.limit + 1..).len();
         }
         listing.visited_count += 1;
-        (listing.last_visited, listing.is_truncated) =
-            (Some(name), listing.visited_count >= listing.get_max_visited_count());
+        let count = match listing.order {
+            ListingOrder::Name => listing.visited_count,
+            ListingOrder::NewestFirst => *older_stream_count + listing.streams.len(),
+        };
+        (listing.last_visited, listing.is_truncated) = (Some(name), count >= listing.get_max_visited_count());
         Ok(!listing.is_truncated)
     }
 

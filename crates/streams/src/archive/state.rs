@@ -55,6 +55,10 @@ impl Default for DueTimes {
 }
 
 impl DueTimes {
+    /// The start of each index.
+    pub const ZERO: Self =
+        Self { retention: UnixMillis::ZERO, idle: UnixMillis::ZERO, deadline: UnixMillis::ZERO };
+
     /// Returns the bounds of one stream.
     pub(crate) fn for_stream(expiry: Expiry, index_time: UnixMillis) -> Self {
         match expiry {

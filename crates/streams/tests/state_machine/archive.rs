@@ -54,11 +54,9 @@ fn compare_rows_and_runs(left: &Replica, right: &Replica) {
 
 /// Returns the records of all streams in the checkpoint that can be archived.
 pub fn select_all_streams(replica: &Replica) -> Vec<(StreamName, Bytes)> {
-    let min_due_times =
-        DueTimes { retention: UnixMillis::ZERO, idle: UnixMillis::ZERO, deadline: UnixMillis::ZERO };
     let policy = SelectionPolicy {
         max_last_use_time: UnixMillis::MAX,
-        min_due_times,
+        min_due_times: DueTimes::ZERO,
         max_record_bytes: 2000,
         is_preview: false,
     };
@@ -779,4 +777,38 @@ fn request_lookup_before_proposal_for_name_that_is_not_cached() {
         replica.immediate_reader.as_ref().unwrap().attempt_count.store(1, Ordering::Relaxed);
         assert_eq!(replica.machines.needs_lookup(GROUP, &command), is_lookup_expected, "{name}");
     }
+}
+
+/// Lists the newest stream with the prefix `c`, as if the runs had `record` under `name_count` names for each entry.
+fn list_newest_stream(replica: &mut Replica, records: &[(&ArchiveLookup, usize)]) -> Answer {
+    let order = ListingOrder::NewestFirst;
+    let query =
+        Query::ListStreams { prefix: "c".into(), after: None, includes_deleted: false, limit: 1, order };
+    let QueryPlan::Stored(mut stored) = replica.plan_query(&query) else { panic!("a listing reads rows") };
+    let lookups = records.iter().flat_map(|&(lookup, name_count)| std::iter::repeat_n(lookup, name_count));
+    for (index, lookup) in lookups.enumerate() {
+        let (name, record) = (parse_name(&format!("c{index:06}")), lookup.record.as_ref().unwrap());
+        if !stored.add_archived_stream(&replica.saved.rows, name, record).unwrap() {
+            break;
+        }
+    }
+    stored.execute(&replica.saved.rows, |_| false).unwrap()
+}
+
+#[test]
+fn count_only_existing_streams_against_limit_of_sorted_listing() {
+    let mut replica = Replica::new(0);
+    let [deleted, existing] = &restore_and_archive_streams(&mut replica)[..] else { unreachable!() };
+    assert!(execute_archive_command(&mut replica, ArchiveCommand::Revive(parse_name("a"), deleted.clone())));
+    replica.execute_command(build_command("a", None, Operation::Delete));
+    replica.write_checkpoint();
+    let answer = list_newest_stream(&mut replica, &[(deleted, 10), (existing, MAX_SORTED_STREAM_COUNT)]);
+    assert!(matches!(answer, Answer::Streams { .. }), "{answer:?}");
+
+    let Command::Stream(command) = build_create("c-local", Expiry::Retention) else { unreachable!() };
+    let lookup = ArchiveLookup { record: None, ..existing.clone() };
+    replica.execute_command(Command::StreamAfterLookup(Box::new((command, lookup))));
+    replica.write_checkpoint();
+    let answer = list_newest_stream(&mut replica, &[(existing, MAX_SORTED_STREAM_COUNT)]);
+    assert_eq!(answer, Answer::TooManyStreams);
 }
