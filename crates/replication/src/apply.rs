@@ -261,6 +261,9 @@ impl Group {
             Proposed::Maintenance { ref record, proposal_id } => {
                 if let Ok(applied) = context.machines.apply_record(self.id, position, record) {
                     let is_accepted = self.publish_event(applied, context);
+                    if is_accepted {
+                        self.end_tails_of_lost_streams(&record.command, context);
+                    }
                     if let Some(proposal_id) = proposal_id {
                         let result =
                             if is_accepted { ProposalResult::Accepted } else { ProposalResult::Rejected };

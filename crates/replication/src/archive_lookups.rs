@@ -137,6 +137,8 @@ pub struct LookupTicket {
 
 impl Group {
     /// Starts or joins a lookup of `name`, which the applied state says that `request` needs.
+    ///
+    /// That is no delay for timers: every creation has a lookup, and routers report the requests that wait long.
     #[cold]
     pub(crate) fn wait_for_lookup(
         &mut self,
@@ -161,7 +163,7 @@ impl Group {
             let min_version = min_version.expect("only a group with archived streams needs a lookup");
             context.output.start_job(Job::LookUpArchive(LookupTicket {
                 group: self.id,
-                name: name.clone(),
+                name,
                 min_version,
                 client_id: request.get_client_id(),
             }));
@@ -170,7 +172,6 @@ impl Group {
         lookup.byte_count += byte_count;
         state.byte_count += byte_count;
         context.stored_requests.begin_job(requester, self.id, context.now);
-        self.record_delayed_requests(&[name], false, context);
     }
 
     /// Notes that the entry at `index` has `command`.
@@ -178,6 +179,16 @@ impl Group {
     pub(crate) fn record_eviction(&mut self, command: &Command, index: LogIndex) {
         if matches!(command, Command::Archive(command) if matches!(**command, ArchiveCommand::Evict(..))) {
             self.leader.last_eviction = (self.get_led_term(), index);
+        }
+    }
+
+    /// Runs after `command` is accepted. The streams of a lost table vanish without events, and their IDs are unknown.
+    /// All routers therefore subscribe again, which ends the tails of those streams.
+    pub(crate) fn end_tails_of_lost_streams(&mut self, command: &Command, context: &mut Context) {
+        if matches!(command, Command::Archive(command) if matches!(**command, ArchiveCommand::CommitRunAfterLoss(_)))
+            && self.leader.subscriptions.drop_matching(self.id, |_| true, context)
+        {
+            self.record_unknown_tails(context);
         }
     }
 

@@ -165,7 +165,7 @@ impl Subscriptions {
     }
 
     /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes. Returns whether there were any.
-    fn drop_matching(
+    pub(crate) fn drop_matching(
         &mut self,
         group: GroupId,
         predicate: impl Fn(NodeId) -> bool,

@@ -1,14 +1,16 @@
 //! Tables that the bucket loses, or that a forced recovery needs although a merge has replaced them.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_archive::has_table_trailer;
+use tailwater_router::TailItem;
 use tailwater_storage::Disk;
 use tailwater_types::{Bytes, Expiry, Operation, Outcome, ReadStart, StreamError, StreamName};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     ArchivedStreams, CHECK, add_streams, check_archived_count, find_archive_state, start_archived_cluster,
@@ -23,7 +25,7 @@ use crate::run_state::{count_path, verify};
 use crate::signal::wait_until;
 use crate::workloads::{append_record, retry_until_answered};
 
-fn list_tables(cluster: &Cluster) -> BTreeSet<Bytes> {
+pub(super) fn list_tables(cluster: &Cluster) -> BTreeSet<Bytes> {
     cluster.bucket.lock_state().objects.values().filter(|bytes| has_table_trailer(bytes)).cloned().collect()
 }
 
@@ -53,7 +55,11 @@ async fn accept_loss(cluster: &Cluster) {
 }
 
 /// Submits `operation` without the model, which knows neither of an accepted loss nor of a discarded entry.
-async fn submit_unchecked_write(client: &Client, stream: &Stream, operation: Operation) -> Outcome {
+pub(super) async fn submit_unchecked_write(
+    client: &Client,
+    stream: &Stream,
+    operation: Operation,
+) -> Outcome {
     retry_until_answered(CHECK, stream, RECOVERY_TIMEOUT, async || {
         let (_, router) = client.draw_router().expect("a node serves");
         router.submit_write(stream.name.clone(), operation.clone()).await
@@ -134,6 +140,9 @@ pub(in crate::scenarios) async fn run_lost_tables() {
     })
     .await;
     streams.extend(add_streams(&client, &[Expiry::Retention; 3]).await);
+    let (process, router) = client.draw_router().expect("a node serves");
+    let tail = router.open_tail(changed_stream.name.clone(), ReadStart::Tail).await;
+    let mut tail = tail.expect("the group serves").expect("the stream exists");
     super::wait_until_archived(cluster, streams.len()).await;
     cluster.bucket.lose_objects(|bytes| has_table_trailer(bytes) && !older_tables.contains(bytes)).await;
     let (lost_streams, intact_streams) = partition_by_refusal(&client, streams).await;
@@ -154,6 +163,10 @@ pub(in crate::scenarios) async fn run_lost_tables() {
     let expected_names: BTreeSet<_> = intact_streams.iter().map(|(stream, _)| stream.name.clone()).collect();
     verify!(CHECK, names == expected_names, "listed {names:?}; expected {expected_names:?}");
     wait_until(CHECK, RECOVERY_TIMEOUT, || check_archived_count(cluster, intact_streams.len())).await;
+    let item = timeout(RECOVERY_TIMEOUT, poll_fn(|context| tail.poll_next(context))).await;
+    let has_ended = matches!(item, Ok(TailItem::Deleted | TailItem::Failed(_))) || process.exited.is_raised();
+    verify!(CHECK, has_ended, "the tail of {} got {item:?}", changed_stream.name);
+    drop(tail);
     for (stream, append) in &lost_streams {
         let outcome = submit_unchecked_write(&client, stream, append.clone()).await;
         verify!(CHECK, outcome == Outcome::Rejected(StreamError::NotFound), "{}: {outcome:?}", stream.name);
