@@ -1,5 +1,6 @@
 //! The input of a checkpoint and the output of recovery.
 
+use tailwater_streams::archive::DueTimes;
 use tailwater_streams::{CapturedChanges, GroupChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex};
 
@@ -40,6 +41,18 @@ pub enum GroupAction {
     Install(StagedSnapshot),
     /// Deletes the state. The Raft state is still saved.
     Remove,
+}
+
+impl GroupAction {
+    /// Returns lower bounds of the times at which the action adds rows to the expiry indexes.
+    pub(crate) fn find_first_expiry_times(&self) -> DueTimes {
+        match self {
+            Self::Update(Some(changes)) => changes.find_first_expiry_times(),
+            Self::Encode(changes) => changes.find_first_expiry_times(),
+            Self::Install(_) => DueTimes::ZERO,
+            Self::Update(None) | Self::Remove => DueTimes::default(),
+        }
+    }
 }
 
 /// The last checkpoint, as found by [`crate::ReplicaStore::open`].

@@ -1,9 +1,11 @@
 //! The store's thread-safe interface.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tailwater_storage::{Disk, RowSnapshot, RowStore};
+use tailwater_streams::archive::DueTimes;
 use tailwater_streams::{ImmediateRowReader, RowLoad};
 use tailwater_types::{Bytes, GroupId, UnixMillis};
 
@@ -74,6 +76,8 @@ pub struct ReplicaStore {
     writer: Mutex<Result<Writer, String>>,
     committed: RwLock<Arc<CommittedState>>,
     maintenance_schedule: Mutex<MaintenanceSchedule>,
+    /// See [`Self::take_first_expiry_times`].
+    first_expiry_times: Mutex<BTreeMap<GroupId, DueTimes>>,
     pub(crate) row_store: Arc<dyn RowStore>,
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
@@ -104,6 +108,7 @@ impl ReplicaStore {
         let store = Self {
             committed: RwLock::new(Arc::new(writer.build_committed_state())),
             maintenance_schedule: Mutex::new(writer.build_maintenance_schedule()?),
+            first_expiry_times: Mutex::default(),
             row_store: writer.row_store.clone(),
             config,
             hot_files: writer.hot_files.clone(),
@@ -121,12 +126,28 @@ impl ReplicaStore {
         let AbandonedSnapshots { keyspaces, rows } = std::mem::take(&mut *self.abandoned_snapshots.lock());
         // This frees their tables, whose space the checkpoint may need.
         drop(rows);
+        let added_times: Vec<_> = checkpoint
+            .groups
+            .iter()
+            .map(|entry| (entry.group, entry.action.find_first_expiry_times()))
+            .collect();
         self.with_writer(|writer| {
             writer.detached_keyspaces.extend(keyspaces);
             writer.apply_checkpoint(checkpoint, wall_time)?;
             writer.run_maintenance(wall_time)?;
             self.commit_and_publish(writer)
-        })
+        })?;
+        let mut first_times = self.first_expiry_times.lock();
+        added_times
+            .into_iter()
+            .for_each(|(group, times)| first_times.entry(group).or_default().lower_to(times));
+        Ok(())
+    }
+
+    /// Returns the earliest times at which checkpoints have added rows to the expiry indexes of `group` since the
+    /// previous call. Every later view has those checkpoints. Does not block.
+    pub fn take_first_expiry_times(&self, group: GroupId) -> DueTimes {
+        self.first_expiry_times.lock().remove(&group).unwrap_or_default()
     }
 
     /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.

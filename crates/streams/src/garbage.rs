@@ -9,6 +9,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, StreamId, StreamName, Term, UnixMillis};
 
+use crate::archive::DueTimes;
+use crate::changes::{CapturedChanges, GroupChanges};
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, scan_values};
 use crate::manifest::QueuedDeletion;
@@ -54,6 +56,37 @@ pub fn list_expiry_candidates(
         Ok(((UnixMillis(time), StreamId(stream_id)), decode_value(value)?))
     };
     rows.scan(&start..&end, limit)?.iter().map(decode_row).collect()
+}
+
+/// Returns the earliest time among the `put_keys` of each [`ExpiryIndex`].
+fn find_first_expiry_times<'a>(put_keys: impl Iterator<Item = &'a [u8]>) -> DueTimes {
+    let mut times = DueTimes::default();
+    for key in put_keys {
+        let first_time = match key[0] {
+            keys::DEADLINE_TAG => &mut times.deadline,
+            keys::IDLE_TAG => &mut times.idle,
+            keys::RETENTION_TAG => &mut times.retention,
+            _ => continue,
+        };
+        *first_time = UnixMillis(keys::decode_numbers(key).map_or(0, |[time]| time)).min(*first_time);
+    }
+    times
+}
+
+impl CapturedChanges {
+    /// Returns the earliest time at which these changes add a row to each [`ExpiryIndex`].
+    pub fn find_first_expiry_times(&self) -> DueTimes {
+        find_first_expiry_times(self.writes.iter_puts().map(|(key, _)| key))
+    }
+}
+
+impl GroupChanges {
+    /// See [`CapturedChanges::find_first_expiry_times`].
+    pub fn find_first_expiry_times(&self) -> DueTimes {
+        find_first_expiry_times(
+            self.rows.iter().filter(|(_, value)| value.is_some()).map(|(key, _)| &key[..]),
+        )
+    }
 }
 
 /// Returns up to `limit` manifest entries, from the first that ends at or after `segment_id`.

@@ -41,6 +41,8 @@ pub(crate) struct Cluster {
     pub surviving_nodes: RefCell<Vec<NodeId>>,
     /// Whether such a node may return to an old directory before it has published a position, which loses data.
     pub allows_undetectable_copies: std::cell::Cell<bool>,
+    /// Replaces `streams.retention` of `settings` in the processes that start later.
+    pub changed_retention: Cell<Option<Duration>>,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
     is_bootstrapped: Cell<bool>,
@@ -81,6 +83,7 @@ impl Cluster {
             faults_ended: Flag::default(),
             surviving_nodes: RefCell::default(),
             allows_undetectable_copies: false.into(),
+            changed_retention: Cell::default(),
             clients_ended: Flag::default(),
             is_bootstrapped: Cell::new(false),
             machines: RefCell::default(),

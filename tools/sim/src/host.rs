@@ -280,6 +280,7 @@ impl Host {
             },
             lifecycle: tailwater_tiering::LifecycleConfig {
                 accepted_epoch: self.cluster.recoveries.accepted_epoch.get(),
+                retention: self.cluster.changed_retention.get().unwrap_or(settings.node.lifecycle.retention),
                 ..settings.node.lifecycle
             },
             ..settings.node.clone()

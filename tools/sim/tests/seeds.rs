@@ -180,6 +180,26 @@ fn expire_archived_streams_punctually() {
 }
 
 #[test]
+fn expire_archived_streams_although_passes_are_missed() {
+    assert_seeds_pass("archive-missed-passes", 0..4);
+}
+
+#[test]
+fn apply_shorter_retention_to_archived_streams() {
+    assert_seeds_pass("archive-shorter-retention", 0..2);
+}
+
+#[test]
+fn keep_timers_running_beside_overdue_due_time() {
+    assert_seeds_pass("archive-stale-due-time", 0..1);
+}
+
+#[test]
+fn keep_timers_running_beside_lost_table() {
+    assert_seeds_pass("archive-lost-timers", 0..2);
+}
+
+#[test]
 fn restore_with_few_local_rows() {
     assert_seeds_pass("archive-bounded-restore", 0..4);
 }

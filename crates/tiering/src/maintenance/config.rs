@@ -8,7 +8,8 @@ const MAX_DEFAULT_TAKEOVER_DELAY: Duration = Duration::from_hours(24);
 /// An erasure round starts a fifth of the deadline before its end, or earlier.
 const DEADLINE_SHARES_PER_TAKEOVER_DELAY: u32 = 7;
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A stream is removed within a minute, which also covers a checkpoint, a scan of the row archive and a backlog.
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// When stored data is removed. No value affects what a read of a live stream returns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -30,7 +30,7 @@ use std::time::Duration;
 use tailwater_budget::Budget;
 use tailwater_replica_store::GroupView;
 use tailwater_segment::SegmentError;
-use tailwater_streams::{Command, GroupHeader};
+use tailwater_streams::{Command, GroupHeader, GroupTime};
 use tailwater_types::{ObjectKey, Partitioning, Priority};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
@@ -146,6 +146,8 @@ impl Maintenance {
             context: &self.context,
             led_group,
             is_deletion_blocked: Cell::new(false),
+            archive_lock: ConcurrencyLimit::new(1),
+            archive_scan_duration: Cell::default(),
         };
         if let Some(source) = self.context.config.restore_source {
             Box::pin(task.run_restore(source)).await;
@@ -155,7 +157,8 @@ impl Maintenance {
             task.run_compaction(),
             task.watch_erasure_deadline(),
             task.run_collection(),
-            task.run_archiver()
+            task.run_archiver(),
+            task.run_revival()
         );
     }
 }
@@ -168,12 +171,16 @@ struct GroupTask<'a, Host> {
     led_group: LedGroup,
     /// Whether the first queued object may be the only copy of its bytes. A merge would then only add a copy.
     is_deletion_blocked: Cell<bool>,
+    /// Held by a scan for due archived streams, and by the commits and evictions that would invalidate it.
+    archive_lock: ConcurrencyLimit,
+    /// How long the last such scan took, with its waits.
+    archive_scan_duration: Cell<Duration>,
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn run_expiry(&self) {
         let mut timer = self.start_timer(self.get_config().get_expiry_interval());
-        let mut cursors = ExpiryCursors::default();
+        let mut cursors = ExpiryCursors::new();
         loop {
             timer.tick().await;
             self.report_result("expiry", Box::pin(self.expire_streams(&mut cursors)).await);
@@ -294,6 +301,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Returns the header of the last checkpoint. Performs no I/O.
     fn get_header(&self) -> GroupHeader {
         self.context.replicas.open_view(self.led_group.group).get_header().cloned().unwrap_or_default()
+    }
+
+    async fn read_time(&self) -> Result<GroupTime> {
+        self.host.read_group_time(self.led_group.group).await.ok_or(MaintenanceError::Outdated)
     }
 
     /// Waits for a checkpoint whose header satisfies `is_ready`, which the applied header already does.

@@ -1,8 +1,9 @@
-//! The rate at which a backlog of expired streams is removed.
+//! When expired streams are removed, and at which rate.
 
 use std::time::Duration;
 
 use tailwater_tiering::{LifecycleConfig, TieringConfig};
+use tailwater_types::{Expiry, Operation, UnixMillis};
 
 use crate::node::{TestNode, build_config, build_create};
 
@@ -46,4 +47,28 @@ async fn expire_streams_as_fast_as_they_are_created() {
     }
     let expired_count = node.get_metrics().expired_streams.get_value();
     assert!(expired_count >= 4000, "{expired_count} streams expired while 4000 were created");
+}
+
+#[tokio::test(start_paused = true)]
+async fn remove_large_backlog_within_a_minute() {
+    const RETENTION_SECONDS: u32 = 240;
+    let retention = Duration::from_secs(RETENTION_SECONDS.into());
+    let lifecycle = LifecycleConfig { retention, ..Default::default() };
+    let mut node = TestNode::start(1, TieringConfig { lifecycle, ..build_config() });
+    // Batches with pauses would take two minutes.
+    node.shard.expiry_delay.set(Duration::from_millis(300));
+    create_streams(&node, "old", 2 * STREAM_COUNT - 1);
+    node.run_with_checkpoints(RETENTION_SECONDS + 60).await;
+    assert_eq!(node.get_metrics().expired_streams.get_value(), 2 * STREAM_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn remove_stream_with_past_expiry_within_a_minute() {
+    let mut node = TestNode::start(1, build_config());
+    node.run_with_checkpoints(130).await;
+    let Operation::Create(mut create) = build_create("text".into()) else { unreachable!() };
+    create.expiry = Expiry::At(UnixMillis(1_000_000));
+    node.shard.apply_named_operation("past", Operation::Create(create));
+    node.run_with_checkpoints(60).await;
+    assert_eq!(node.get_metrics().expired_streams.get_value(), 1);
 }

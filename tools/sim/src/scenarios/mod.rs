@@ -115,6 +115,16 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "archive-lookup-flood", run: || archive::fairness::run_lookup_flood().boxed_local() },
     Scenario { name: "archive-bursts", run: || archive::bursts::run_bursts().boxed_local() },
     Scenario { name: "archive-expiry", run: || archive::lifecycle::run_punctual_expiry().boxed_local() },
+    Scenario { name: "archive-missed-passes", run: || archive::timers::run_missed_passes().boxed_local() },
+    Scenario {
+        name: "archive-shorter-retention",
+        run: || archive::timers::run_shorter_retention().boxed_local(),
+    },
+    Scenario { name: "archive-stale-due-time", run: || archive::timers::run_stale_due_time().boxed_local() },
+    Scenario {
+        name: "archive-lost-timers",
+        run: || archive::timers::run_timers_beside_lost_table().boxed_local(),
+    },
     Scenario {
         name: "archive-bounded-restore",
         run: || archive::lifecycle::run_bounded_restore().boxed_local(),

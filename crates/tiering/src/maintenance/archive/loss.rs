@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use tailwater_streams::archive::{ArchiveState, TableDescriptor, list_live_tables};
+use tailwater_types::ObjectKey;
 use tokio::time::Instant;
 
 use super::ArchiverState;
@@ -12,10 +13,14 @@ use crate::maintenance::{GroupTask, Result};
 use crate::{TieringHost, WriteAccess};
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
-    /// Returns whether the bucket is known to lack a table that this node cannot upload.
-    pub(super) fn has_unrepairable_table(&self) -> bool {
+    /// Returns the tables that the bucket is known to lack, and that this node cannot upload.
+    pub(super) fn list_unrepairable_tables(&self) -> BTreeSet<ObjectKey> {
         let objects = self.context.missing_objects.list_unrepairable_objects(self.led_group.group);
-        objects.into_iter().any(|object| TableDescriptor::from_object(object).is_some())
+        objects.into_iter().filter_map(TableDescriptor::from_object).map(|table| table.key).collect()
+    }
+
+    pub(super) fn has_unrepairable_table(&self) -> bool {
+        !self.list_unrepairable_tables().is_empty()
     }
 
     /// Lists the group's objects. While none is missing, it does so at most once in each `tiering.gc_interval`.

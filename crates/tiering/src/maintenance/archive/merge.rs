@@ -87,15 +87,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             {
                 let records: Vec<_> =
                     streams.into_iter().map(|(stream, record)| (stream.get_name().clone(), record)).collect();
-                let successor =
-                    records.last().map(|(name, _)| [name.as_str().as_bytes(), &[0]].concat().into());
                 if writer.add_records(records).await? && scanner.fetched_bytes >= slice_bytes {
-                    next_name = successor;
+                    next_name = Some(scanner.get_next_name());
                 }
             }
             remaining_bytes = remaining_bytes.saturating_sub(scanner.fetched_bytes);
         }
-        writer.commit_run().await?;
+        drop(writer.commit_run().await?);
         self.context.metrics.archive_merges.add(1);
         Ok(())
     }

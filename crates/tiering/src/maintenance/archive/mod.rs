@@ -1,7 +1,7 @@
 //! The archiver: moves the rows of a group's idle streams to the bucket, in the order upload, commit, evict.
 //!
-//! One pass revives the streams that will soon expire, adds a run, merges runs, and removes what is dead. No two of
-//! these steps overlap, and a failed pass is not resumed. `journal/row-archive.md` has the design.
+//! One pass adds a run, merges runs, and removes what is dead. No two of these steps overlap, and a failed pass is not
+//! resumed. [`revival`] has its own loop. `journal/row-archive.md` has the design.
 
 mod collection;
 mod loss;
@@ -38,8 +38,6 @@ const MAX_EVICTION_BYTES: usize = 32 << 10;
 /// What a leader remembers between its passes.
 #[derive(Default)]
 struct ArchiverState {
-    /// How long the last scan for due streams took, with its waits.
-    scan_duration: Duration,
     /// The start of the last search for idle streams that has succeeded.
     last_search: Option<Instant>,
     /// The markers below this count are purged.
@@ -88,24 +86,30 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.get_config().limit_interval(self.get_config().archive_delay / PASSES_PER_DELAY)
     }
 
+    /// Fails while the last checkpoint is from before a forced recovery.
+    fn require_current_epoch(&self, header: &GroupHeader) -> Result<()> {
+        if header.epoch != self.led_group.status.epoch {
+            self.host.request_checkpoint();
+            return Err(MaintenanceError::Outdated);
+        }
+        Ok(())
+    }
+
     async fn run_archive_pass(&self, state: &mut ArchiverState) -> Result<()> {
         let header = self.get_header();
         if !header.is_active(ClusterVersion::ROW_ARCHIVE) {
             return Ok(());
-        } else if header.epoch != self.led_group.status.epoch {
-            self.host.request_checkpoint();
-            return Err(MaintenanceError::Outdated);
         }
+        self.require_current_epoch(&header)?;
         self.report_overdue_records();
         // A missing table must not stop the archiving of other streams, nor a failed upload the erasure of names.
         let verification_result = self.verify_tables(state).await;
-        let revival_result = self.revive_due_streams(state).await;
         self.require_delete_access()?;
         let archiving_result = self.archive_idle_streams(state).await;
         let merge_result = self.merge_due_runs(true).await;
         self.purge_markers(state).await?;
         self.collect_dead_runs(state).await?;
-        verification_result.and(revival_result).and(archiving_result).and(merge_result)
+        verification_result.and(archiving_result).and(merge_result)
     }
 
     fn get_archive_state(&self) -> ArchiveState {
@@ -122,10 +126,6 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         result.inspect_err(|_| self.host.request_checkpoint())
     }
 
-    async fn read_time(&self) -> Result<GroupTime> {
-        self.host.read_group_time(self.led_group.group).await.ok_or(MaintenanceError::Outdated)
-    }
-
     /// Returns the index times before which streams expire within `horizon`.
     fn compute_due_limits(&self, time: GroupTime, horizon: Duration) -> DueTimes {
         let horizon_ms = u64::try_from(horizon.as_millis()).unwrap_or(u64::MAX);
@@ -138,8 +138,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Returns the time of `pass_count` passes, and the margin for a scan.
-    fn compute_horizon(&self, state: &ArchiverState, pass_count: f64) -> Duration {
-        (self.get_archive_interval() + state.scan_duration).mul_f64(pass_count)
+    fn compute_horizon(&self, pass_count: f64) -> Duration {
+        (self.get_archive_interval() + self.archive_scan_duration.get()).mul_f64(pass_count)
             + self.context.config.archive.revival_margin
     }
 
@@ -156,7 +156,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         };
         let delay_ms = u64::try_from(delay.as_millis()).unwrap_or(u64::MAX);
-        self.archive_streams(state, time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await?;
+        self.archive_streams(time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await?;
         state.last_search = Some(start_time);
         Ok(())
     }
@@ -164,14 +164,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Each eviction needs `required_access`.
     async fn archive_streams(
         &self,
-        state: &ArchiverState,
         time: GroupTime,
         max_last_use_time: ServiceMillis,
         required_access: WriteAccess,
     ) -> Result<()> {
         let mut policy = SelectionPolicy {
             max_last_use_time,
-            min_due_times: self.compute_due_limits(time, self.compute_horizon(state, 4.0)),
+            min_due_times: self.compute_due_limits(time, self.compute_horizon(4.0)),
             max_record_bytes: MAX_VALUE_BYTES,
             is_preview: true,
         };
@@ -189,7 +188,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 break;
             }
         }
-        self.evict_run(writer.commit_run().await?, required_access).await
+        let (run, _archive_lock) = writer.commit_run().await?;
+        self.evict_run(run, required_access).await
     }
 
     async fn has_idle_stream(&self, policy: SelectionPolicy) -> Result<bool> {

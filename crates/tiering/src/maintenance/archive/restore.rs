@@ -53,7 +53,7 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         task.fence_earlier_uploads().await?;
         let time = task.read_time().await?;
         // The restored objects have no local copy either, and need no further access.
-        task.archive_streams(&self.state, time, UnixMillis::MAX, WriteAccess::Upload).await?;
+        task.archive_streams(time, UnixMillis::MAX, WriteAccess::Upload).await?;
         let header = task.get_header();
         (self.stream_count, self.retained_count) = (header.stream_count, header.count_local_streams());
         task.merge_due_runs(false).await?;

@@ -9,6 +9,7 @@ use tailwater_streams::archive::{
     ArchiveCommand, ArchiveRun, ArchiveRunId, ArchiveState, IndexPageRow, TableDescriptor,
 };
 use tailwater_types::{ObjectKey, Priority, StreamName};
+use tokio::sync::SemaphorePermit;
 
 use super::scanner::RecordScanner;
 use crate::TieringHost;
@@ -98,17 +99,20 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
         Ok(is_complete)
     }
 
-    /// Returns the run once a checkpoint has it, so that lookups can use it before its first eviction.
-    pub async fn commit_run(mut self) -> Result<ArchiveRun> {
+    /// Returns the run once a checkpoint has it, so that lookups can use it before its first eviction. Also returns
+    /// the task's `archive_lock`, which the evictions need.
+    pub async fn commit_run(mut self) -> Result<(ArchiveRun, SemaphorePermit<'a>)> {
         self.upload_table().await?;
         let Self { task, run, .. } = self;
+        // The writer has no memory now, for which the holder of the lock may wait.
+        let archive_lock = task.archive_lock.acquire_slot().await;
         let command = match self.lost_keys.is_empty() {
             true => ArchiveCommand::CommitRun { run, replaced_count: self.replaced_runs.len() as u32 },
             false => ArchiveCommand::CommitRunAfterLoss(run),
         };
         task.commit_archive_command(command).await?;
         task.wait_for_archive_state(|archive| archive.committed_run_id >= run.run_id).await;
-        Ok(run)
+        Ok((run, archive_lock))
     }
 
     async fn upload_table(&mut self) -> Result<()> {

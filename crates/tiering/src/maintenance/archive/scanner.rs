@@ -29,6 +29,8 @@ pub(super) struct RecordScanner<'a, Host> {
     /// A checkpoint with another one may lack the index pages.
     committed_run_id: ArchiveRunId,
     uses_cache: bool,
+    /// See [`Self::get_next_name`].
+    next_name: Bytes,
     /// The size of the chunks so far.
     pub fetched_bytes: u64,
     /// The caller has waited for the rate of merges for this many of them.
@@ -48,6 +50,7 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
         let memory_bytes = runs.len() * read_ahead_bytes as usize + BATCH_MEMORY_BYTES;
         Self {
             task,
+            next_name: start.clone(),
             scan: Some(RunScan::new(runs, Bytes::new(), start, read_ahead_bytes, MIN_BLOCKS_PER_FETCH)),
             committed_run_id,
             uses_cache: true,
@@ -66,6 +69,11 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
         Self { uses_cache: false, ..self }
     }
 
+    /// Returns the start of a scan that continues after the last batch.
+    pub fn get_next_name(&self) -> Bytes {
+        self.next_name.clone()
+    }
+
     /// Returns those of the next streams that `is_kept`, each with its record, or `None` after the last batch.
     pub async fn read_batch(
         &mut self,
@@ -73,23 +81,25 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
     ) -> Result<Option<Vec<(ArchivedStream, Bytes)>>> {
         let Some(mut scan) = self.scan.take() else { return Ok(None) };
         let committed_run_id = self.committed_run_id;
-        let (streams, continuation) = (self.task)
+        let (streams, last_name, continuation) = (self.task)
             .read_view(move |view, header| {
                 if header.get_archive_version().run_id != committed_run_id {
                     return Err(MaintenanceError::Outdated);
                 }
-                let (mut streams, mut byte_count) = (Vec::new(), 0);
+                let (mut streams, mut last_name, mut byte_count) = (Vec::new(), None, 0);
                 while byte_count < BATCH_BYTES {
                     let (name, record) = match scan.take_step(view, &|_, _| None)? {
                         ScanStep::Record(name, record) => (name, record),
-                        ScanStep::NeedsChunks(chunks) => return Ok((streams, Some((scan, chunks)))),
-                        ScanStep::Finished => return Ok((streams, None)),
+                        ScanStep::NeedsChunks(chunks) => {
+                            return Ok((streams, last_name, Some((scan, chunks))));
+                        }
+                        ScanStep::Finished => return Ok((streams, last_name, None)),
                     };
                     byte_count += name.as_str().len() + record.len();
-                    let stream = ArchivedStream::decode(name, &record)?;
+                    let stream = ArchivedStream::decode(last_name.insert(name).clone(), &record)?;
                     streams.extend(is_kept(view, &stream)?.then_some((stream, record)));
                 }
-                Ok((streams, Some((scan, Vec::new()))))
+                Ok((streams, last_name, Some((scan, Vec::new()))))
             })
             .await?;
         if let Some((mut scan, chunks)) = continuation {
@@ -99,6 +109,9 @@ impl<'a, Host: TieringHost> RecordScanner<'a, Host> {
                 scan.add_chunk(*run_index, chunk, &bytes);
             }
             self.scan = Some(scan);
+        }
+        if let Some(name) = last_name {
+            self.next_name = [name.as_str().as_bytes(), &[0]].concat().into();
         }
         Ok(Some(streams))
     }
