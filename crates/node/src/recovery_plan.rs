@@ -5,7 +5,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
-use tailwater_raft::{can_elect_unanimously, find_kept_index, get_epoch, get_members, has_quorum, is_voter};
+use tailwater_raft::{
+    can_elect_unanimously, find_kept_index_beside_suspects, get_epoch, get_members, has_quorum, is_voter,
+};
 use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{ClusterId, GroupId, LogIndex, LogPosition, NodeId, Trust};
 
@@ -177,25 +179,15 @@ fn plan_group(
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
     let logs = replicas.filter(|(_, replica)| replica.epoch == best.epoch);
-    // Each suspected original, such as the loser of a claim, may be current, or may have forgotten acknowledgements.
-    // The survivor keeps what any combination requires. Only the members' states matter, which bounds the count.
-    let members = get_members(membership);
-    let kept_indexes = (0..1_u32 << members.len()).map(|outdated_mask| {
-        let build_evidence = |(node, replica): (NodeId, &ReplicaReport)| {
-            let member_index = members.iter().position(|member| *member == node);
-            let is_outdated = member_index.is_some_and(|index| outdated_mask & (1 << index) != 0);
-            let mut evidence = replica.evidence.clone();
-            evidence.is_outdated |= is_outdated && replica.saved_trust != Trust::Lost;
-            (node, evidence)
-        };
-        find_kept_index(membership, &logs.clone().map(build_evidence).collect::<Vec<_>>())
-    });
+    let logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
+    let kept_index =
+        find_kept_index_beside_suspects(membership, &logs, |node| get_saved_trust(node) != Some(Trust::Lost));
     // The operator discards the later directories of a superseded cluster. Without them, an election would keep the
     // most complete log, once each unreachable voter has an empty disk.
     let can_elect_with_empty_disks =
         can_elect_unanimously(membership, |node| get_saved_trust(node).or(Some(Trust::Lost)));
     let keeps_whole_log = has_quorum || (is_superseded && can_elect_with_empty_disks);
-    let committed_index = kept_indexes.flatten().max().filter(|_| !keeps_whole_log);
+    let committed_index = kept_index.filter(|_| !keeps_whole_log);
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,

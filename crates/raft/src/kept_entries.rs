@@ -11,7 +11,7 @@ use crate::quorum::{has_any_majority, has_quorum};
 use crate::replica::Role;
 use crate::{Replica, get_members};
 
-/// What [`find_kept_index`] needs to know about one replica.
+/// What [`find_kept_index_beside_suspects`] needs to know about one replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEvidence {
     /// The replica's current term.
@@ -56,7 +56,30 @@ impl LogEvidence {
 
 /// Returns the last index that the most complete reachable log, which has `membership`, keeps in a forced recovery.
 /// `None` keeps the whole log. `logs` has the reachable replicas in the epoch of that log.
-pub fn find_kept_index(membership: &Membership, logs: &[(NodeId, LogEvidence)]) -> Option<LogIndex> {
+///
+/// Each suspected replica for which `is_original` holds, such as the loser of a claim, may be current, or may have
+/// forgotten acknowledgements. The survivor keeps what any combination requires.
+pub fn find_kept_index_beside_suspects(
+    membership: &Membership,
+    logs: &[(NodeId, LogEvidence)],
+    is_original: impl Fn(NodeId) -> bool,
+) -> Option<LogIndex> {
+    // Only the members' states matter, which bounds the count.
+    let members = get_members(membership);
+    let kept_indexes = (0..1_u32 << members.len()).map(|outdated_mask| {
+        let mut logs = logs.to_vec();
+        for (node, log) in &mut logs {
+            let member_index = members.iter().position(|member| member == node);
+            log.is_outdated |=
+                member_index.is_some_and(|index| outdated_mask & (1 << index) != 0) && is_original(*node);
+        }
+        find_kept_index(membership, &logs)
+    });
+    kept_indexes.flatten().max()
+}
+
+/// Like [`find_kept_index_beside_suspects`], for one combination.
+fn find_kept_index(membership: &Membership, logs: &[(NodeId, LogEvidence)]) -> Option<LogIndex> {
     let find_log = |node| logs.iter().find(|(id, _)| *id == node).map(|(_, log)| log);
     let is_lost = |node| find_log(node).is_none_or(|log| log.trust == Trust::Lost);
     let is_sole_voter = matches!(get_members(membership)[..], [node] if find_log(node).is_some());
@@ -91,7 +114,7 @@ pub fn find_kept_index(membership: &Membership, logs: &[(NodeId, LogEvidence)]) 
 }
 
 impl Replica {
-    /// Returns the replica's input to [`find_kept_index`].
+    /// Returns the replica's input to [`find_kept_index_beside_suspects`].
     pub fn collect_log_evidence(&self) -> LogEvidence {
         let mut term_ends: SmallVec<[LogPosition; 2]> = SmallVec::from_elem(self.get_commit_position(), 1);
         for entry in self.log.iter_from(self.commit_index + 1) {

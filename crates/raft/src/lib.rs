@@ -45,7 +45,7 @@ mod verification;
 mod versions;
 
 pub use forced::{EpochCheck, get_epoch};
-pub use kept_entries::{LogEvidence, find_kept_index};
+pub use kept_entries::{LogEvidence, find_kept_index_beside_suspects};
 pub use leader::FollowerStatus;
 pub use log::{Log, get_entry_bytes};
 pub use quorum::{can_elect_unanimously, get_members, get_quorum_value, has_quorum, is_member, is_voter};

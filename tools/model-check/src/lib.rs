@@ -1,4 +1,4 @@
-//! Exhaustive models of the restart, copy, tiering, archive and ownership protocols, and a test cluster for the Raft core.
+//! Exhaustive models of the restart, copy, verdict, tiering, archive and ownership protocols, and a test cluster for the Raft core.
 //!
 //! `cargo test -p tailwater-model-check` checks small bounds, and shows that each model fails when
 //! a rule is switched off. `cargo run --release -p tailwater-model-check [NAME]` checks the larger
@@ -11,5 +11,6 @@ pub mod ownership;
 pub mod restart;
 mod search;
 pub mod tiering;
+pub mod verdicts;
 
 pub use search::{Counterexample, Report, explore_model, find_counterexample};

@@ -7,6 +7,7 @@ use tailwater_model_check::archive::{ArchiveFeature, ArchiveModel};
 use tailwater_model_check::copies::{CopyBudget, CopyModel};
 use tailwater_model_check::restart::{Budget, RestartModel};
 use tailwater_model_check::tiering::TieringModel;
+use tailwater_model_check::verdicts::{VerdictBudget, VerdictModel};
 use tailwater_model_check::{Report, explore_model};
 
 fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
@@ -212,6 +213,26 @@ fn list_tiering_models() -> Vec<(&'static str, TieringModel)> {
     ]
 }
 
+fn list_verdict_models() -> Vec<(&'static str, VerdictModel)> {
+    let base = VerdictBudget {
+        campaign_count: 1,
+        proposal_count: 2,
+        rejoin_count: 1,
+        position_count: 2,
+        backup_count: 1,
+        start_count: 2,
+    };
+    let three_starts = VerdictBudget { proposal_count: 1, rejoin_count: 2, start_count: 3, ..base };
+    let two_elections = VerdictBudget { campaign_count: 2, proposal_count: 1, ..base };
+    [
+        ("verdicts/two-proposals", base),
+        ("verdicts/three-starts", three_starts),
+        ("verdicts/two-elections", two_elections),
+    ]
+    .map(|(name, budget)| (name, VerdictModel { budget, omitted_rule: None }))
+    .into()
+}
+
 fn list_archive_models() -> Vec<(&'static str, ArchiveModel)> {
     use ArchiveFeature::*;
     let create_model = |features: &[ArchiveFeature], request_count, run_count, pending_count| ArchiveModel {
@@ -246,6 +267,9 @@ fn main() -> ExitCode {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     for (name, model) in list_copy_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+        results.push(run_check(name, || explore_model(model, thread_count)));
+    }
+    for (name, model) in list_verdict_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     for (name, model) in list_tiering_models().into_iter().filter(|(name, _)| name.contains(&filter)) {

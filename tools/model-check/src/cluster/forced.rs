@@ -1,7 +1,7 @@
 //! `cluster recover`, and a shard's handling of epochs.
 
-use tailwater_raft::{EpochCheck, LogEvidence, find_kept_index, get_epoch, has_quorum};
-use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Term};
+use tailwater_raft::{EpochCheck, LogEvidence, find_kept_index_beside_suspects, get_epoch, has_quorum};
+use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Term, Trust};
 
 use super::{Cluster, Weakness};
 
@@ -18,8 +18,9 @@ impl Cluster {
         }
         let logs = reachable_nodes.iter().map(|&id| (id, self.collect_log_evidence(id)));
         let logs: Vec<_> = logs.filter(|(_, log)| get_epoch(log.term) == get_epoch(term)).collect();
-        let kept_index =
-            find_kept_index(membership, &logs).filter(|_| best.get_log().get_last().index > LogIndex::ZERO);
+        let is_original = |id| self.get_replica(id).get_hard_state().trust != Trust::Lost;
+        let kept_index = find_kept_index_beside_suspects(membership, &logs, is_original)
+            .filter(|_| best.get_log().get_last().index > LogIndex::ZERO);
         let kept_index = match self.weakness {
             Some(Weakness::KeepUncommittedEntries) => None,
             Some(Weakness::KeepOnlyKnownCommits) => {
@@ -48,6 +49,10 @@ impl Cluster {
     fn collect_log_evidence(&self, id: NodeId) -> LogEvidence {
         let mut evidence = self.get_replica(id).collect_log_evidence();
         evidence.is_outdated = self.get_node(id).old_copy_has_successor == Some(true);
+        if let Some(suspicion) = self.get_node(id).suspicion {
+            evidence.is_outdated = suspicion.is_outdated;
+            evidence.trust = if suspicion.is_reported_lost { Trust::Lost } else { evidence.trust };
+        }
         match self.weakness {
             Some(Weakness::KeepOnlyEntriesOfMajority) => evidence.is_outdated = true,
             Some(Weakness::IgnoreSuccessorOfCopy) => evidence.is_outdated = false,

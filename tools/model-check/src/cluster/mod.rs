@@ -15,9 +15,9 @@ use std::sync::Arc;
 
 pub use duplicate::DuplicateDisk;
 pub use history::{History, Violation};
-pub use node::{Fault, Node};
-use tailwater_raft::{Environment, Replica, SavedReplica, get_epoch};
-use tailwater_types::{Bytes, LogIndex, NodeId, RaftBody, RaftMessage};
+pub use node::{Fault, Node, Suspicion};
+use tailwater_raft::{Environment, HardState, Replica, SavedReplica, get_epoch};
+use tailwater_types::{Bytes, LogIndex, NodeId, RaftBody, RaftMessage, Trust};
 pub use weakness::Weakness;
 
 /// A message in flight.
@@ -37,6 +37,7 @@ pub struct CallEnvironment {
     messages: Vec<(NodeId, RaftMessage)>,
     /// The answer to [`Environment::is_leader_alive`].
     pub is_leader_alive: bool,
+    votes_as_lost: bool,
 }
 
 impl Environment for CallEnvironment {
@@ -46,6 +47,10 @@ impl Environment for CallEnvironment {
 
     fn is_leader_alive(&self) -> bool {
         self.is_leader_alive
+    }
+
+    fn is_disk_suspected(&self, hard_state: &HardState) -> bool {
+        self.votes_as_lost && hard_state.trust != Trust::Verified
     }
 
     fn reserve_send_bytes(&mut self, _node: NodeId, _byte_count: usize, _is_catch_up: bool) -> bool {
@@ -133,7 +138,8 @@ impl Cluster {
         }
         let previous_commit_index = node.replica.get_commit_index();
         let was_removed = node.replica.get_hard_state().removed_at.is_some();
-        let mut environment = CallEnvironment::default();
+        let votes_as_lost = node.suspicion.is_some_and(|suspicion| suspicion.votes_as_lost);
+        let mut environment = CallEnvironment { votes_as_lost, ..CallEnvironment::default() };
         let result = call(&mut node.replica, &mut environment);
         node.replica.replicate_entries(&mut environment);
         self.history.observe_replica(id, &node.replica, previous_commit_index);
@@ -282,6 +288,11 @@ impl Cluster {
     /// Copies a node's disk, for a later [`Fault::Rollback`].
     pub fn back_up_disk(&mut self, id: NodeId) {
         self.get_node_mut(id).back_up_disk();
+    }
+
+    /// Replaces the result of a node's directory check.
+    pub fn set_suspicion(&mut self, id: NodeId, suspicion: Option<Suspicion>) {
+        self.get_node_mut(id).suspicion = suspicion;
     }
 
     /// Restarts a node, which loses its unsynced writes and what `fault` destroys.

@@ -43,6 +43,17 @@ impl Fault {
     }
 }
 
+/// What a node's directory check has concluded about its replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Suspicion {
+    /// Whether it votes as lost until it is verified.
+    pub votes_as_lost: bool,
+    /// Whether a forced recovery sees it as lost.
+    pub is_reported_lost: bool,
+    /// See [`tailwater_raft::LogEvidence::is_outdated`].
+    pub is_outdated: bool,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 enum Change {
     Log { hard_state: Option<HardState>, suffix: Option<(LogIndex, Vec<Entry>)> },
@@ -80,6 +91,8 @@ pub struct Node {
     has_lost_state: bool,
     /// Present after a [`Fault::OldCopy`], until the replica is verified again.
     pub(super) old_copy_has_successor: Option<bool>,
+    /// If present, it takes the place of `old_copy_has_successor` in a forced recovery.
+    pub(super) suspicion: Option<Suspicion>,
     /// The clean stop that `backup` records.
     stop_claim: Option<StopClaim>,
     /// The inactive process with this node's ID.
@@ -98,6 +111,7 @@ impl Node {
             read: None,
             has_lost_state: false,
             old_copy_has_successor: None,
+            suspicion: None,
             stop_claim: None,
             duplicate: None,
         }
