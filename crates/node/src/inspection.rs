@@ -8,6 +8,7 @@ use tailwater_replication::GroupStatus;
 use tailwater_tiering::{BranchId, Ownership};
 use tailwater_types::{GroupId, LatencyHistogram};
 
+use crate::worker_request::WorkerRequest;
 use crate::{ClusterStatus, Impairment, LatencyStats, Node, NodeStats, StorageUsage};
 
 impl Node {
@@ -92,6 +93,12 @@ impl Node {
     pub async fn list_group_statuses(&self) -> Vec<GroupStatus> {
         let Some(running) = self.get_running() else { return Vec::new() };
         running.node.workers.list_group_statuses().await
+    }
+
+    /// Returns what a forced recovery would learn about every replica. The result is empty before recovery.
+    pub async fn list_replica_reports(&self) -> Vec<tailwater_replication::ReplicaReport> {
+        let Some(running) = self.get_running() else { return Vec::new() };
+        running.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat()
     }
 
     /// Returns the last checkpoint of `group`, or `None` before recovery.

@@ -154,6 +154,16 @@ impl Group {
         counts.unverified_count += usize::from(!self.replica.is_verified());
         counts.provisional_count +=
             usize::from(verdict.is_provisional && !self.is_verified_among_voters(context));
+        debug_assert!(
+            verdict.is_provisional
+                || self.id.0 >= context.config.group_count
+                || hard_state.trust == Trust::Lost
+                || self.is_sole_voter(context)
+                || context.is_replica_suspected(self.id, hard_state)
+                    == (self.get_effective_trust(context) == Trust::Lost),
+            "the vote and the report of group {} differ: {verdict:?}",
+            self.id
+        );
         if !self.depends_on_directory(context) || verdict.state == DirectoryState::Current {
             return;
         }

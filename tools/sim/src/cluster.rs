@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     pub allows_undetectable_copies: std::cell::Cell<bool>,
     /// Replaces `streams.retention` of `settings` in the processes that start later.
     pub changed_retention: Cell<Option<Duration>>,
+    /// Whether a copy of this cluster has started, or this is one.
+    pub has_copy: Cell<bool>,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
     is_bootstrapped: Cell<bool>,
@@ -84,6 +86,7 @@ impl Cluster {
             surviving_nodes: RefCell::default(),
             allows_undetectable_copies: false.into(),
             changed_retention: Cell::default(),
+            has_copy: Cell::new(false),
             clients_ended: Flag::default(),
             is_bootstrapped: Cell::new(false),
             machines: RefCell::default(),
@@ -106,6 +109,7 @@ impl Cluster {
             Invariants::create_empty(),
             self.releases.clone(),
         );
+        [self, &*copy].iter().for_each(|cluster| cluster.has_copy.set(true));
         copy.machines.replace(machines);
         copy.list_machines()
             .into_iter()

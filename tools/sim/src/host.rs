@@ -320,6 +320,7 @@ impl Host {
         verify!("version gate", is_supported, "node {} applies entries of a later release", self.machine.id);
         self.process.sample.replace(Some(sample.clone()));
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
+        crate::invariants::check_verdicts(&self.cluster, &self.machine, &self.process, &sample).await;
         // A replica that was verified only in memory would be lost again after a crash.
         if self.machine.is_corrupt.get()
             && !self.process.replaced.is_raised()

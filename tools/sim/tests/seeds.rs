@@ -23,6 +23,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "erased_objects",
     "erasure_rounds",
     "expired_streams",
+    "fault at a change of trust",
     "feed event: request",
     "file corrupted",
     "hedged_gets",

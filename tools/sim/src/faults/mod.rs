@@ -13,6 +13,7 @@ mod network;
 mod object_store;
 mod process;
 mod slowness;
+mod trust_changes;
 
 use std::rc::Rc;
 
@@ -78,6 +79,7 @@ const FAULTS: &[Fault] = list_faults![
     slowness::slow_down_disk,
     slowness::slow_down_node,
     slowness::slow_down_reads,
+    trust_changes::wipe_or_restart_at_trust_changes,
 ];
 
 /// Injects a random subset of the faults, each with a random weight, until faults end.

@@ -9,6 +9,7 @@ mod memory;
 mod objects;
 mod placement;
 mod recovery;
+mod verdicts;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tailwater_replica_store::GroupView;
 use tailwater_replication::GroupStatus;
 use tailwater_types::{GroupId, Message, NodeId};
 
+pub(crate) use self::verdicts::check_verdicts;
 use crate::cluster::Cluster;
 use crate::process::{Process, Sample};
 
