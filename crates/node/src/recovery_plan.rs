@@ -6,7 +6,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
 use tailwater_raft::{
-    can_elect_unanimously, find_kept_index_beside_suspects, get_epoch, get_members, has_quorum, is_voter,
+    LogEvidence, can_elect_unanimously, find_kept_index_beside_suspects, get_epoch, get_members, has_quorum,
+    is_voter,
 };
 use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{ClusterId, GroupId, LogIndex, LogPosition, NodeId, Trust};
@@ -29,6 +30,9 @@ pub struct RecoveryPlan {
     /// The groups whose survivor refers to objects that the bucket lacks, each with the path of one.
     #[serde(default)]
     pub missing_objects: BTreeMap<GroupId, String>,
+    /// The groups that keep entries only because a copy, or the loser of a claim, counts as the latest directory.
+    #[serde(default)]
+    pub presumed_groups: Vec<GroupId>,
 }
 
 /// One group's part of a [`RecoveryPlan`].
@@ -53,6 +57,19 @@ pub struct GroupRecovery {
 }
 
 impl GroupRecovery {
+    /// Returns whether the survivor would keep less if each suspected replica were outdated.
+    fn relies_on_presumption(&self, reports: &Reports) -> bool {
+        let find_replica = |node| reports.get(node)?.get(&self.group);
+        let (Some(kept_index), Some(best)) = (self.committed_index, find_replica(&self.survivor)) else {
+            return false;
+        };
+        let replicas = reports.keys().filter_map(|node| Some((*node, find_replica(node)?)));
+        let logs: Vec<_> = (replicas.filter(|(_, replica)| replica.epoch == best.epoch))
+            .map(|(node, replica)| (node, LogEvidence { is_outdated: true, ..replica.evidence.clone() }))
+            .collect();
+        find_kept_index_beside_suspects(&best.membership, &logs, |_| false) < Some(kept_index)
+    }
+
     /// Returns the survivor, and each other replica whose log may not be a prefix of the survivor's.
     pub(crate) fn list_distinct_logs<'a>(&self, reports: &'a Reports) -> Vec<(NodeId, &'a ReplicaReport)> {
         let may_diverge = |replica: &ReplicaReport| {
@@ -100,6 +117,10 @@ impl RecoveryPlan {
             plan_id: format!("{:016x}", hasher.finish()),
             unreachable_nodes,
             is_superseded,
+            presumed_groups: (groups.iter())
+                .filter(|planned| planned.relies_on_presumption(reports))
+                .map(|planned| planned.group)
+                .collect(),
             groups,
             missing_objects: BTreeMap::new(),
         }

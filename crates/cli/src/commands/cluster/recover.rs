@@ -143,6 +143,15 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             plan.missing_objects.len()
         ));
     }
+    if !plan.presumed_groups.is_empty() {
+        lines.push(format!(
+            "\nIn {} groups, the last operations are KEPT because nothing shows a later directory than a reachable\n\
+             node's, although that one is a copy or another process has claimed its clean stop. If that node has\n\
+             served from a later directory, start it there. If you cannot, clients may have read other bytes at the\n\
+             offsets of these operations.",
+            plan.presumed_groups.len()
+        ));
+    }
     let unconfirmed = plan.count_unconfirmed();
     if unconfirmed.operation_count > 0 {
         lines.push(format!(
@@ -169,6 +178,14 @@ fn format_plan(plan: &RecoveryPlan) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn warn_of_operations_that_are_kept_by_presumption() {
+        let plan =
+            RecoveryPlan { presumed_groups: vec![tailwater_types::GroupId(3)], ..RecoveryPlan::default() };
+        assert!(format_plan(&plan).contains("In 1 groups, the last operations are KEPT"));
+        assert!(!format_plan(&RecoveryPlan::default()).contains("KEPT"));
+    }
 
     #[test]
     fn name_restore_and_quarantine_for_groups_without_survivor() {

@@ -83,6 +83,29 @@ fn keep_acknowledged_append_beside_dead_voter_if_claimant_was_isolated() {
     }
 }
 
+#[test]
+fn name_groups_that_keep_entries_only_beside_loser_of_claim() {
+    run_test(async |mut launcher| {
+        let ([mut leader, follower, mut stopped], _) = stop_follower(&mut launcher).await;
+        let network = launcher.switch_to_new_network();
+        stopped.start_claimant(&mut launcher).await;
+        launcher.network = network;
+        append_text(leader.get_process(), "last").await.unwrap();
+        drop((leader.process.take(), follower));
+        leader.start(&mut launcher);
+        for is_loser_running in [false, true] {
+            is_loser_running.then(|| stopped.start(&mut launcher));
+            sleep(Duration::from_secs(10)).await;
+            let plan = leader.get_process().node.plan_recovery().await.unwrap();
+            assert_eq!(
+                plan.presumed_groups.contains(&build_name(0).get_group(8)),
+                is_loser_running,
+                "{plan:?}"
+            );
+        }
+    });
+}
+
 /// The claimant's disk is the only lost one. The other two voters move to current copies.
 #[test]
 fn keep_append_that_claimant_has_acknowledged() {
