@@ -42,6 +42,9 @@ impl Shard {
         if self.is_heartbeat_due() {
             self.send_heartbeats(wall_time);
             self.reduce_log_memory();
+            for group in self.groups.iter().filter(|group| !group.is_frozen()) {
+                self.wal.queue_commit(group.id, &group.replica);
+            }
             if cfg!(debug_assertions) {
                 self.assert_invariants();
             }

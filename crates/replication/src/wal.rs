@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tailwater_raft::{HardState, Replica, Unsaved};
 use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage, Trust, codec};
@@ -15,6 +16,8 @@ pub(crate) const FORMAT_VERSION: u8 = 3;
 const MAX_DEFERRED_ACTION_COUNT: usize = 1 << 15;
 /// A shard whose stored reads are pending writes to its disk at least this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// [`WalWriter::queue_commit`] causes a batch of its own only after this long without another batch.
+const COMMIT_IDLE_DURATION: Duration = Duration::from_millis(100);
 
 /// The node's write-ahead log, shared by its shards.
 pub trait WalSink {
@@ -73,6 +76,11 @@ pub(crate) struct WalWriter {
     last_sequence: u64,
     /// The earliest time of the next [`Self::probe_disk`].
     next_probe_at: Duration,
+    /// The commit index of each group at the last [`Self::queue_commit`].
+    queued_commit_indexes: FxHashMap<GroupId, LogIndex>,
+    /// They precede the records of the next batch.
+    queued_commits: VecDeque<(GroupId, LogPosition)>,
+    last_submit_time: Duration,
 }
 
 impl WalWriter {
@@ -89,6 +97,9 @@ impl WalWriter {
             ready_action_count: 0,
             last_sequence,
             next_probe_at: Duration::ZERO,
+            queued_commit_indexes: FxHashMap::default(),
+            queued_commits: VecDeque::new(),
+            last_submit_time: Duration::ZERO,
         }
     }
 
@@ -101,8 +112,9 @@ impl WalWriter {
         sink: &mut impl WalSink,
         now: Duration,
     ) -> u64 {
+        self.record_queued_commits(sink, now);
         if self.buffer.len() >= self.submit_bytes {
-            self.submit(sink, now);
+            self.submit_buffer(sink, now);
         }
         if let Some(first_index) = unsaved.first_index {
             for (index, entry) in
@@ -116,6 +128,24 @@ impl WalWriter {
             self.push_record(&WalRecord::HardState { group, hard_state });
         }
         self.open_batch
+    }
+
+    /// Records the commit of a group's last entries, if it has advanced since the previous call. No later entry may
+    /// follow, and a forced recovery after a restart keeps only what is known to be committed.
+    pub(crate) fn queue_commit(&mut self, group: GroupId, replica: &Replica) {
+        let commit_index = replica.get_commit_index();
+        if self.queued_commit_indexes.insert(group, commit_index).is_some_and(|index| index != commit_index) {
+            self.queued_commits.push_back((group, replica.get_commit_position()));
+        }
+    }
+
+    fn record_queued_commits(&mut self, sink: &mut impl WalSink, now: Duration) {
+        while let Some((group, position)) = self.queued_commits.pop_front() {
+            if self.buffer.len() >= self.submit_bytes {
+                self.submit_buffer(sink, now);
+            }
+            self.push_record(&WalRecord::Commit { group, position });
+        }
     }
 
     /// Adds a batch without records if none was submitted recently, so that a hung disk shows in its sync.
@@ -138,6 +168,13 @@ impl WalWriter {
     }
 
     pub(crate) fn submit(&mut self, sink: &mut impl WalSink, now: Duration) {
+        if now >= self.last_submit_time + COMMIT_IDLE_DURATION {
+            self.record_queued_commits(sink, now);
+        }
+        self.submit_buffer(sink, now);
+    }
+
+    fn submit_buffer(&mut self, sink: &mut impl WalSink, now: Duration) {
         if self.buffer.is_empty() {
             return;
         }
@@ -156,7 +193,7 @@ impl WalWriter {
             action_count: std::mem::take(&mut self.open_action_count),
         });
         self.open_batch += 1;
-        self.next_probe_at = now + PROBE_INTERVAL;
+        (self.last_submit_time, self.next_probe_at) = (now, now + PROBE_INTERVAL);
         self.buffer.clear();
         self.buffer.shrink_to(1 << 20);
     }

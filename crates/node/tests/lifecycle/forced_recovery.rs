@@ -17,6 +17,8 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::ownership::create_tiered_cluster;
+use crate::ownership::undetected::{append_text, find_leader_index};
 use crate::{build_name, check_streams, create_streams};
 
 /// The stream groups and the metadata group.
@@ -100,6 +102,27 @@ async fn wait_until_replicated(processes: &[&Process]) {
         is_replicated
     })
     .await;
+}
+
+/// No checkpoint and no further entry follows the append. A follower learns of the commit from a heartbeat.
+#[test]
+fn keep_acknowledged_append_of_idle_group_on_restarted_survivor() {
+    for (is_leader, idle_ms) in [(true, 250), (false, 900)] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = create_tiered_cluster(&mut launcher).await;
+            let index = (find_leader_index(&processes).await + usize::from(!is_leader)) % 3;
+            launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([1, 2, 3]));
+            let end = append_text(&processes[0], "last").await.unwrap();
+            sleep(Duration::from_millis(idle_ms)).await;
+            drop(processes);
+            launcher.switch_to_new_network();
+            let survivor = launcher.start_node(index as u32 + 1, &machines[index]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            recover_groups(&survivor).await;
+            let tail_offset = get_stream_info(&survivor, 0).await.tail_offset;
+            assert_eq!(tail_offset, end.offset, "an acknowledged append is cut; is_leader: {is_leader}");
+        });
+    }
 }
 
 #[test]

@@ -237,9 +237,11 @@ fn recover_and_export_many_groups_despite_store_errors() {
         let machines = Default::default();
         let processes = launcher.start_nodes(&machines);
         processes[0].node.initialize_cluster(128, None).await.unwrap();
-        // A checkpoint during the creations would confirm the earlier ones, and the first has a random phase.
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 128).await;
+        // A checkpoint or 100 ms between the creations would confirm the earlier ones. The first has a random phase.
         wait_until(async || processes[0].node.get_stats().await.checkpoint_count > 0).await;
-        create_streams(&processes[0], 0..256).await;
+        futures::future::join_all((0..256).map(|index| create_streams(&processes[0], index..index + 1)))
+            .await;
         drop(processes);
         launcher.flush_interval = flush_interval;
         let store = connect_faulty_store(&mut launcher);
