@@ -86,12 +86,12 @@ If one of three voters is dead and another reboots uncleanly, their groups wait 
 `tailwater cluster trust-disk NODE` lets the rebooted node vote, and closes no stream. After a power loss, `--all` does that for every
 reachable node. The command ignores disks that are known to be empty or corrupt. It refuses copied files, except after
 [a move with the bucket](../docs/backups.md#move-a-node). It also refuses a directory that has lost the claim of its clean stop, that a reachable node knows to
-be superseded, or that lacks the last WAL position which its node published in the bucket. A directory keeps the first and the
-last verdict through restarts, until its replicas have caught up. If the bucket is unavailable, the command needs `--skip-bucket-check`.
+be superseded, or that has a replica which has not rejoined since a WAL position that the directory lacks. A replica keeps the first and the
+last [verdict](replica-verdicts.md#rules-in-detail) through restarts, until it has caught up. If the bucket is unavailable, the command needs `--skip-bucket-check`.
 
 A node publishes its position about a second after it starts voting, then every 5 s times the number of nodes, and at a
 clean stop, except during an outage of the store. An empty disk keeps the earlier position until it has all its replicas. Until it stops, it also sends the position
-to its replication peers or, without any, to two other nodes, every 100 ms. They keep it in memory, and keep those of earlier runs until the node has no unverified replica.
+to its replication peers or, without any, to two other nodes, every 100 ms. They keep it in memory with the generations of its replicas, and keep those of earlier runs until all its replicas have rejoined.
 
 ### A majority of unverified voters
 
@@ -149,7 +149,7 @@ the protocol.
 
 Other voters cannot fence a sole voter or a copy of the whole cluster, and cannot answer while they are down. These
 checks add evidence from the files, the bucket and the peers. `decide_replica_trust` in
-[`trust/lib.rs`](../crates/trust/src/lib.rs) turns the evidence about the data directory into one verdict.
+[`trust/lib.rs`](../crates/trust/src/lib.rs) turns the evidence about the data directory into [one verdict on each replica](replica-verdicts.md).
 
 | Question | Evidence | Code |
 |---|---|---|

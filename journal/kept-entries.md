@@ -28,7 +28,7 @@ The three seeds had one cause. A drill had made all present directories count as
 
 ## The rule
 
-[`find_kept_index`](../crates/raft/src/kept_entries.rs) keeps an entry in either of two cases, unless a log of a later term lacks it.
+[`find_kept_index_beside_suspects`](../crates/raft/src/kept_entries.rs) keeps an entry in either of two cases, unless a log of a later term lacks it.
 
 - **It may be committed.** Each quorum contains a log that is presumed to be current, and the entry's holders form a majority together with the other voters.
 - **It is irreplaceable.** A majority holds it in its term or the next. That remains true whatever those disks have done since.
@@ -61,8 +61,8 @@ node 3 starts on its original directory. Two histories end with these disks and 
 | The same for each combination of losers | Chosen (b9321307). It fails in the second history |
 
 The first history is within the fault model, and the second is not. The second was also the remaining case already if the outage began before the
-claim. Now it is that case until the claimant's first publication, about a second later. The model checker has no claims in its recoveries, so tests of
-whole nodes and the simulator's `lost-claim` cover this.
+claim. Now it is that case until the claimant's first publication, about a second later. The [model of the verdicts](replica-verdicts.md#model-check) finds that
+history and, within its bounds, no other. The plan names the number of groups that keep entries only by this presumption, so that an operator who knows of the move can stop.
 
 ## Wrong guesses
 
@@ -105,7 +105,7 @@ The [manual](../docs/recovery.md#what-is-kept) leaves out these details.
 | Less than that | What one of them knows to be committed, and what a majority of the voters' logs proves to be irreplaceable |
 
 A [copy](copied-directories.md#how-a-copy-is-recognized) counts as the latest directory unless the bucket, a running peer or the machine's
-`/dev/shm` shows a later one. An original directory that has only [lost a claim](#a-lost-claim) counts as the latest too. Without such evidence, an old copy cannot be told from the latest copy of a voter that had fallen behind.
+`/dev/shm` shows a later one. An original directory that has only [lost a claim](#a-lost-claim) counts as the latest too, and so does one that [a recovered drill has fenced](replica-verdicts.md#options). Without such evidence, an old copy cannot be told from the latest copy of a voter that had fallen behind.
 The same holds for a rollback that [nothing detects](../docs/recovery.md#cluster-trust-disk). The recovery then lacks what was acknowledged since the copy. It can also keep a leader's last unacknowledged entries although a later
 leader has replaced them, so that their offsets get other bytes. For a copy, that needs a leader that crashed or was copied before it could step down, and
 also a voter whose log is missing, a change of voters, or two further elections.

@@ -108,6 +108,7 @@ also fails if:
 
 - an append is acknowledged or a vote granted before its WAL sync, or an unverified replica counts toward a quorum;
 - two processes are verified by one clean stop;
+- a node that has lost nothing reports an [outdated replica](replica-verdicts.md#simulation), or a vote and a report differ;
 - a Raft safety property is violated, or replicas differ at the same log index, or report different state checksums;
 - a crash or power loss destroys synced data;
 - an object key is reused, or a referenced object is missing;

@@ -12,7 +12,7 @@ A successor of the stop cannot have a lower one.
 
 **Cost.** `clean-stop` has format 2; format 1 is still read. A claim sends one GET for each position that the directory lacks.
 
-**What remains.** By reading, not tested: a node that stops before all its replicas have rejoined can still fail its claim, and then rejoins again. And after an unclean reboot
-before the first publication, `cluster trust-disk` still refuses the new directory.
+**What remains.** By reading, not tested: a node that stops before all its replicas have rejoined can still fail its claim, and then rejoins again. After an unclean reboot
+before the first publication, `cluster trust-disk` [refused the new directory](recovery-cuts-append-beside-rebuilt-voter.md) until f29c2fb5.
 
 **Test.** `win_claim_despite_position_of_replaced_disk` fails without the fix. The tester's script passes with store latencies of 800 and 1,500 ms.

@@ -11,7 +11,7 @@ restart, status advised the command, it succeeded, and 24 of 24 streams lost an 
 removed once no replica depends on the directory, or `cluster claim-bucket` has discarded the other copy.
 
 **Cost.** The removal follows the last rejoin by up to two seconds. After a reboot in that interval, beside a dead voter, the
-command refuses a good directory.
+command refused a good directory. Since f29c2fb5 the file [lists generations](../replica-verdicts.md), which a rejoin exceeds.
 
 **Tests.** `refuse_to_trust_loser_of_claim_after_restart` fails without the fix. `refuse_to_trust_copy_from_before_clean_stop` covers the saved verdict. The
 tester's script passes.
