@@ -75,7 +75,7 @@ With all rules, both properties hold:
 The swarm has a fault that lowers a node's trust, and then injects a power loss, an isolation, a stall of the store or a second disk loss at half of the following changes of trust.
 A shard asserts that a replica votes as lost exactly if its report says so. The simulator fails if a node that has lost nothing since its last rejoin reports an outdated replica.
 
-The seeds 44,000,000 to 44,003,499 ran with that fault; the first thousand injected it at 699 changes. One failed, with a WAL batch above its limit, which is unrelated to trust.
+The seeds 44,000,000 to 44,003,499 ran with that fault; the first thousand injected it at 699 changes. One failed, with a WAL batch above the simulator's scaled limit. That was attributed to one large feed entry, and not replayed after the limit had changed.
 The new checks were not run against the old rules.
 
 ## Cost

@@ -6,7 +6,7 @@
 
 **Cause.** The WAL recorded a commit only with the group's next entry. In an idle group, that left it to the next checkpoint, seconds later.
 
-**Fix** (see below). Every 100 ms, a shard queues a record for each commit that has advanced. The records join the next batch, and get one of their own after 100 ms without any.
+**Fix** (a2533498). Every 100 ms, a shard queues a record for each commit that has advanced. The records join the next batch, and get one of their own after 100 ms without any.
 A leader has thus saved a commit after about 0.2 s, and a follower after about 0.7 s, because it learns of it from a heartbeat.
 
 **Not chosen.** Submitting them at once would add up to ten fsyncs a second to each worker, each of which can delay an append.
