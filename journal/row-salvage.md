@@ -29,7 +29,9 @@ Comparing epochs from before and after the corruption was rejected: the earlier 
 
 ## Limits
 
+A salvage runs only if the tables' [parity](row-table-parity.md) cannot repair them.
+
 - A block of a small, recent table spans the key ranges of many groups. All of them are discarded, because nothing shows which had rows in it.
 - If the manifest, a table's trailer or the block with the node's checkpoint record is corrupt, no group is kept. The same holds if the disk has no space for the copy. The quarantine stays.
 - The node does not answer while it copies its rows.
-- A cluster with one replica neither quarantines nor salvages its rows. It stops or fails the affected reads, and changes no file.
+- A cluster with one replica neither quarantines nor salvages its rows. It stops or fails the affected reads, and changes only the tables that their parity repairs.

@@ -10,8 +10,8 @@ they accepted the other table's blocks if those had equal positions and sizes.
 **Fix** (4f0b4e3). An open table keeps the header of its metadata block, whose checksum covers the ID and the creation time. Each merge step, lookup and scan first compares it with the file.
 A difference is corruption, so the node quarantines its rows and copies them from its peers.
 
-Hot files and objects have their checksums in the rows, and each sector of the WAL names its sequence number and run, so none of them has this mistake. A start still compares only the ID. It
-would accept a table with the same ID from another node or an earlier run, and telling those apart needs a new format of the manifest. That was neither reproduced nor built.
+Hot files and objects have their checksums in the rows, and each sector of the WAL names its sequence number and run, so none of them has this mistake. A start still compared only the ID,
+and [accepted a table of another node](start-accepts-table-of-another-node.md).
 
 **Cost.** One `pread` for each table that a read consults. With 2 million rows (`row_store_load`, profile `sim`, three alternating runs), the median of a miss rose from 2.2-2.7 to 4.2-4.9 µs,
 and that of a hit from 13.8-14.7 to 16.1-17.7 µs.

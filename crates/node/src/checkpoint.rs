@@ -75,6 +75,7 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
     // An older binary must refuse the directory before it reads state that is newer than itself.
     node.raise_cluster_version(captures.iter().filter_map(find_cluster_version).max().unwrap_or_default())
         .await?;
+    node.environment.rows.adopt_cluster_version(node.versions.get_cluster_version());
     let replaces_replica =
         captures.iter().any(|(capture, _)| !matches!(capture.action, CheckpointAction::Update(_)));
     if replaces_replica {

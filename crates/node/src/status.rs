@@ -33,6 +33,8 @@ pub struct NodeStats {
     pub checkpoint_count: u64,
     /// See [`crate::Node::set_memory_low`].
     pub is_memory_low: bool,
+    /// Whether the free disk space is below the limit for appends and snapshots.
+    pub is_disk_full: bool,
     /// Replicas with a corrupt fragment that is in no object.
     pub corrupt_replica_count: usize,
     /// Files with the state of a diverged replica.
@@ -88,6 +90,7 @@ impl RunningNode {
             routers,
             store: shared.store.get_stats(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
+            is_disk_full: shared.disk_space.lock().is_full(),
             snapshots: shared.snapshots.get_stats(),
             corrupt_replica_count: shared.disk_health.corrupt_replica_count.load(Ordering::Relaxed),
             quarantined_replica_count: shared.disk_health.quarantine.get_file_count(),

@@ -29,7 +29,7 @@ pub use full_disk::retry_while_disk_is_full;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker};
 pub use rows::{
     ExportQuery, InvalidRow, LsmConfig, LsmRowStore, MAX_ROW_KEY_BYTES, MemoryRowStore, RowChange,
-    RowDecoder, RowExport, RowImport, RowSnapshot, RowStore, RowUsage,
+    RowDecoder, RowExport, RowImport, RowSnapshot, RowStore, RowUsage, repair_row_store,
 };
 pub use tailwater_types::WalPosition;
 pub use wal::{

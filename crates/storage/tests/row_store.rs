@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::{self, BufRead, BufReader};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -335,12 +336,22 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     files
 }
 
-/// Returns `content` with a flipped bit or truncated, or `None` for a removed file.
+/// Returns the range of a table's parity, which no read uses. It is empty for another file.
+fn find_parity_range(content: &[u8]) -> Range<usize> {
+    let Some(body) = content.strip_suffix(b"TWROWS\x00\x01") else { return 0..0 };
+    let (body, trailer) = body.split_last_chunk::<8>().unwrap();
+    let end = body.len() - u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
+    end - 4096..end
+}
+
+/// Returns `content` with a flipped bit outside its parity or truncated, or `None` for a removed file.
 fn corrupt_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
-    let mut random = StdRng::seed_from_u64(seed);
+    let (mut random, parity_range) = (StdRng::seed_from_u64(seed), find_parity_range(&content));
+    let used_bytes = content.len() - parity_range.len();
     // Half of the faults hit the end of the file, which holds the index, filter and metadata.
-    let first_offset = if seed.is_multiple_of(2) { content.len().saturating_sub(2000) } else { 0 };
-    let offset = random.random_range(first_offset..content.len());
+    let first_offset = if seed.is_multiple_of(2) { used_bytes.saturating_sub(2000) } else { 0 };
+    let offset = random.random_range(first_offset..used_bytes);
+    let offset = if offset < parity_range.start { offset } else { offset + parity_range.len() };
     match seed {
         0 => return None,
         1..8 => content.truncate(offset),

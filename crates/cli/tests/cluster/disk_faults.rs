@@ -118,3 +118,17 @@ fn stop_and_keep_corrupt_rows_of_only_replica() {
     cluster.restart_node(0);
     assert_streams_read_back(&streams, &[0]);
 }
+
+#[test]
+fn repair_one_inverted_bit_in_each_table_of_only_replica() {
+    let (mut cluster, streams) = start_cluster_with_fragments(1);
+    cluster.kill_node(0);
+    for path in list_files(&cluster.get_data_directory(0).join("rows/tables")) {
+        let mut content = fs::read(&path).unwrap();
+        content[0] ^= 1;
+        fs::write(&path, content).unwrap();
+    }
+    cluster.restart_node(0);
+    assert_streams_read_back(&streams, &[0]);
+    assert!(cluster.read_node_log(0).contains("restored a damaged page of a row table"));
+}

@@ -16,6 +16,8 @@ use crate::support::*;
 
 const GROUP_COUNT: u32 = 6;
 const CORRUPT_GROUP: usize = 2;
+/// Only a table's short metadata follows its parity.
+const PARITY_BYTES: usize = 4096;
 const RETENTION_MESSAGE: &str = "keeping the quarantine until tiering.accepted_epoch";
 
 fn generate_text(seed: u64, byte_count: usize) -> String {
@@ -79,13 +81,24 @@ impl Fixture {
         drop(store);
         assert_eq!(corrupt_pattern(&directory, &self.content_type.as_bytes()[10..26]), 1);
     }
+
+    /// Like [`Self::corrupt_block`], and also inverts a bit of each table's parity, which would restore the block.
+    fn destroy_block(&self) {
+        self.corrupt_block();
+        for path in list_files(&self.cluster.get_data_directory(0).join("rows/tables")) {
+            let mut content = fs::read(&path).unwrap();
+            let parity_offset = content.len() - PARITY_BYTES;
+            content[parity_offset] ^= 2;
+            fs::write(&path, content).unwrap();
+        }
+    }
 }
 
 #[test]
 fn keep_intact_groups_and_quarantine_of_last_node_through_recovery() {
     let mut fixture = Fixture::start_cluster();
     fixture.cluster.kill_all_nodes();
-    fixture.corrupt_block();
+    fixture.destroy_block();
     let Fixture { mut cluster, mut streams, marked_name, .. } = fixture;
     let data_directory = cluster.get_data_directory(0);
     let hot_files = read_files(&data_directory.join("hot"));
@@ -114,13 +127,30 @@ fn keep_intact_groups_and_quarantine_of_last_node_through_recovery() {
     assert_streams_closed(&mut streams, 0);
 }
 
+/// The last byte of a table is in its trailer, without which no group can be kept.
+#[test]
+fn keep_all_groups_of_last_node_with_inverted_bits_in_tables_and_manifest() {
+    let (mut cluster, mut streams) = start_cluster_with_fragments(3);
+    cluster.kill_all_nodes();
+    for path in list_files(&cluster.get_data_directory(0).join("rows")) {
+        let mut content = fs::read(&path).unwrap();
+        *content.last_mut().unwrap() ^= 1;
+        fs::write(&path, content).unwrap();
+    }
+    cluster.restart_node(0);
+    wait_until("node 0 has restarted", || cluster.read_node_log(0).matches("process: serving").count() == 2);
+    recover_all_groups(&cluster, GROUP_COUNT as usize);
+    assert_streams_closed(&mut streams, 0);
+    assert!(!cluster.get_data_directory(0).join("quarantine").exists());
+}
+
 #[test]
 fn restore_only_corrupt_group_from_peers() {
     let mut fixture = Fixture::start_cluster();
     // These are only in the WAL, unless a checkpoint happens to follow.
     append_to_streams(&mut fixture.streams, 0, 300);
     fixture.cluster.kill_node(0);
-    fixture.corrupt_block();
+    fixture.destroy_block();
     let Fixture { mut cluster, mut streams, marked_name, content_type } = fixture;
     cluster.restart_node(0);
     let marked_url = cluster.get_stream_url(1, &marked_name);

@@ -1,8 +1,8 @@
 //! Keeps corrupt files, which may be the last copy of their data, until the cluster is known to have that data.
 //!
-//! A process that finds corrupt rows records that in a file and executes itself again. The new process puts the files
-//! of all replicas into quarantine. It continues with the replicas whose rows are intact, and restores the others from
-//! their peers. See `journal/row-salvage.md`.
+//! A process that finds corrupt rows records that in a file and executes itself again. Unless the tables' parity
+//! repairs them, the new process puts the files of all replicas into quarantine. It continues with the replicas whose
+//! rows are intact, and restores the others from their peers. See `journal/row-salvage.md`.
 
 mod release;
 
@@ -14,7 +14,7 @@ use std::process::Command;
 
 use anyhow::{Context, bail};
 use tailwater_node::{NodeError, read_replica_count, salvage_replicas};
-use tailwater_storage::{Disk, LocalDisk, LsmConfig, LsmRowStore, RowStore, is_corruption};
+use tailwater_storage::{Disk, LocalDisk, LsmConfig, LsmRowStore, RowStore, is_corruption, repair_row_store};
 
 pub(crate) use self::release::release_quarantine;
 use crate::wiring::read_wall_clock;
@@ -36,16 +36,12 @@ fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
     })
 }
 
-/// Replaces this process if `error` reports corruption that peers can repair. Otherwise returns the error.
+/// Replaces this process if `error` reports corruption that a restart may repair. Otherwise returns the error.
 pub(crate) fn restart_after_corruption(error: anyhow::Error, disk: &LocalDisk) -> anyhow::Error {
     if !is_caused_by_corruption(&error) {
         return error;
     }
-    if !matches!(read_replica_count(disk), Ok(Some(2..))) {
-        return error
-            .context("the data directory is damaged and no other node has a copy; it was left unchanged");
-    }
-    tracing::error!("restarting to restore the replicas from their peers: {error:#}");
+    tracing::error!("restarting to repair the rows, or to restore the replicas from their peers: {error:#}");
     let Err(cause) = disk
         .replace_file(CORRUPTION_FILE, format!("{error:#}\n").as_bytes())
         .and_then(|()| restart_process());
@@ -57,16 +53,28 @@ fn restart_process() -> io::Result<std::convert::Infallible> {
     Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
 }
 
-/// Puts the replicas into quarantine if an earlier run has found corruption. After a crash, it continues.
+/// If an earlier run has found corruption, repairs the rows or puts the replicas into quarantine. After a crash, it
+/// continues.
 pub(crate) fn quarantine_corrupt_replicas(disk: &LocalDisk) -> anyhow::Result<()> {
     let root = disk.get_root();
     let Some(message) = disk.read_file(CORRUPTION_FILE)? else { return Ok(()) };
+    let remove_corruption_file = || disk.remove_file(CORRUPTION_FILE).and_then(|()| disk.sync_directory(""));
     let mut is_repeated = false;
     for number in 1..=MAX_QUARANTINE_COUNT {
         let directory = format!("{QUARANTINE_DIRECTORY}/{number}");
         if let Some(earlier_message) = disk.read_file(&format!("{directory}/{CORRUPTION_FILE}"))? {
             is_repeated = earlier_message == message;
             continue;
+        }
+        if !root.join(&directory).try_exists()? && repair_rows(root) {
+            return Ok(remove_corruption_file()?);
+        }
+        if !matches!(read_replica_count(disk), Ok(Some(2..))) {
+            remove_corruption_file()?;
+            bail!(
+                "the data directory is damaged and no other node has a copy; it was left unchanged: {}",
+                String::from_utf8_lossy(&message).trim_end()
+            );
         }
         // An error that has survived a salvage is not that of a corrupt block.
         (disk.create_directory(QUARANTINE_DIRECTORY).and_then(|()| disk.create_directory(&directory)))
@@ -79,6 +87,14 @@ pub(crate) fn quarantine_corrupt_replicas(disk: &LocalDisk) -> anyhow::Result<()
         "the data directory was damaged again after {MAX_QUARANTINE_COUNT} attempts to restore it; replace the disk of {}",
         root.display()
     )
+}
+
+/// Returns whether the rows were damaged, and are now intact.
+fn repair_rows(root: &Path) -> bool {
+    let result = repair_row_store(&root.join("rows"));
+    result
+        .inspect_err(|error| tracing::warn!("cannot repair the rows: {error}"))
+        .is_ok_and(|file_count| file_count > 0)
 }
 
 fn fill_quarantine(disk: &LocalDisk, quarantine: &Path, may_salvage: bool) -> io::Result<()> {

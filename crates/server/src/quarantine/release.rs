@@ -10,9 +10,11 @@ use std::{fs, io};
 use tailwater_storage::{Disk, LocalDisk};
 use tokio::time::{Instant, sleep};
 
-use super::QUARANTINE_DIRECTORY;
+use super::{QUARANTINE_DIRECTORY, ignore_not_found};
 use crate::process::Server;
 
+/// A crash during the deletion must leave no part of a quarantine, which the next one would take for its own.
+const DELETED_DIRECTORY: &str = "quarantine.deleted";
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Each poll reads the bucket.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,6 +24,7 @@ const FIRST_WARNING_DELAY: Duration = Duration::from_secs(30);
 pub(crate) async fn release_quarantine(server: Arc<Server>, disk: Arc<LocalDisk>) {
     server.wait_for_workers().await;
     let path = disk.get_root().join(QUARANTINE_DIRECTORY);
+    run_deletion(&disk, remove_deleted_directory).await;
     if !path.exists() {
         return;
     }
@@ -39,11 +42,27 @@ pub(crate) async fn release_quarantine(server: Arc<Server>, disk: Arc<LocalDisk>
         }
         sleep(RECOVERY_POLL_INTERVAL).await;
     }
-    let remove_quarantine = move || fs::remove_dir_all(&path).and_then(|()| disk.sync_directory(""));
-    match tokio::task::spawn_blocking(remove_quarantine).await.map_err(io::Error::other).flatten() {
-        Ok(()) => tracing::info!("deleted the quarantine"),
-        Err(error) => tracing::error!(%error, "cannot delete the quarantine"),
+    if run_deletion(&disk, remove_quarantine).await {
+        tracing::info!("deleted the quarantine");
     }
+}
+
+/// Returns whether `delete` has succeeded.
+async fn run_deletion(disk: &Arc<LocalDisk>, delete: fn(&LocalDisk) -> io::Result<()>) -> bool {
+    let disk = disk.clone();
+    let result = tokio::task::spawn_blocking(move || delete(&disk)).await.map_err(io::Error::other).flatten();
+    result.inspect_err(|error| tracing::error!(%error, "cannot delete the quarantine")).is_ok()
+}
+
+fn remove_quarantine(disk: &LocalDisk) -> io::Result<()> {
+    let root = disk.get_root();
+    fs::rename(root.join(QUARANTINE_DIRECTORY), root.join(DELETED_DIRECTORY))?;
+    disk.sync_directory("")?;
+    remove_deleted_directory(disk)
+}
+
+fn remove_deleted_directory(disk: &LocalDisk) -> io::Result<()> {
+    ignore_not_found(fs::remove_dir_all(disk.get_root().join(DELETED_DIRECTORY)))
 }
 
 /// Returns when every group has a leader, and this node has all its replicas or lacks the space for them.
@@ -52,8 +71,11 @@ async fn wait_for_restore(server: &Server, disk: &LocalDisk) {
     let (start_time, mut warning_delay) = (Instant::now(), FIRST_WARNING_DELAY);
     loop {
         sleep(RESTORE_POLL_INTERVAL).await;
-        let missing_count = server.node.get_stats().await.missing_voter_count;
-        let needs_space = disk.get_available_bytes().is_ok_and(|byte_count| byte_count < required_bytes);
+        let stats = server.node.get_stats().await;
+        let missing_count = stats.missing_voter_count;
+        // Snapshots stop on a full disk, whose limit includes the reserve for merges.
+        let needs_space = stats.is_disk_full
+            || disk.get_available_bytes().is_ok_and(|byte_count| byte_count < required_bytes);
         if missing_count == 0 || needs_space {
             let status = server.node.get_cluster_status().await;
             if status.groups_available == status.groups_total {

@@ -10,9 +10,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tailwater_types::ClusterVersion;
 
 pub use export::{ExportQuery, InvalidRow, RowDecoder, RowExport};
-pub use lsm::{LsmConfig, LsmRowStore};
+pub use lsm::{LsmConfig, LsmRowStore, repair_row_store};
 pub use memory::MemoryRowStore;
 
 /// The maximum length of a row key. Keys must not be empty.
@@ -66,6 +67,9 @@ pub trait RowStore: Send + Sync {
     /// Runs one compaction step, concurrently with commits. Returns false if none is due, or if the disk
     /// has no space for it.
     fn compact(&self) -> io::Result<bool>;
+
+    /// Lets later commits use the formats of `version`, which binaries without it refuse. Never blocks on I/O.
+    fn adopt_cluster_version(&self, _version: ClusterVersion) {}
 
     /// Makes later calls of [`Self::compact`] remove all overwritten and deleted rows from the disk.
     /// The request and its progress survive a restart.

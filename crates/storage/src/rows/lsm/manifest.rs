@@ -1,6 +1,6 @@
 //! The file that lists a row store's runs. Replacing it commits a change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -13,17 +13,61 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::dropped::DroppedRanges;
 use super::run::Run;
-use super::table::{TableFile, TableId, read_tables};
+use super::table::{PAGE_BYTES, TableFile, TableId, read_tables};
 use crate::CorruptionError;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
 use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
 
 pub const TABLES_DIRECTORY: &str = "tables";
-const MANIFEST_FILE: &str = "manifest";
+pub const MANIFEST_FILE: &str = "manifest";
 const TEMPORARY_FILE: &str = "manifest.tmp";
-/// Version 2 added the dropped ranges, and version 3 the current format of tables.
-const FORMAT_VERSION: u32 = 3;
+/// Version 2 added the dropped ranges, and version 3 the current format of tables. Version 4 adds the tables' checksums,
+/// and a second copy of the content.
+const FORMAT_VERSION: u32 = 4;
+/// What a store writes while release 0.3 may have to open it.
+const RELEASE_0_3_FORMAT_VERSION: u32 = 3;
+const CHECKSUM_BYTES: usize = size_of::<u128>();
+
+/// The content of the manifest file.
+pub struct StoredManifest {
+    version: u32,
+    pub manifest: Manifest<TableId>,
+    /// Empty before version 4.
+    pub table_checksums: BTreeMap<TableId, u32>,
+}
+
+impl StoredManifest {
+    pub fn has_newest_format(&self) -> bool {
+        self.version == FORMAT_VERSION
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let add_checksum = |content: &mut Vec<u8>| content.extend(xxh3_128(content).to_le_bytes());
+        let mut content = codec::encode(&(self.version, &self.manifest));
+        if self.has_newest_format() {
+            codec::encode_into(&self.table_checksums, &mut content);
+            // The copies share no page.
+            content.resize((content.len() + CHECKSUM_BYTES).next_multiple_of(PAGE_BYTES) - CHECKSUM_BYTES, 0);
+            add_checksum(&mut content);
+            content.extend_from_within(..);
+        }
+        // Without a checksum of the whole file, an earlier release would take it for a corrupt one.
+        add_checksum(&mut content);
+        content
+    }
+
+    /// Replaces the manifest in `directory` atomically and durably. If the error is a full disk, nothing has changed.
+    pub fn write(&self, directory: &Path) -> io::Result<()> {
+        let mut file = retry_descriptor_shortage(|| File::create(directory.join(TEMPORARY_FILE)))?;
+        file.write_all(&self.encode())?;
+        file.sync_all()?;
+        fs::rename(directory.join(TEMPORARY_FILE), directory.join(MANIFEST_FILE))?;
+        drop(file);
+        let result = retry_descriptor_shortage(|| File::open(directory))?.sync_all();
+        result.map_err(|error| if is_disk_full(&error) { io::Error::other(error) } else { error })
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest<T = Arc<TableFile>> {
@@ -84,26 +128,16 @@ impl Manifest {
     }
 }
 
-/// Replaces the manifest in `directory` atomically and durably. If the error is a full disk, nothing has changed.
-pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
+/// Calls [`StoredManifest::write`].
+pub fn write_manifest(directory: &Path, manifest: &Manifest, has_newest_format: bool) -> io::Result<()> {
+    let table_checksums = manifest.list_tables().map(|file| (file.metadata.id, file.checksum)).collect();
     let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.metadata.id));
-    write_table_ids(directory, &manifest)
-}
-
-fn write_table_ids(directory: &Path, manifest: &Manifest<TableId>) -> io::Result<()> {
-    let mut content = codec::encode(&(FORMAT_VERSION, manifest));
-    content.extend(xxh3_128(&content).to_le_bytes());
-    let mut file = retry_descriptor_shortage(|| File::create(directory.join(TEMPORARY_FILE)))?;
-    file.write_all(&content)?;
-    file.sync_all()?;
-    fs::rename(directory.join(TEMPORARY_FILE), directory.join(MANIFEST_FILE))?;
-    drop(file);
-    let result = retry_descriptor_shortage(|| File::open(directory))?.sync_all();
-    result.map_err(|error| if is_disk_full(&error) { io::Error::other(error) } else { error })
+    let version = if has_newest_format { FORMAT_VERSION } else { RELEASE_0_3_FORMAT_VERSION };
+    StoredManifest { version, manifest, table_checksums }.write(directory)
 }
 
 /// Creates the store or reads its manifest, makes that durable, and removes the files that it does not list.
-pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
+pub fn recover_manifest(directory: &Path) -> io::Result<StoredManifest> {
     let tables_directory = directory.join(TABLES_DIRECTORY);
     fs::create_dir_all(&tables_directory)?;
     let entries = fs::read_dir(&tables_directory)?.collect::<io::Result<Vec<_>>>()?;
@@ -117,45 +151,57 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
                 is_erasure_requested: false,
                 dropped_ranges: DroppedRanges::default(),
             },
+            false,
         )?;
     }
-    let (version, manifest) = read_tables(&tables_directory, || read_manifest(&path))?;
-    if version < FORMAT_VERSION {
+    let mut stored = read_tables(&tables_directory, || read_manifest(&path))?;
+    if stored.version < RELEASE_0_3_FORMAT_VERSION {
         // An earlier release would take a converted table for a corrupt one.
-        retry_while_disk_is_full(|| write_table_ids(directory, &manifest))?;
+        stored.version = RELEASE_0_3_FORMAT_VERSION;
+        retry_while_disk_is_full(|| stored.write(directory))?;
     }
     File::open(directory)?.sync_all()?;
     File::open(directory.join(".."))?.sync_all()?;
-    let names: BTreeSet<_> = manifest.list_tables().map(TableId::to_string).collect();
+    let names: BTreeSet<_> = stored.manifest.list_tables().map(TableId::to_string).collect();
     for entry in entries {
         if !names.contains(&*entry.file_name().to_string_lossy()) {
             fs::remove_file(entry.path())?;
         }
     }
-    Ok(manifest)
+    Ok(stored)
 }
 
-/// Also returns the format version.
-fn read_manifest(path: &Path) -> io::Result<(u32, Manifest<TableId>)> {
-    let build_error = |cause: &str| CorruptionError::build_io_error(format!("{} {cause}", path.display()));
+fn build_corruption_error(path: &Path, cause: &str) -> io::Error {
+    CorruptionError::build_io_error(format!("{} {cause}", path.display()))
+}
+
+fn read_manifest(path: &Path) -> io::Result<StoredManifest> {
     let content = fs::read(path).map_err(|error| match error.kind() {
-        ErrorKind::NotFound => build_error("is missing, but table files exist"),
+        ErrorKind::NotFound => build_corruption_error(path, "is missing, but table files exist"),
         _ => error,
     })?;
-    let (mut body, _) = content
-        .split_last_chunk()
-        .filter(|(body, checksum)| xxh3_128(body) == u128::from_le_bytes(**checksum))
-        .ok_or_else(|| build_error("does not match its checksum"))?;
-    let version = codec::decode_next(&mut body).map_err(|_| build_error("has no version"))?;
+    decode_manifest(path, &content)
+}
+
+/// Decodes the `content` of the file at `path`, or an intact copy in it.
+pub fn decode_manifest(path: &Path, content: &[u8]) -> io::Result<StoredManifest> {
+    let copies = &content[..content.len().saturating_sub(CHECKSUM_BYTES)];
+    let (first_copy, second_copy) = copies.split_at(copies.len() / 2);
+    let (mut body, _) = ([content, first_copy, second_copy].into_iter().filter_map(<[u8]>::split_last_chunk))
+        .find(|(body, checksum)| xxh3_128(body) == u128::from_le_bytes(**checksum))
+        .ok_or_else(|| build_corruption_error(path, "does not match its checksum"))?;
+    let version =
+        codec::decode_next(&mut body).map_err(|_| build_corruption_error(path, "has no version"))?;
+    let no_checksums = BTreeMap::<TableId, u32>::new();
     let missing_fields = match version {
-        1 => codec::encode(&DroppedRanges::default()),
-        2..=FORMAT_VERSION => Vec::new(),
+        1 => codec::encode(&(DroppedRanges::default(), no_checksums)),
+        2..=RELEASE_0_3_FORMAT_VERSION => codec::encode(&no_checksums),
+        FORMAT_VERSION => Vec::new(),
         version => return Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
     };
-    Ok((
-        version,
-        codec::decode(&[body, &missing_fields].concat()).map_err(|_| build_error("cannot be decoded"))?,
-    ))
+    let (manifest, table_checksums) = codec::decode_next(&mut &[body, &missing_fields].concat()[..])
+        .map_err(|_| build_corruption_error(path, "cannot be decoded"))?;
+    Ok(StoredManifest { version, manifest, table_checksums })
 }
 
 #[cfg(test)]
@@ -168,11 +214,11 @@ mod tests {
         recover_manifest(directory.path()).unwrap();
         let table_path = directory.path().join(TABLES_DIRECTORY).join("7");
         fs::write(&table_path, "rows").unwrap();
-        fs::write(directory.path().join(MANIFEST_FILE), [&[4][..], &xxh3_128(&[4]).to_le_bytes()].concat())
+        fs::write(directory.path().join(MANIFEST_FILE), [&[5][..], &xxh3_128(&[5]).to_le_bytes()].concat())
             .unwrap();
 
         let error = recover_manifest(directory.path()).err().unwrap();
-        assert_eq!(error.to_string(), "row store has format version 4; this build supports version 3");
+        assert_eq!(error.to_string(), "row store has format version 5; this build supports version 4");
         assert_eq!(error.kind(), ErrorKind::Unsupported, "InvalidData would quarantine the rows");
         assert!(table_path.exists());
     }

@@ -8,6 +8,7 @@ mod dropped;
 mod import;
 mod manifest;
 mod merge;
+mod repair;
 mod run;
 mod snapshot;
 mod table;
@@ -18,15 +19,17 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tailwater_types::ClusterVersion;
 use tailwater_types::cpu_cache::prefetch_value;
 
 use self::compaction::{Step, StepLimits, compute_merge_reserve, plan_step};
 use self::import::LsmImport;
 use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifest};
+pub use self::repair::repair_row_store;
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
 use self::table::{Compression, TableDirectory, TableFile, read_tables};
@@ -71,6 +74,8 @@ pub struct LsmRowStore {
     /// The size of the finished tables of the uncommitted imports.
     import_bytes: Arc<AtomicU64>,
     max_table_bytes: u64,
+    /// False while release 0.3 may have to open the store.
+    has_newest_format: AtomicBool,
     measure_available_bytes: SpaceMeter,
     /// The last result of `measure_available_bytes`.
     available_bytes: AtomicU64,
@@ -91,7 +96,8 @@ impl LsmRowStore {
         assert!(config.table_bytes > 0, "table_bytes must not be zero");
         let directory = directory.as_ref().to_owned();
         let tables_directory: Arc<Path> = directory.join(TABLES_DIRECTORY).into();
-        let manifest = recover_manifest(&directory)?;
+        let stored = recover_manifest(&directory)?;
+        let manifest = &stored.manifest;
         let next_table_id = manifest
             .list_tables()
             .copied()
@@ -99,8 +105,9 @@ impl LsmRowStore {
             .max()
             .map_or(0, |id| id + 1);
         let tables = TableDirectory::new(tables_directory.to_path_buf(), config.cache_bytes, next_table_id);
-        let manifest =
-            manifest.convert_tables(|&id| read_tables(&tables_directory, || tables.open_table(id)))?;
+        let manifest = manifest.convert_tables(|id| {
+            read_tables(&tables_directory, || tables.open_table(*id, stored.table_checksums.get(id).copied()))
+        })?;
         let snapshot = LsmSnapshot {
             manifest: RwLock::new(Arc::new(manifest.clone())),
             corruption: Arc::default(),
@@ -113,6 +120,7 @@ impl LsmRowStore {
             tables: Arc::new(tables),
             import_bytes: Arc::default(),
             max_table_bytes: config.table_bytes,
+            has_newest_format: stored.has_newest_format().into(),
             state: Mutex::new(State { manifest, claimed_run_ids: BTreeSet::new() }),
             latest_snapshot: Mutex::new(Arc::new(snapshot)),
         })
@@ -187,7 +195,7 @@ impl LsmRowStore {
         let mut manifest = state.manifest.clone();
         change(&mut manifest, &state.claimed_run_ids);
         manifest.dropped_ranges.remove_empty_ranges(&manifest.runs);
-        write_manifest(&self.directory, &manifest)?;
+        write_manifest(&self.directory, &manifest, self.has_newest_format.load(Ordering::Relaxed))?;
         let (latest, visible_manifest) = (self.latest_snapshot.lock().clone(), Arc::new(manifest.clone()));
         let previous_manifest = latest.manifest.read().clone();
         if changes_rows {
@@ -340,6 +348,10 @@ impl RowStore for LsmRowStore {
         })?;
         drop(manifest);
         self.run_step(true)
+    }
+
+    fn adopt_cluster_version(&self, version: ClusterVersion) {
+        self.has_newest_format.fetch_or(version >= ClusterVersion::RELEASE_0_4, Ordering::Relaxed);
     }
 
     fn request_erasure(&self) -> io::Result<()> {

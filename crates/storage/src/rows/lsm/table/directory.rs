@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tailwater_types::codec::{self, compute_checksum};
 
 use super::cache::SlotCache;
+use super::index::BlockHandle;
 use super::{Compression, MAGIC, Page, TableFile, TableId, TableMetadata, TableWriter, convert_error};
 use crate::descriptors::retry_descriptor_shortage;
 use crate::full_disk::retry_while_disk_is_full;
@@ -18,7 +19,7 @@ use crate::rows::lsm::upgrade::copy_earlier_table;
 
 const MAX_OPEN_TABLE_FILES: usize = 256;
 /// The length and checksum of the metadata, and [`MAGIC`].
-const TRAILER_BYTES: usize = 8 + MAGIC.len();
+pub(super) const TRAILER_BYTES: usize = 8 + MAGIC.len();
 
 pub struct TableDirectory {
     path: PathBuf,
@@ -49,7 +50,7 @@ impl TableDirectory {
     }
 
     /// Opens the table `id`. One of an earlier release is first replaced, atomically, by its rows in the current format.
-    pub fn open_table(&self, id: TableId) -> io::Result<Arc<TableFile>> {
+    pub fn open_table(&self, id: TableId, expected_checksum: Option<u32>) -> io::Result<Arc<TableFile>> {
         let path = self.path.join(id.to_string());
         let read_or_convert = || match read_metadata(&path)? {
             Some(result) => Ok(result),
@@ -58,18 +59,23 @@ impl TableDirectory {
                 read_metadata(&path)?.ok_or_else(|| build_format_error("its conversion has no trailer"))
             }
         };
-        let (metadata, byte_count) = read_or_convert().map_err(|error| convert_error(&path, error))?;
+        let (metadata, checksum, byte_count) =
+            read_or_convert().map_err(|error| convert_error(&path, error))?;
         if metadata.id != id {
             return Err(convert_error(
                 &path,
                 build_format_error(&format!("it contains table {}", metadata.id)),
             ));
         }
+        if expected_checksum.is_some_and(|expected_checksum| checksum != expected_checksum) {
+            return Err(convert_error(&path, build_format_error("it is a table of another node or run")));
+        }
         Ok(Arc::new(TableFile {
             filter_pages: self.pages.create_slots(metadata.filter_pages.len()),
             partitions: self.pages.create_slots(super::Index(&metadata.top_index).get_entry_count()),
             descriptor: self.descriptors.create_slots(1),
             metadata,
+            checksum,
             byte_count,
             path,
             is_obsolete: false.into(),
@@ -113,7 +119,7 @@ impl TableDirectory {
             return Ok(None);
         }
         retry_descriptor_shortage(|| File::open(&self.path))?.sync_all()?;
-        let file = retry_descriptor_shortage(|| self.open_table(table.id))?;
+        let file = retry_descriptor_shortage(|| self.open_table(table.id, None))?;
         table.path.keep_file();
         Ok(Some(file))
     }
@@ -151,27 +157,37 @@ impl Drop for TemporaryPath {
     }
 }
 
-/// Returns a table's metadata and size, or `None` if the file does not end with [`MAGIC`].
-fn read_metadata(path: &Path) -> io::Result<Option<(TableMetadata, u64)>> {
-    let file = File::open(path)?;
-    let byte_count = file.metadata()?.len();
-    let mut trailer = [[0; 4]; TRAILER_BYTES / 4];
-    let trailer_offset = byte_count.saturating_sub(TRAILER_BYTES as u64);
-    file.read_exact_at(trailer.as_flattened_mut(), trailer_offset)?;
-    if !trailer.as_flattened().ends_with(&MAGIC) {
+/// Locates the metadata from the `trailer` at `trailer_offset`. Returns `None` if that does not end with [`MAGIC`].
+pub(super) fn decode_trailer(
+    trailer: &[u8; TRAILER_BYTES],
+    trailer_offset: u64,
+) -> io::Result<Option<BlockHandle>> {
+    let Some((&[length, checksum], _)) = trailer.strip_suffix(&MAGIC).map(<[u8]>::as_chunks) else {
         return Ok(None);
-    }
-    let [length, checksum] = [trailer[0], trailer[1]].map(u32::from_le_bytes);
+    };
+    let [byte_count, checksum] = [length, checksum].map(u32::from_le_bytes);
     let offset =
-        trailer_offset.checked_sub(length.into()).ok_or_else(|| build_format_error("it is too short"))?;
-    let mut content = vec![0; length as usize];
+        trailer_offset.checked_sub(byte_count.into()).ok_or_else(|| build_format_error("it is too short"))?;
+    Ok(Some(BlockHandle { offset, byte_count, checksum }))
+}
+
+/// Returns a table's metadata, checksum and size, or `None` if the file does not end with [`MAGIC`].
+fn read_metadata(path: &Path) -> io::Result<Option<(TableMetadata, u32, u64)>> {
+    let file = File::open(path)?;
+    let file_bytes = file.metadata()?.len();
+    let (mut trailer, trailer_offset) = ([0; TRAILER_BYTES], file_bytes.saturating_sub(TRAILER_BYTES as u64));
+    file.read_exact_at(&mut trailer, trailer_offset)?;
+    let Some(BlockHandle { offset, byte_count, checksum }) = decode_trailer(&trailer, trailer_offset)? else {
+        return Ok(None);
+    };
+    let mut content = vec![0; byte_count as usize];
     file.read_exact_at(&mut content, offset)?;
     if compute_checksum(&content) != checksum {
         return Err(build_format_error("its metadata does not match its checksum"));
     }
     let metadata =
         codec::decode(&content).map_err(|_| build_format_error("its metadata cannot be decoded"))?;
-    Ok(Some((metadata, byte_count)))
+    Ok(Some((metadata, checksum, file_bytes)))
 }
 
 fn build_format_error(cause: &str) -> io::Error {

@@ -1,7 +1,8 @@
 //! Sorted, immutable table files, laid out for lookups of rows that are in no cache. See journal/many-active-streams.md.
 //!
-//! A file has partitions, the pages of its Bloom filter, its [`TableMetadata`] and a trailer. A partition is a series
-//! of data blocks and their index. Filter pages and those indexes are cached. Data blocks are left to the page cache.
+//! A file has partitions, the pages of its Bloom filter, its parity, its [`TableMetadata`] and a trailer. A partition is
+//! a series of data blocks and their index. Filter pages and those indexes are cached. Data blocks are left to the page
+//! cache.
 
 mod block;
 mod cache;
@@ -9,6 +10,7 @@ mod cursor;
 mod directory;
 mod filter;
 mod index;
+mod parity;
 mod writer;
 
 use std::fs::{self, File};
@@ -32,6 +34,7 @@ pub use self::directory::{TableDirectory, UnfinishedTable};
 pub use self::filter::KeyHash;
 use self::filter::{BUCKET_BYTES, FILTER_PAGE_BYTES};
 use self::index::{BlockHandle, Index};
+pub use self::parity::{PAGE_BYTES, restore_page, verify_table};
 pub use self::writer::{Compression, TableWriter};
 use crate::CorruptionError;
 use crate::descriptors::{is_descriptor_shortage, retry_descriptor_shortage};
@@ -87,6 +90,8 @@ pub struct TableMetadata {
 /// An open table. Once it is obsolete, its last reference removes the file.
 pub struct TableFile {
     pub metadata: TableMetadata,
+    /// The CRC32C of the metadata, which has those of the indexes, which have those of the blocks.
+    pub checksum: u32,
     byte_count: u64,
     path: PathBuf,
     filter_pages: Slots<Page>,

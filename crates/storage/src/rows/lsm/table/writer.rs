@@ -9,6 +9,7 @@ use tailwater_types::codec::{self, compute_checksum};
 use super::block::{encode_row, finish_block, get_shared_length};
 use super::filter::{FILTER_PAGE_BYTES, KeyHash, build_filter};
 use super::index::{BlockHandle, IndexBuilder};
+use super::parity::{PAGE_BYTES, Parity};
 use super::{MAGIC, TableId, TableMetadata};
 
 /// A lookup reads and verifies one block of about this size.
@@ -34,6 +35,8 @@ pub struct TableWriter {
     /// The bytes after `written_bytes`. Those from `block_start` on are the rows of the open block.
     output: Vec<u8>,
     written_bytes: u64,
+    /// Covers the bytes before `written_bytes`.
+    parity: Parity,
     block_start: usize,
     /// The index keys of the open block and the open partition.
     block_key: Vec<u8>,
@@ -53,6 +56,7 @@ impl TableWriter {
             metadata: TableMetadata { id, ..TableMetadata::default() },
             output: Vec::new(),
             written_bytes: 0,
+            parity: Parity::default(),
             block_start: 0,
             block_key: Vec::new(),
             partition_key: Vec::new(),
@@ -128,6 +132,7 @@ impl TableWriter {
         };
         if self.output.len() >= WRITE_BYTES {
             self.file.write_all(&self.output)?;
+            self.parity.add_bytes(self.written_bytes, &self.output);
             self.written_bytes += self.output.len() as u64;
             self.output.clear();
         }
@@ -149,9 +154,15 @@ impl TableWriter {
             self.metadata.filter_pages.push(handle);
         }
         self.metadata.top_index = mem::take(&mut self.top_index).encode();
-        let handle = self.store_block(&codec::encode(&self.metadata))?;
-        self.output.extend([handle.byte_count.to_le_bytes(), handle.checksum.to_le_bytes()].as_flattened());
-        self.output.extend(MAGIC);
+        let mut suffix = codec::encode(&self.metadata);
+        let length = u32::try_from(suffix.len()).expect("the metadata is smaller than 4 GiB");
+        suffix.extend([length, compute_checksum(&suffix)].map(u32::to_le_bytes).as_flattened());
+        suffix.extend(MAGIC);
+        let parity_offset = self.written_bytes + self.output.len() as u64;
+        self.parity.add_bytes(self.written_bytes, &self.output);
+        self.parity.add_bytes(parity_offset + PAGE_BYTES as u64, &suffix);
+        self.output.extend_from_slice(&self.parity.into_bytes(parity_offset)[..]);
+        self.output.extend(suffix);
         self.file.write_all(&self.output)?;
         self.file.sync_all().map(|()| true)
     }
