@@ -9,7 +9,7 @@ The simulator compared checkpoints by scanning all rows, which a node with 5 mil
 A false alarm stops a replica, so the checksum must not depend on checkpoints, caches or snapshots. And it must cost
 under 1% of an append, which is about 55 ns on each of three replicas.
 
-The mechanism is commit 2804883a.
+The mechanism is commit 2804883a. From cluster version 7 on, [checksums of all bytes](data-checksums.md) replace the hash of an append's first KiB, and an upload waits for a comparison. This file describes the state before that.
 
 ## The checksum
 
@@ -110,10 +110,8 @@ It does not detect:
 
 ## Next leads
 
-- Let followers confirm a segment's checksum before its object is committed. A diverged leader could then not make wrong bytes permanent.
 - Give the operator a command that names the correct replica. Today an outvoted correct one can only be saved.
 - Save a diverged replica's state when a move removes it, and count it as unhealthy in placement.
-- Hash only the first 240 bytes of an append, where XXH3 has a shorter path, if a saturated profile shows over 1%. That needs a cluster version.
 
 ## Rules in detail
 
@@ -139,6 +137,6 @@ also replaces a diverged replica, but does not save its state.
 Only an operator deletes the [files](../docs/formats.md#data-directory) in `diverged/`, and [erasure](../docs/tiering.md#erasure) does not cover them.
 A node does not rebuild a replica while it lacks the disk space for that file, or already has three of the group.
 
-The comparison detects a difference, and does not prevent it: until the next comparison, a leader can answer and upload from a wrong state. It covers
-what the log has changed since release 0.3, and the first KiB of each append. It does not read the disk or the bucket, which have
+The comparison detects a difference, and does not prevent it: until the next comparison, a leader can answer from a wrong state. It covers
+what the log has changed since release 0.3. Before cluster version 7, it covers only the first KiB of each append, and does not precede uploads. It does not read the disk or the bucket, which have
 checksums of their own.

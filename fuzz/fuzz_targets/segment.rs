@@ -70,8 +70,7 @@ fn read_segment(input: &mut Input<'_>, bytes: Vec<u8>) -> Option<StoredSegment> 
 
 fn run_rewriter(mut rewriter: impl Rewriter) -> Result<(), SegmentError> {
     while !rewriter.advance(1 << 10)? {}
-    rewriter.finish();
-    Ok(())
+    rewriter.finish().map(drop)
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

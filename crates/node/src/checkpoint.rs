@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint};
+use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StoreError};
 use tailwater_replication::{CheckpointAction, encode_checkpoint_batch, encode_empty_batch};
 use tailwater_types::{ClusterVersion, Priority};
 use tokio::time::{Instant, sleep};
@@ -99,11 +99,10 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
         result
     };
     *shared.disk_health.checkpoint_start_time.lock() = Some(Instant::now());
-    node.environment
-        .executor
-        .run(Priority::Checkpoint, write)
-        .await
-        .map_err(NodeError::wrap_io_error("write a checkpoint"))?;
+    node.environment.executor.run(Priority::Checkpoint, write).await.map_err(|error| match error {
+        StoreError::Memory(..) => NodeError::Memory(error),
+        error => NodeError::wrap_io_error("write a checkpoint")(error),
+    })?;
     *shared.disk_health.checkpoint_start_time.lock() = None;
 
     if replaces_replica {

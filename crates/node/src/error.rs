@@ -3,6 +3,7 @@
 use std::io;
 
 use tailwater_placement::{DescriptorError, MemberChangeError};
+use tailwater_replica_store::StoreError;
 use tailwater_replication::FormatError;
 use tailwater_types::{ClusterId, ClusterVersion, NodeId, VersionRange};
 
@@ -61,6 +62,9 @@ pub enum NodeError {
         /// The corruption.
         cause: io::Error,
     },
+    /// A checkpoint has found changed bytes in memory. The disk is intact.
+    #[error(transparent)]
+    Memory(StoreError),
     /// A disk operation failed. After a failed write or fsync the content of the disk is unknown.
     #[error("cannot {operation}: {cause}")]
     Disk {

@@ -59,17 +59,18 @@ impl HotFiles {
                     "the fragment at offset {offset} of {path} has a wrong checksum"
                 )))
             });
-        if let Err(error) = &result {
-            let mut corrupt_segments = self.corrupt_segments.lock();
-            let failures = corrupt_segments.entry(keyspace).or_default();
-            if failures.segments.insert(segment_id) {
-                tracing::error!(%error, "found a damaged fragment");
-            }
-            if error.is_corruption() {
-                failures.last_proven_segment = failures.last_proven_segment.max(Some(segment_id));
-            }
+        result.inspect_err(|error| self.record_failure(keyspace, segment_id, error))
+    }
+
+    pub(crate) fn record_failure(&self, keyspace: KeyspaceId, segment_id: SegmentId, error: &StoreError) {
+        let mut corrupt_segments = self.corrupt_segments.lock();
+        let failures = corrupt_segments.entry(keyspace).or_default();
+        if failures.segments.insert(segment_id) {
+            tracing::error!(%error, "found a damaged fragment");
         }
-        result
+        if error.is_corruption() {
+            failures.last_proven_segment = failures.last_proven_segment.max(Some(segment_id));
+        }
     }
 }
 

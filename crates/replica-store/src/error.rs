@@ -4,6 +4,8 @@ use std::io;
 
 use tailwater_segment::SegmentError;
 use tailwater_storage::CorruptionError;
+use tailwater_streams::MemoryCorruption;
+use tailwater_types::GroupId;
 use tailwater_types::codec::DecodeError;
 
 /// Why an operation of the store failed.
@@ -12,6 +14,9 @@ pub enum StoreError {
     /// Saved data is missing or corrupt. The replicas must be restored from their peers.
     #[error("the replica store is corrupt: {0}")]
     Corrupt(String),
+    /// A checkpoint was refused. The saved data and the WAL are intact, so a restart repairs the replica.
+    #[error("cannot save group {0}: {1}")]
+    Memory(GroupId, MemoryCorruption),
     /// The data directory was written by an incompatible release.
     #[error("the replica store has format version {found}; this release supports version {supported}")]
     UnsupportedVersion {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tailwater_segment::{Footer, SegmentIdentity, merge_runs};
 use tailwater_storage::RowSnapshot;
-use tailwater_streams::{GroupHeader, RowSource};
+use tailwater_streams::{GroupHeader, RowSource, find_segment_checksum};
 use tailwater_types::{
-    Bytes, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamOffset, StreamRun, codec,
+    Bytes, DataChecksum, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamOffset, StreamRun,
+    codec,
 };
 
 use crate::hot_files::HotFiles;
@@ -198,6 +199,28 @@ impl GroupView {
     pub fn read_segment(&self, segment_id: SegmentId) -> Result<Option<Vec<StreamRun>>, StoreError> {
         let is_sealed = self.get_header().is_some_and(|header| segment_id < header.open_segment);
         if is_sealed { self.read_local_runs(segment_id) } else { Ok(None) }
+    }
+
+    /// Returns the checksum of `runs`, which [`Self::read_segment`] has returned. If apply has computed another one,
+    /// it fails, and records the segment as corrupt.
+    pub fn verify_segment(
+        &self,
+        segment_id: SegmentId,
+        runs: &[StreamRun],
+    ) -> Result<DataChecksum, StoreError> {
+        let checksum =
+            runs.iter().map(|run| DataChecksum::compute(run.stream_id, run.start_offset, &run.data)).sum();
+        match find_segment_checksum(self, segment_id)?.zip(self.get_machine()) {
+            Some((expected, machine)) if expected != checksum => {
+                let error = StoreError::Corrupt(format!(
+                    "segment {segment_id} of group {} has {checksum:x?}; expected {expected:x?}",
+                    self.group
+                ));
+                self.hot_files.record_failure(machine.keyspace, segment_id, &error);
+                Err(error)
+            }
+            _ => Ok(checksum),
+        }
     }
 
     /// Like [`Self::read_segment`], also for the checkpointed part of the open segment.

@@ -103,7 +103,10 @@ impl Writer {
                     previous.map(|machine| MachineRecord { applied_index, ..machine })
                 }
                 GroupAction::Update(Some(changes)) => Some(apply_changes(previous, changes)?),
-                GroupAction::Encode(captured) => Some(apply_changes(previous, captured.encode())?),
+                GroupAction::Encode(captured) => {
+                    let changes = captured.encode().map_err(|cause| StoreError::Memory(group, cause))?;
+                    Some(apply_changes(previous, changes)?)
+                }
                 GroupAction::Install(snapshot) => {
                     assert_eq!(snapshot.group, group, "a snapshot must be installed in its own group");
                     self.install_snapshot(previous, snapshot, applied_index, now)?

@@ -202,6 +202,11 @@ impl Group {
                 context.send_reply(read.requester, Reply::Read(result));
             }
             Ok(ReadPlan::Stored(stored)) => self.start_stored_read(read, stored, context),
+            Ok(ReadPlan::Corrupt(corruption)) => {
+                tracing::error!(group = %self.id, %corruption, "refusing a read");
+                context.request_checkpoint();
+                context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
+            }
             Ok(ReadPlan::NeedsArchive) => {
                 self.wait_for_lookup(read.request.name.clone(), LookupRequest::Read(read), context);
             }

@@ -4,6 +4,9 @@
 //! applied exactly that index. The leader tells those that differ from a matching majority that they have *diverged*.
 //! Such a replica keeps its log and its vote, but answers no request, reports no checksum and is no source of a
 //! snapshot. [`crate::repair`] replaces its state machine. See `journal/state-checksums.md`.
+//!
+//! A seal also starts a comparison. The leader uploads the segment only once it matches a majority, so no replica trims
+//! right bytes for an object with wrong ones.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +14,9 @@ use std::time::Duration;
 use rand::Rng;
 use smallvec::SmallVec;
 use tailwater_raft::{get_members, has_quorum, is_voter};
-use tailwater_types::{ClusterVersion, LogIndex, NodeId, NodeList, RaftBody, StateCheckMessage, Term};
+use tailwater_types::{
+    ClusterVersion, LogIndex, NodeId, NodeList, RaftBody, SegmentId, StateCheckMessage, Term,
+};
 
 use crate::group::{Context, Group};
 
@@ -62,11 +67,19 @@ pub(crate) struct Comparison {
     has_conflict: bool,
     /// The earliest and the latest time of the next comparison, if one is needed.
     next_start_times: Range<Duration>,
+    /// The checksums at `index` cover the segments before this one.
+    open_segment: SegmentId,
+    /// The `open_segment` of the last comparison in which the leader has matched a majority.
+    first_unverified_segment: SegmentId,
 }
 
 impl Comparison {
-    fn is_next_due(&self, last_index: LogIndex, now: Duration) -> bool {
-        let is_urgent = last_index >= self.index + MIN_ENTRY_COUNT || self.has_mismatch();
+    fn is_next_due(&self, last_index: LogIndex, delays_upload: bool, now: Duration) -> bool {
+        // One that has not verified its own segments keeps its interval, so that slow followers can answer it.
+        if delays_upload && self.first_unverified_segment == self.open_segment {
+            return true;
+        }
+        let is_urgent = delays_upload || last_index >= self.index + MIN_ENTRY_COUNT || self.has_mismatch();
         now >= if is_urgent { self.next_start_times.start } else { self.next_start_times.end }
     }
 
@@ -116,6 +129,17 @@ impl Group {
             .find(|&checksum| has_quorum(membership, |node| comparison.find_checksum(node) == Some(checksum)))
     }
 
+    /// Returns the end of the segments that this leader may upload.
+    pub(crate) fn get_first_unverified_segment(&self, context: &Context) -> SegmentId {
+        let header = context.machines.get_header(self.id);
+        if !header.is_active(ClusterVersion::RELEASE_0_4) {
+            return header.open_segment;
+        }
+        let verified_end =
+            self.leader.comparison.as_ref().map(|comparison| comparison.first_unverified_segment);
+        verified_end.unwrap_or_default().max(header.first_uncommitted_segment)
+    }
+
     /// Runs with a leader's heartbeat, whose packets the requests share.
     pub(crate) fn start_due_comparison(&mut self, context: &mut Context) {
         let (now, own_node) = (context.now, context.config.node_id);
@@ -128,13 +152,20 @@ impl Group {
         }
         // No follower has applied a later entry.
         let index = self.replica.get_log().get_last().index;
-        let previous = self.leader.comparison.as_deref().filter(|previous| previous.is_next_due(index, now));
+        let open_segment = context.machines.get_header(self.id).open_segment;
+        let delays_upload = self.get_first_unverified_segment(context) < open_segment;
+        let previous = self
+            .leader
+            .comparison
+            .as_deref()
+            .filter(|previous| previous.is_next_due(index, delays_upload, now));
         let Some((previous, term)) = previous.zip(self.get_applied_led_term()) else { return };
         let followers = self.replica.iter_followers().map(|follower| follower.node);
         let followers: NodeList = followers.filter(|&node| context.health.is_up(node)).collect();
         let own_checksum = previous.find_checksum(own_node).filter(|_| previous.index == index);
         let is_matched = |node| own_checksum.is_some() && previous.find_checksum(node) == own_checksum;
-        if followers.iter().all(|&node| is_matched(node) || self.is_peer_corrupt(node, now))
+        if (!delays_upload
+            && followers.iter().all(|&node| is_matched(node) || self.is_peer_corrupt(node, now)))
             || !context.machines.get_header(self.id).is_active(ClusterVersion::FIRST_GATED)
         {
             return;
@@ -146,6 +177,8 @@ impl Group {
             checksums: SmallVec::new(),
             has_conflict,
             next_start_times: now + interval..now + interval * LOW_RATE_INTERVAL_FACTOR,
+            open_segment,
+            first_unverified_segment: previous.first_unverified_segment,
         }));
         for node in followers.into_iter().chain([own_node]) {
             self.send_state_check(node, StateCheckMessage::Request { term, index }, context);
@@ -219,6 +252,11 @@ impl Group {
         comparison.checksums.push((node, checksum));
         let majority_checksum = self.find_majority_checksum(&comparison);
         comparison.has_conflict &= majority_checksum.is_none();
+        if majority_checksum.is_some()
+            && majority_checksum == comparison.find_checksum(context.config.node_id)
+        {
+            comparison.first_unverified_segment = comparison.open_segment;
+        }
         let diverged_reports = majority_checksum.map(|checksum| comparison.list_differing_reports(checksum));
         self.leader.comparison = Some(comparison);
         for (node, checksum) in diverged_reports.into_iter().flatten() {

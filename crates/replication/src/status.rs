@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::is_voter;
 use tailwater_streams::TieringStatus;
 use tailwater_types::{
-    ClusterVersion, GroupId, LogIndex, Membership, NodeId, NodeList, QuorumTime, Term, Trust,
+    ClusterVersion, GroupId, LogIndex, Membership, NodeId, NodeList, QuorumTime, SegmentId, Term, Trust,
 };
 
 use crate::Shard;
@@ -104,6 +104,8 @@ pub struct LedGroup {
     pub term: Term,
     /// The group's segments.
     pub status: TieringStatus,
+    /// A majority of the replicas has the same checksum for each earlier segment. No other segment may be uploaded.
+    pub first_unverified_segment: SegmentId,
 }
 
 impl Shard {
@@ -180,6 +182,7 @@ impl Shard {
                 group: group.id,
                 term,
                 status: self.context.machines.get_tiering_status(group.id),
+                first_unverified_segment: group.get_first_unverified_segment(&self.context),
             })
         })
     }

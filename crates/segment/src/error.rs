@@ -24,6 +24,9 @@ pub enum SegmentError {
         /// The checksum of the input.
         actual: u32,
     },
+    /// Bytes have changed in memory while a new segment was written.
+    #[error("the new segment differs from its input; check this machine's RAM")]
+    ChangedInMemory,
     /// The segment was written in a format that this build cannot read.
     #[error("segment has format version {0}; this build reads only version {FORMAT_VERSION}")]
     UnsupportedVersion(u8),

@@ -4,7 +4,7 @@
 //! A `Stream` record starts each block, and precedes each change of stream.
 
 use serde::{Deserialize, Serialize, Serializer};
-use tailwater_types::{StreamId, StreamOffset, codec};
+use tailwater_types::{DataChecksum, StreamId, StreamOffset, codec};
 
 use crate::SegmentError;
 
@@ -42,6 +42,15 @@ pub(crate) enum Record<'a> {
         #[serde(serialize_with = "serialize_bytes")]
         descriptor: &'a [u8],
     },
+}
+
+impl Record<'_> {
+    pub fn compute_data_checksum(&self, stream_id: StreamId) -> DataChecksum {
+        match *self {
+            Self::Data { offset, data } => DataChecksum::compute(stream_id, offset, data),
+            _ => DataChecksum::default(),
+        }
+    }
 }
 
 /// Writes a slice with one copy; serde's default writes it one byte at a time.

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_types::codec::compute_checksum;
-use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
+use tailwater_types::{DataChecksum, ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
-use crate::block::{MAX_BLOCK_BYTES, compress_block};
+use crate::block::{MAX_BLOCK_BYTES, compress_block, decompress_block};
 use crate::footer::{BlockEntry, Position, encode_footer};
-use crate::record::{Record, encode_end_offsets, encode_stream_record};
-use crate::{RewriteOutput, SegmentIdentity};
+use crate::record::{Record, encode_end_offsets, encode_stream_record, visit_records};
+use crate::{RewriteOutput, SegmentError, SegmentIdentity};
 
 /// Bounds the size of a `Receipts` record, so that a long list spans blocks.
 /// The most end offsets in one record.
@@ -67,6 +67,8 @@ pub struct SegmentWriter {
     position: Position,
     /// Kept for its capacity.
     deltas: Vec<u8>,
+    /// The checksum of the stream bytes that the new blocks decode to. Absent unless they are verified.
+    decoded_checksum: Option<Result<DataChecksum, SegmentError>>,
 }
 
 impl SegmentWriter {
@@ -91,7 +93,13 @@ impl SegmentWriter {
             entry: BlockEntry::default(),
             position: Position::default(),
             deltas: Vec::new(),
+            decoded_checksum: None,
         }
+    }
+
+    /// Makes a new writer decode each block that it has compressed, for [`Self::finish_verified`].
+    pub fn with_verification(self) -> Self {
+        Self { decoded_checksum: Some(Ok(DataChecksum::default())), ..self }
     }
 
     /// Allocates the open block once, for records of about `byte_count` bytes.
@@ -144,9 +152,22 @@ impl SegmentWriter {
         self.blocks.push(entry);
     }
 
-    pub(crate) fn finish_rewrite(self) -> RewriteOutput {
+    pub(crate) fn finish_rewrite(self, expected: DataChecksum) -> Result<RewriteOutput, SegmentError> {
         let is_empty = self.blocks.is_empty() && self.records.is_empty();
-        if is_empty { RewriteOutput::Empty } else { RewriteOutput::Segment(self.finish()) }
+        let segment = self.finish_verified(expected)?;
+        Ok(if is_empty { RewriteOutput::Empty } else { RewriteOutput::Segment(segment) })
+    }
+
+    /// Like [`Self::finish`], and fails unless the stream bytes in the new blocks have the `expected` checksum. A block's
+    /// CRC is computed before it is decoded, so any later change fails a read. Requires [`Self::with_verification`].
+    pub fn finish_verified(mut self, expected: DataChecksum) -> Result<EncodedSegment, SegmentError> {
+        if !self.records.is_empty() {
+            self.finish_block();
+        }
+        match self.decoded_checksum.take().expect("the writer verifies its blocks") {
+            Ok(checksum) if checksum == expected => Ok(self.finish()),
+            _ => Err(SegmentError::ChangedInMemory),
+        }
     }
 
     /// Ends the last block and appends the footer.
@@ -159,6 +180,11 @@ impl SegmentWriter {
         let byte_count = self.output.len() as u64;
         self.output.shrink_to_fit();
         EncodedSegment { bytes: self.output.into(), byte_count, footer_byte_count, footer_checksum }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_open_records(&mut self) -> &mut [u8] {
+        &mut self.records
     }
 
     /// Returns the offset after `data`.
@@ -231,6 +257,20 @@ impl SegmentWriter {
             checksum: compute_checksum(frame),
             ..self.entry
         });
+        if let Some(Ok(sum)) = self.decoded_checksum {
+            let result = decompress_block(frame, decoded_byte_count, &mut self.records);
+            self.decoded_checksum =
+                Some(result.and_then(|()| Ok(sum + compute_data_checksum(&self.records)?)));
+        }
         self.records.clear();
     }
+}
+
+fn compute_data_checksum(records: &[u8]) -> Result<DataChecksum, SegmentError> {
+    let mut sum = DataChecksum::default();
+    visit_records(records, &mut |stream_id, record| {
+        sum += record.compute_data_checksum(stream_id);
+        Ok(())
+    })?;
+    Ok(sum)
 }

@@ -231,7 +231,7 @@ fn merge_contiguous_runs_and_keep_runs_around_a_gap() {
 
 fn rewrite_in_steps(mut rewriter: impl Rewriter) -> RewriteOutput {
     while !rewriter.advance(100).unwrap() {}
-    rewriter.finish()
+    rewriter.finish().unwrap()
 }
 
 fn store_runs(runs: &[StreamRun], block_bytes: usize) -> StoredSegment {

@@ -1,4 +1,4 @@
-//! Measures the shard's cost of an append to a cached stream, of capturing it, and of the state checksum.
+//! Measures the shard's cost of an append to a cached stream, of capturing and encoding it, and of the state checksum.
 //!
 //! Run with `cargo bench -p tailwater-streams --bench apply [-- STREAM_COUNT...]`.
 
@@ -48,7 +48,7 @@ fn build_append(stream_index: usize, sequence: u64) -> (GroupId, LogRecord) {
 
 fn create_streams(stream_count: usize) -> StateMachines {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 1 << 30 });
-    let header = GroupHeader { cluster_version: ClusterVersion::FIRST_GATED, ..GroupHeader::default() };
+    let header = GroupHeader { cluster_version: ClusterVersion::RELEASE_0_4, ..GroupHeader::default() };
     (0..GROUP_COUNT).for_each(|group| machines.open_group(GroupId(group), Some(header.clone())));
     for stream_index in 0..stream_count {
         let create = Create {
@@ -78,10 +78,10 @@ fn measure_appends(stream_count: usize) {
     let mut machines = create_streams(stream_count);
     let mut random = StdRng::seed_from_u64(1);
     let mut sequences = vec![0; stream_count];
-    let [mut apply, mut capture, mut finish, mut compare] = [Duration::ZERO; 4];
+    let [mut apply, mut capture, mut finish, mut compare, mut encode] = [Duration::ZERO; 5];
     for checkpoint_index in 0..=CHECKPOINT_COUNT {
         if checkpoint_index == 1 {
-            [apply, capture, finish, compare] = [Duration::ZERO; 4];
+            [apply, capture, finish, compare, encode] = [Duration::ZERO; 5];
         }
         for _ in 0..APPENDS_PER_CHECKPOINT / APPENDS_PER_BATCH {
             let batch = [(); APPENDS_PER_BATCH].map(|()| {
@@ -104,17 +104,18 @@ fn measure_appends(stream_count: usize) {
         let changes: Vec<_> = measure_duration(&mut capture, || {
             groups.clone().filter_map(|group| machines.capture_changes(group)).collect()
         });
-        let fragments = changes.into_iter().flat_map(|changes| changes.encode().fragments);
-        let byte_count: usize = fragments.flat_map(|fragment| fragment.runs).map(|run| run.data.len()).sum();
+        let fragments = changes.into_iter().flat_map(|changes| changes.encode().unwrap().fragments);
+        let runs = fragments.flat_map(|fragment| fragment.runs);
+        let byte_count: usize = measure_duration(&mut encode, || runs.map(|run| run.data.len()).sum());
         assert_eq!(byte_count, APPENDS_PER_CHECKPOINT * APPEND_BYTES);
         measure_duration(&mut finish, || groups.for_each(|group| machines.finish_checkpoint(group)));
     }
-    let [apply, capture, finish, compare] = [apply, capture, finish, compare]
+    let [apply, capture, finish, compare, encode] = [apply, capture, finish, compare, encode]
         .map(|total| total.as_nanos() / (CHECKPOINT_COUNT * APPENDS_PER_CHECKPOINT) as u128);
     let row_bytes = machines.get_cache_bytes() / stream_count;
     println!(
-        "{stream_count:>7} streams: apply {apply} ns, capture {capture} ns, finish {finish} ns, checksum {compare} ns \
-         per append; {row_bytes} B per cached stream"
+        "{stream_count:>7} streams: apply {apply} ns, capture {capture} ns, encode {encode} ns, finish {finish} ns, \
+         checksum {compare} ns per append; {row_bytes} B per cached stream"
     );
 }
 

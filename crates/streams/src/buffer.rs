@@ -10,7 +10,10 @@ use std::sync::Arc;
 use std::{iter, mem};
 
 use bytes::Bytes;
-use tailwater_types::{ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
+use smallvec::SmallVec;
+use tailwater_types::{
+    DataChecksum, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset,
+};
 
 use crate::arena::{Arena, RunBytes};
 use crate::descriptor::StreamDescriptor;
@@ -21,6 +24,18 @@ use tailwater_types::cpu_cache::{prefetch_after, prefetch_value};
 pub(crate) type BufferId = u64;
 
 const INITIAL_RECEIPT_CAPACITY: usize = 16;
+/// Each such part of a run has its own checksum, which bounds the cost of verifying a short read.
+const CHECKSUM_WINDOW_BYTES: usize = 16 << 10;
+
+/// Bytes in memory differ from those that were applied. The log still has the right ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the bytes of stream {stream_id} from offset {offset} have changed in memory; check this machine's RAM"
+)]
+pub struct MemoryCorruption {
+    stream_id: StreamId,
+    offset: StreamOffset,
+}
 
 #[derive(Debug)]
 pub(crate) struct RunBuffer {
@@ -30,7 +45,43 @@ pub(crate) struct RunBuffer {
     pub name: StreamName,
     pub start_offset: StreamOffset,
     pub data: RunBytes,
+    /// One for each [`CHECKSUM_WINDOW_BYTES`] of `data`.
+    checksums: SmallVec<[DataChecksum; 1]>,
     pub descriptor: StreamDescriptor,
+}
+
+impl RunBuffer {
+    /// Verifies `range` of `bytes`, which are this run's or a copy of them.
+    pub fn verify_range(&self, bytes: &[u8], range: Range<usize>) -> Result<(), MemoryCorruption> {
+        for index in range.start / CHECKSUM_WINDOW_BYTES..range.end.div_ceil(CHECKSUM_WINDOW_BYTES) {
+            let start = index * CHECKSUM_WINDOW_BYTES;
+            let window = &bytes[start..bytes.len().min(start + CHECKSUM_WINDOW_BYTES)];
+            let (stream_id, offset) = (self.stream_id, self.start_offset + start as u64);
+            if DataChecksum::compute(stream_id, offset, window) != self.checksums[index] {
+                return Err(MemoryCorruption { stream_id, offset });
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds `data`, which will follow the run's bytes at the tail of `stream`, to `checksums`. Returns its checksum.
+    #[inline]
+    fn add_checksums(&mut self, stream: &StreamRow, mut data: &[u8]) -> DataChecksum {
+        let (mut length, mut offset, mut sum) =
+            (self.data.get_length(), stream.tail_offset, DataChecksum::default());
+        while !data.is_empty() {
+            let part;
+            (part, data) =
+                data.split_at(data.len().min(CHECKSUM_WINDOW_BYTES - length % CHECKSUM_WINDOW_BYTES));
+            let checksum = DataChecksum::compute(stream.stream_id, offset, part);
+            match self.checksums.get_mut(length / CHECKSUM_WINDOW_BYTES) {
+                Some(window_checksum) => *window_checksum += checksum,
+                None => self.checksums.push(checksum),
+            }
+            (length, offset, sum) = (length + part.len(), offset + part.len() as u64, sum + checksum);
+        }
+        sum
+    }
 }
 
 #[derive(Debug)]
@@ -138,6 +189,7 @@ impl GroupBuffers {
     pub fn prefetch_buffers(&self, run: BufferId, receipts: BufferId) {
         if let Some(buffer) = self.open.runs.find_buffer(run) {
             prefetch_value(&buffer.data);
+            prefetch_value(&buffer.checksums);
             prefetch_value(&buffer.descriptor.lifecycle);
         }
         self.open
@@ -182,6 +234,7 @@ impl GroupBuffers {
             name: name.clone(),
             start_offset: stream.tail_offset,
             data: RunBytes::default(),
+            checksums: SmallVec::new(),
             descriptor: StreamDescriptor {
                 content_type: stream.content_type.get_text(),
                 expiry: stream.expiry,
@@ -193,13 +246,14 @@ impl GroupBuffers {
         });
     }
 
-    /// Appends `data` to the writable run `id`, and returns the run's descriptor.
+    /// Appends `data` at the tail of `stream`, whose run is writable. Returns its checksum and the run's descriptor.
     #[inline]
-    pub fn extend_run(&mut self, id: BufferId, data: &[u8]) -> &mut StreamDescriptor {
-        let run = self.open.runs.get_buffer_mut(id);
+    pub fn extend_run(&mut self, stream: &StreamRow, data: &[u8]) -> (DataChecksum, &mut StreamDescriptor) {
+        let run = self.open.runs.get_buffer_mut(stream.last_buffer);
+        let checksum = run.add_checksums(stream, data);
         self.open_byte_count += self.open.arena.extend_run(&mut run.data, data);
         self.open.stream_byte_count += data.len() as u64;
-        &mut run.descriptor
+        (checksum, &mut run.descriptor)
     }
 
     /// Starts a receipt buffer in `run` whose first receipt will be for `tuple`.
@@ -243,7 +297,11 @@ impl GroupBuffers {
 
     /// Returns the bytes of `range` that are in the run `last_id` or its predecessors. They are a
     /// suffix of `range`, because the runs in memory are the stream's newest.
-    pub fn read_suffix(&self, last_id: BufferId, range: Range<StreamOffset>) -> Bytes {
+    pub fn read_suffix(
+        &self,
+        last_id: BufferId,
+        range: Range<StreamOffset>,
+    ) -> Result<Bytes, MemoryCorruption> {
         let find_run =
             |id| self.iter_batches().find_map(|batch| Some((&batch.arena, batch.runs.find_buffer(id)?)));
         let (mut runs, mut suffix_start) = (Vec::new(), range.end);
@@ -261,16 +319,52 @@ impl GroupBuffers {
                     run.stream_id
                 );
                 suffix_start = run.start_offset + run_range.start as u64;
-                runs.push((arena.read_run(&run.data), run_range));
+                let bytes = arena.read_run(&run.data);
+                run.verify_range(&bytes, run_range.clone())?;
+                runs.push((bytes, run_range));
             }
             if run.start_offset <= range.start {
                 break;
             }
         }
-        runs.iter().rev().map(|(bytes, range)| &bytes[range.clone()]).collect::<Vec<_>>().concat().into()
+        Ok(runs.iter().rev().map(|(bytes, range)| &bytes[range.clone()]).collect::<Vec<_>>().concat().into())
     }
 
     fn iter_batches(&self) -> impl Iterator<Item = &BufferBatch> {
         iter::once(&self.open).chain(self.captured.as_deref())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::Expiry;
+
+    use super::*;
+    use crate::rows::ContentType;
+    use crate::{CapturedChanges, GroupHeader};
+
+    #[test]
+    fn refuse_changed_window_in_reads_and_checkpoints() {
+        let (mut buffers, name) = (GroupBuffers::new(), StreamName::parse("a").unwrap());
+        let mut stream = StreamRow::new(StreamId(1), ContentType::Json, Expiry::Retention);
+        stream.tail_offset = StreamOffset(3);
+        buffers.start_run(&mut stream, &name, SegmentId(0));
+        for byte_count in [5, CHECKSUM_WINDOW_BYTES - 6, 2 * CHECKSUM_WINDOW_BYTES + 7] {
+            buffers.extend_run(&stream, &vec![b'x'; byte_count]);
+            stream.tail_offset += byte_count as u64;
+        }
+        let RunBytes::Contiguous(bytes) = &mut buffers.open.runs.buffers[0].data else {
+            panic!("the run is linked")
+        };
+        bytes[CHECKSUM_WINDOW_BYTES + 2000] ^= 1;
+
+        let [start, second, third] =
+            [0, 1, 2].map(|index| StreamOffset(3 + index * CHECKSUM_WINDOW_BYTES as u64));
+        let corruption = Some(MemoryCorruption { stream_id: StreamId(1), offset: second });
+        let read_range = |range| buffers.read_suffix(stream.last_buffer, range).err();
+        assert_eq!([start..second, third..stream.tail_offset].map(read_range), [None, None]);
+        assert_eq!([start..second + 1, second + 9000..third].map(read_range), [corruption, corruption]);
+        let (header, writes, batch) = (GroupHeader::default(), Default::default(), buffers.capture_buffers());
+        assert_eq!(CapturedChanges { header, writes, batch }.encode().err(), corruption);
     }
 }

@@ -9,7 +9,7 @@ use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Fragment, StreamRun};
 
 use crate::arena::RunBytes;
-use crate::buffer::BufferBatch;
+use crate::buffer::{BufferBatch, MemoryCorruption};
 use crate::checksum::hash_write;
 use crate::header::GroupHeader;
 use crate::rows::encode_value;
@@ -153,10 +153,13 @@ impl CapturedChanges {
         self.batch.stream_byte_count
     }
 
-    /// Sorts the rows and builds the fragments. It copies the bytes of short runs.
-    pub fn encode(self) -> GroupChanges {
+    /// Sorts the rows, and builds and verifies the fragments. It copies the bytes of short runs.
+    pub fn encode(self) -> Result<GroupChanges, MemoryCorruption> {
         let buffers = &self.batch.runs.buffers;
         let mut runs = build_runs(&self.batch);
+        for (buffer, run) in buffers.iter().zip(&runs) {
+            buffer.verify_range(&run.data, 0..run.data.len())?;
+        }
         let mut fragments = Vec::new();
         for segment_buffers in buffers.chunk_by(|left, right| left.segment_id == right.segment_id) {
             let later_runs = runs.split_off(segment_buffers.len());
@@ -164,7 +167,7 @@ impl CapturedChanges {
             runs.sort_by_cached_key(|run| run.stream_id);
             fragments.push(Fragment { segment_id: segment_buffers[0].segment_id, runs });
         }
-        GroupChanges { header: self.header, rows: self.writes.into_sorted_rows(), fragments }
+        Ok(GroupChanges { header: self.header, rows: self.writes.into_sorted_rows(), fragments })
     }
 }
 

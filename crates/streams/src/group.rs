@@ -366,7 +366,12 @@ impl Group {
     }
 
     fn seal_segment(&mut self, segment_id: SegmentId) -> bool {
-        self.header.seal_segment(segment_id).then(|| self.buffers.end_buffers()).is_some()
+        let is_accepted = self.header.seal_segment(segment_id);
+        if is_accepted {
+            self.header.save_segment_checksum(segment_id, &mut self.writes);
+            self.buffers.end_buffers();
+        }
+        is_accepted
     }
 
     fn get_manifest(&mut self) -> Manifest<'_> {

@@ -9,7 +9,7 @@ use tailwater_types::{
     ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis, UpdateTime,
 };
 
-use crate::checksum::ContentSum;
+use crate::checksum::{ContentSum, SegmentChecksums};
 use crate::manifest::ErasureProgress;
 use crate::removals::RemovalHistory;
 use crate::restore::RestoreProgress;
@@ -83,6 +83,9 @@ pub struct GroupHeader {
     /// The row archive. Encoded from [`ClusterVersion::ROW_ARCHIVE`] on.
     #[serde(skip)]
     pub archive: Option<Box<crate::archive::ArchiveState>>,
+    /// Encoded from [`ClusterVersion::RELEASE_0_4`] on.
+    #[serde(skip)]
+    pub segment_checksums: SegmentChecksums,
 }
 
 /// The fields that a header has at every cluster version.
@@ -98,6 +101,9 @@ impl Serialize for GroupHeader {
         let gated_fields = (BorrowedBaseFields(self), self.last_update_time, self.content_sum);
         match self.is_active(ClusterVersion::FIRST_GATED) {
             false => BorrowedBaseFields(self).serialize(serializer),
+            true if self.is_active(ClusterVersion::RELEASE_0_4) => {
+                (gated_fields, &self.feeds, &self.archive, self.segment_checksums).serialize(serializer)
+            }
             true if self.is_active(ClusterVersion::ROW_ARCHIVE) => {
                 (gated_fields, &self.feeds, &self.archive).serialize(serializer)
             }
@@ -136,6 +142,9 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         }
         if header.is_active(ClusterVersion::ROW_ARCHIVE) {
             header.archive = parts.next_element()?.ok_or_else(report_end)?;
+        }
+        if header.is_active(ClusterVersion::RELEASE_0_4) {
+            header.segment_checksums = parts.next_element()?.ok_or_else(report_end)?;
         }
         Ok(header)
     }

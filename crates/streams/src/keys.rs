@@ -11,6 +11,7 @@ use tailwater_types::{
 pub(crate) const INDEX_PAGE_TAG: u8 = b'A';
 pub(crate) const TABLE_TAG: u8 = b'B';
 pub(crate) const DEAD_RUN_TAG: u8 = b'C';
+pub(crate) const SEGMENT_CHECKSUM_TAG: u8 = b'c';
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
 pub(crate) const PIN_TAG: u8 = b'f';
@@ -111,6 +112,10 @@ pub(crate) fn build_page_key(prefix: RowKey, end: u64, next_segment: SegmentId) 
 
 pub(crate) fn build_manifest_key(last_segment: SegmentId) -> RowKey {
     RowKey::new(MANIFEST_TAG).add_number(last_segment.0)
+}
+
+pub(crate) fn build_segment_checksum_key(segment_id: SegmentId) -> RowKey {
+    RowKey::new(SEGMENT_CHECKSUM_TAG).add_number(segment_id.0)
 }
 
 /// `tag` is [`DEADLINE_TAG`], [`RETENTION_TAG`] or [`TIMER_TAG`].

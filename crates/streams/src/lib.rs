@@ -49,9 +49,10 @@ mod suffixed_option;
 mod time;
 mod transition;
 
+pub use buffer::MemoryCorruption;
 pub use cache::{ImmediateRowReader, RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
-pub use checksum::ContentSum;
+pub use checksum::{ContentSum, SegmentChecksums, find_segment_checksum};
 pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};

@@ -185,7 +185,10 @@ fn find_stream(
     Ok(stream.filter(|stream| stream.stream_id == stream_id))
 }
 
-fn get_value<T: DeserializeOwned>(rows: &(impl RowSource + ?Sized), key: &[u8]) -> io::Result<Option<T>> {
+pub(crate) fn get_value<T: DeserializeOwned>(
+    rows: &(impl RowSource + ?Sized),
+    key: &[u8],
+) -> io::Result<Option<T>> {
     rows.get(key)?.map(|value| decode_value(&value)).transpose()
 }
 

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, Term, UnixMillis};
+use tailwater_types::{ClusterVersion, ObjectDescriptor, ObjectKey, SegmentId, Term, UnixMillis};
 
 use crate::changes::RowWrites;
 use crate::header::GroupHeader;
@@ -77,6 +77,11 @@ impl Manifest<'_> {
             && (object.first_segment..header.open_segment).contains(&object.last_segment);
         if is_accepted {
             header.first_uncommitted_segment = SegmentId(object.last_segment.0 + 1);
+            if header.is_active(ClusterVersion::RELEASE_0_4) {
+                for segment_id in (object.first_segment.0..=object.last_segment.0).map(SegmentId) {
+                    self.writes.delete_row(&keys::build_segment_checksum_key(segment_id));
+                }
+            }
             self.add_object(object);
         }
         is_accepted

@@ -10,7 +10,7 @@ use tailwater_types::{
 };
 
 use crate::archive::ArchiveLookup;
-use crate::buffer::GroupBuffers;
+use crate::buffer::{GroupBuffers, MemoryCorruption};
 use crate::command::Command;
 use crate::rows::StreamRow;
 use crate::time::GroupTime;
@@ -27,6 +27,8 @@ pub enum ReadPlan {
     Propose(Command),
     /// The name has no local row, and may be archived. Look it up, then plan again.
     NeedsArchive,
+    /// The page has changed in memory. The next checkpoint fails too, unless it has already saved the right bytes.
+    Corrupt(MemoryCorruption),
 }
 
 /// A page whose first bytes must be read off the shard.
@@ -73,7 +75,10 @@ pub(crate) fn plan_stream_read(
     let max_bytes = u64::from(request.max_bytes).min(MAX_READ_PAGE_BYTES as u64);
     let end = stream.tail_offset.min(offset + max_bytes);
     let suffix =
-        if offset == end { Bytes::new() } else { buffers.read_suffix(stream.last_buffer, offset..end) };
+        match (offset < end).then(|| buffers.read_suffix(stream.last_buffer, offset..end)).transpose() {
+            Ok(suffix) => suffix.unwrap_or_default(),
+            Err(corruption) => return ReadPlan::Corrupt(corruption),
+        };
     let range = offset..end - suffix.len() as u64;
     if range.is_empty() {
         ReadPlan::Ready(Ok(ReadPage { info, offset, data: suffix }))

@@ -7,7 +7,6 @@ use tailwater_types::{
 
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
-use crate::checksum::hash_appended_bytes;
 use crate::descriptor::StreamDescriptor;
 use crate::extension::Extension;
 use crate::header::GroupHeader;
@@ -106,13 +105,13 @@ impl Transition<'_> {
         if !self.buffers.is_run_writable(stream.last_buffer) {
             self.start_run(stream);
         }
+        let (checksum, descriptor) = self.buffers.extend_run(stream, data);
         stream.tail_offset =
             stream.tail_offset.checked_add(data.len() as u64).expect("appends are checked against the limit");
         self.header.open_byte_count += data.len() as u64 + CHANGE_OVERHEAD_BYTES;
         self.header.written_bytes += data.len() as u64;
-        self.header.add_write_hash(hash_appended_bytes(data));
+        self.header.add_appended_bytes(data, checksum);
         self.is_row_changed = true;
-        let descriptor = self.buffers.extend_run(stream.last_buffer, data);
         descriptor.lifecycle = stream.lifecycle;
         descriptor.lifecycle.last_append_time =
             self.time.convert_to_wall_time(stream.lifecycle.last_append_time);
@@ -122,7 +121,10 @@ impl Transition<'_> {
     }
 
     fn start_run(&mut self, stream: &mut StreamRow) {
-        self.header.open_since.get_or_insert(self.time.wall.earliest);
+        if self.header.open_since.is_none() {
+            self.header.open_since = Some(self.time.wall.earliest);
+            self.header.start_segment_checksum();
+        }
         if !stream.extents.ends_with_segment(self.header.open_segment) {
             self.count_run_bytes(self.name.as_str().len() + stream.content_type.get_text().len());
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, GroupTime, TieringStatus};
-use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, QuorumTime, Term};
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, QuorumTime, SegmentId, Term};
 
 use crate::{BranchId, GroupEpochs, RequestError};
 
@@ -18,6 +18,8 @@ pub struct LedGroup {
     pub term: Term,
     /// The applied state.
     pub status: TieringStatus,
+    /// A majority of the replicas has the same checksum for each earlier segment. No other segment may be uploaded.
+    pub first_unverified_segment: SegmentId,
 }
 
 /// The result of a proposal.

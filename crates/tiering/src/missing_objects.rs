@@ -311,7 +311,7 @@ async fn repair_object(
     state: ObjectState,
     may_own_bucket: bool,
 ) -> Option<ObjectState> {
-    let LedGroup { group, term, status } = led_group;
+    let LedGroup { group, term, status, .. } = led_group;
     match context.find_object(group, object).await {
         Some(true) => return None,
         Some(false) => {}

@@ -225,11 +225,12 @@ impl<'a> Scheduler<'a> {
             {
                 if !crate::flush::is_checkpointed(self.context, group, first_segment) {
                     self.needs_checkpoint = true;
-                } else if has_backlog(&status)
-                    || now
-                        >= *state
-                            .upload_time
-                            .get_or_insert_with(|| now + upload_delays.next().expect("the delays never end"))
+                } else if first_segment < led_group.first_unverified_segment
+                    && (has_backlog(&status)
+                        || now
+                            >= *state.upload_time.get_or_insert_with(|| {
+                                now + upload_delays.next().expect("the delays never end")
+                            }))
                 {
                     state.upload_time = None;
                     jobs.push(Job { kind: JobKind::Upload, led_group });

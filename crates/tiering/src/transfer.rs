@@ -54,7 +54,7 @@ impl TieringContext {
     pub(crate) async fn upload_bytes(
         &self,
         host: &impl TieringHost,
-        LedGroup { group, term, status }: LedGroup,
+        LedGroup { group, term, status, .. }: LedGroup,
         bytes: &Bytes,
         class: UploadClass,
         is_cancelled: impl Fn() -> bool,

@@ -25,6 +25,7 @@ mod incarnations;
 mod late_attempts;
 mod lifecycle;
 mod main_job;
+mod memory_faults;
 mod metadata;
 mod monitoring;
 mod operator_tools;

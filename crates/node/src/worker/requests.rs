@@ -84,7 +84,12 @@ fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
 
 fn report_led_groups(context: &mut ShardContext) -> LedGroupReport {
     let groups = context.shard.iter_led_groups();
-    let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
+    let groups = groups.map(|led| LedGroup {
+        group: led.group,
+        term: led.term,
+        status: led.status,
+        first_unverified_segment: led.first_unverified_segment,
+    });
     (context.shard.get_time(), context.shard.get_peer_retention_ms(), groups.collect::<Vec<_>>())
 }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tailwater_replication::{FetchedSnapshot, ForcedEpoch, GroupStatus, Job, NodeCondition};
+use tailwater_streams::Command;
 use tailwater_types::*;
 
 use crate::cluster::{GROUP, NODES, Packet, TestCluster, build_append, build_name, build_read};
@@ -88,6 +89,47 @@ fn compare_during_appends_and_send_nothing_while_idle() {
     });
     cluster.advance_time(20 * STATE_CHECK_INTERVAL);
     assert_eq!(message_count.get(), 0);
+}
+
+/// Seals segment 0 through node 1, at the version from which an upload needs a comparison.
+fn seal_first_segment(cluster: &mut TestCluster) {
+    let term = cluster[1].shard.iter_led_groups().next().unwrap().term;
+    for command in
+        [Command::ActivateVersion(ClusterVersion::RELEASE_0_4), Command::Seal { segment_id: SegmentId(0) }]
+    {
+        cluster[1].shard.propose_command(GROUP, term, command, 0);
+    }
+    cluster
+        .wait_until(|cluster| cluster[1].shard.iter_led_groups().any(|led| led.status.open_segment.0 == 1));
+}
+
+fn may_upload(cluster: &TestCluster, id: u32) -> bool {
+    (cluster[id].shard.iter_led_groups())
+        .any(|led| led.status.first_uncommitted_segment < led.first_unverified_segment)
+}
+
+#[test]
+fn allow_an_upload_soon_after_the_seal_with_one_follower_down() {
+    let mut cluster =
+        TestCluster::create_with(&NODES, |config| config.state_check_interval = Duration::MAX / 100);
+    cluster.isolate_node(3);
+    seal_first_segment(&mut cluster);
+    assert!(cluster.wait_until(|cluster| may_upload(cluster, 1)) < Duration::from_secs(1));
+}
+
+#[test]
+fn allow_no_upload_of_a_leader_that_matches_no_majority() {
+    let mut cluster = create_cluster(&[1], 0);
+    cluster.isolate_node(3);
+    create_faulty_stream(&mut cluster);
+    seal_first_segment(&mut cluster);
+    cluster.advance_time(3 * STATE_CHECK_INTERVAL);
+    assert!(cluster[1].shard.get_stats().checksum_mismatch_count > 0 && !may_upload(&cluster, 1));
+    cluster.heal_network();
+    cluster.wait_until(|cluster| {
+        assert!(!may_upload(cluster, 1));
+        may_upload(cluster, 2) || may_upload(cluster, 3)
+    });
 }
 
 #[test]

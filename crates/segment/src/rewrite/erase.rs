@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use tailwater_types::{MetadataVersion, RunAttributes, SegmentId, StreamId, StreamOffset, codec};
+use tailwater_types::{
+    DataChecksum, MetadataVersion, RunAttributes, SegmentId, StreamId, StreamOffset, codec,
+};
 
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::footer::BlockEntry;
@@ -50,23 +52,26 @@ pub struct Eraser {
     writer: SegmentWriter,
     next_block: usize,
     is_changed: bool,
+    /// Covers what remains of the changed blocks.
+    checksum: DataChecksum,
 }
 
 impl Eraser {
     /// `erasures` must be in ascending order, with one for each stream.
     pub fn new(input: StoredSegment, erasures: Arc<Vec<Erasure>>) -> Self {
-        let mut writer = SegmentWriter::new(input.footer.get_identity());
+        let mut writer = SegmentWriter::new(input.footer.get_identity()).with_verification();
         writer.reserve_output(input.bytes.len());
-        Self { input, erasures, writer, next_block: 0, is_changed: false }
+        Self { input, erasures, writer, next_block: 0, is_changed: false, checksum: DataChecksum::default() }
     }
 
     fn rewrite_block(&mut self, block: BlockEntry) -> Result<(), SegmentError> {
         if !find_erasures(&self.erasures, block.start.0, block.end.0).is_empty() {
             let mut records = Vec::new();
             self.input.decode_block(&block, &mut records)?;
-            let (retained_records, has_receipts) = self.filter_records(&records)?;
+            let (retained_records, has_receipts, checksum) = self.filter_records(&records)?;
             if retained_records != records {
                 self.is_changed = true;
+                self.checksum += checksum;
                 if !retained_records.is_empty() {
                     self.writer.add_block(BlockEntry { has_receipts, ..block }, &retained_records);
                 }
@@ -77,10 +82,11 @@ impl Eraser {
         Ok(())
     }
 
-    /// Returns the retained records, and whether they include receipts.
-    fn filter_records(&self, records: &[u8]) -> Result<(Vec<u8>, bool), SegmentError> {
+    /// Returns the retained records, whether they include receipts, and the checksum of their stream bytes.
+    fn filter_records(&self, records: &[u8]) -> Result<(Vec<u8>, bool, DataChecksum), SegmentError> {
         let mut output = Vec::with_capacity(records.len());
-        let (mut previous_stream, mut has_receipts) = (StreamId(0), false);
+        let (mut previous_stream, mut has_receipts, mut checksum) =
+            (StreamId(0), false, DataChecksum::default());
         visit_records(records, &mut |stream_id, record| {
             if let Some(record) = filter_record(&self.erasures, &self.input, stream_id, record)? {
                 if stream_id != previous_stream {
@@ -89,11 +95,12 @@ impl Eraser {
                     previous_stream = stream_id;
                 }
                 has_receipts |= matches!(record, Record::Receipts { .. });
+                checksum += record.compute_data_checksum(stream_id);
                 codec::encode_into(&record, &mut output);
             }
             Ok(())
         })?;
-        Ok((output, has_receipts))
+        Ok((output, has_receipts, checksum))
     }
 }
 
@@ -111,8 +118,8 @@ impl Rewriter for Eraser {
         Ok(true)
     }
 
-    fn finish(self) -> RewriteOutput {
-        if self.is_changed { self.writer.finish_rewrite() } else { RewriteOutput::Unchanged }
+    fn finish(self) -> Result<RewriteOutput, SegmentError> {
+        if self.is_changed { self.writer.finish_rewrite(self.checksum) } else { Ok(RewriteOutput::Unchanged) }
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tailwater_types::{ReceiptRun, RunAttributes, SegmentId, StreamId, StreamOffset, codec};
+use tailwater_types::codec::compute_checksum;
+use tailwater_types::{DataChecksum, ReceiptRun, RunAttributes, SegmentId, StreamId, StreamOffset, codec};
 
 use super::erase::filter_record;
 use super::{Erasure, RewriteOutput, Rewriter, StoredSegment};
@@ -22,6 +23,8 @@ struct RecordCursor {
     input: StoredSegment,
     next_block: usize,
     records: Vec<u8>,
+    /// The CRC32C of `records`, which can wait in memory for the whole merge.
+    checksum: u32,
     /// The start of the next record, which is never a `Stream` record.
     position: usize,
     /// The stream of the next record. Absent at the end.
@@ -33,11 +36,15 @@ impl RecordCursor {
     fn seek_record(&mut self) -> Result<(), SegmentError> {
         loop {
             if self.position == self.records.len() {
+                if compute_checksum(&self.records) != self.checksum {
+                    return Err(SegmentError::ChangedInMemory);
+                }
                 let Some(block) = self.input.footer.blocks.get(self.next_block) else {
                     self.stream_id = None;
                     return Ok(());
                 };
                 self.input.decode_block(block, &mut self.records)?;
+                self.checksum = compute_checksum(&self.records);
                 (self.next_block, self.position) = (self.next_block + 1, 0);
                 self.stream_id = Some(StreamId(0));
                 continue;
@@ -75,6 +82,8 @@ struct OpenRun {
 #[derive(Debug)]
 struct RunJoiner {
     writer: SegmentWriter,
+    /// Covers the stream bytes that `writer` has received.
+    checksum: DataChecksum,
     run: Option<OpenRun>,
     /// Whether the current input run has had a `Data` record.
     has_data: bool,
@@ -99,6 +108,7 @@ impl RunJoiner {
                 }
                 let end_offset = advance_offset(offset, data.len() as u64)?;
                 self.get_run(stream_id, offset)?.end_offset = end_offset;
+                self.checksum += DataChecksum::compute(stream_id, offset, data);
                 self.writer.add_data(stream_id, offset, data);
             }
             Record::Receipts { producer_id, epoch, first_sequence, deltas } => {
@@ -190,15 +200,22 @@ impl Merger {
     }
 
     fn with_identity(inputs: Vec<StoredSegment>, identity: SegmentIdentity, options: WriterOptions) -> Self {
-        let mut writer = SegmentWriter::with_options(identity, options);
+        let mut writer = SegmentWriter::with_options(identity, options).with_verification();
         writer.reserve_output(inputs.iter().map(|input| input.bytes.len()).sum());
-        let create_cursor =
-            |input| RecordCursor { input, next_block: 0, records: Vec::new(), position: 0, stream_id: None };
+        let create_cursor = |input| RecordCursor {
+            input,
+            next_block: 0,
+            records: Vec::new(),
+            checksum: compute_checksum(&[]),
+            position: 0,
+            stream_id: None,
+        };
         Self {
             cursors: inputs.into_iter().map(create_cursor).collect(),
             erasures: Arc::default(),
             joiner: RunJoiner {
                 writer,
+                checksum: DataChecksum::default(),
                 run: None,
                 has_data: false,
                 input_receipts: Vec::new(),
@@ -234,8 +251,48 @@ impl Rewriter for Merger {
         Ok(false)
     }
 
-    fn finish(mut self) -> RewriteOutput {
+    fn finish(mut self) -> Result<RewriteOutput, SegmentError> {
         self.joiner.finish_run();
-        self.joiner.writer.finish_rewrite()
+        self.joiner.writer.finish_rewrite(self.joiner.checksum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{GroupId, StreamName, StreamRun};
+
+    use super::*;
+    use crate::{Footer, encode_segment};
+
+    /// Returns a merge that has copied the first of two runs, and has decoded the second.
+    fn start_merge() -> Merger {
+        let build_input = |index| {
+            let run = StreamRun {
+                stream_id: StreamId(index),
+                name: StreamName::parse("stream").unwrap(),
+                start_offset: StreamOffset(3),
+                data: vec![b'x'; 1000].into(),
+                receipts: Vec::new(),
+                descriptor: Default::default(),
+            };
+            let bytes =
+                encode_segment(SegmentIdentity::for_fragment(GroupId(0), SegmentId(index)), &[run]).bytes;
+            StoredSegment::new(Footer::decode(&bytes).unwrap(), bytes).unwrap()
+        };
+        let mut merger = Merger::new(vec![build_input(1), build_input(2)], WriterOptions::default());
+        assert_eq!(merger.advance(1), Ok(false));
+        merger
+    }
+
+    #[test]
+    fn fail_if_decoded_input_or_open_block_changes_in_memory() {
+        let finish_merge = |mut merger: Merger| merger.advance(usize::MAX).and_then(|_| merger.finish());
+        assert!(finish_merge(start_merge()).is_ok());
+        let mut merger = start_merge();
+        merger.cursors[1].records[500] ^= 1;
+        assert_eq!(finish_merge(merger).err(), Some(SegmentError::ChangedInMemory));
+        let mut merger = start_merge();
+        merger.joiner.writer.get_open_records()[500] ^= 1;
+        assert_eq!(finish_merge(merger).err(), Some(SegmentError::ChangedInMemory));
     }
 }

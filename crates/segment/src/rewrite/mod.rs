@@ -1,7 +1,8 @@
 //! Builds a new object from stored ones, one block at a time.
 //!
 //! Memory is the compressed inputs, the compressed output and one decoded block for each input,
-//! however well the content compresses. Every block that is read or copied is verified.
+//! however well the content compresses. Every block that is read or copied is verified, and so are the stream bytes of
+//! every block that is written.
 
 mod erase;
 mod merge;
@@ -65,5 +66,5 @@ pub trait Rewriter {
     fn advance(&mut self, decoded_byte_count: usize) -> Result<bool, SegmentError>;
 
     /// Returns the result. Call it after [`Self::advance`] has returned true.
-    fn finish(self) -> RewriteOutput;
+    fn finish(self) -> Result<RewriteOutput, SegmentError>;
 }

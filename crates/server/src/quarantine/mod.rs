@@ -38,6 +38,11 @@ fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
 
 /// Replaces this process if `error` reports corruption that a restart may repair. Otherwise returns the error.
 pub(crate) fn restart_after_corruption(error: anyhow::Error, disk: &LocalDisk) -> anyhow::Error {
+    if error.chain().any(|cause| matches!(cause.downcast_ref(), Some(NodeError::Memory(_)))) {
+        tracing::error!("restarting to replay the WAL: {error:#}");
+        let Err(cause) = restart_process();
+        return error.context(format!("cannot restart for repair: {cause}"));
+    }
     if !is_caused_by_corruption(&error) {
         return error;
     }

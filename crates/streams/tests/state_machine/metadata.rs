@@ -129,7 +129,7 @@ fn keep_attributes_out_of_the_rows_and_runs_of_appends() {
     replica.seal_segment();
     replica.write_checkpoint();
     execute_operation(&mut replica, "user/1", Operation::Append(build_append(b"a", None)));
-    let changes = replica.machines.capture_changes(crate::replica::GROUP).unwrap().encode();
+    let changes = replica.machines.capture_changes(crate::replica::GROUP).unwrap().encode().unwrap();
     let row_bytes: usize = changes.rows.iter().filter_map(|(_, value)| value.as_ref()).map(Bytes::len).sum();
     assert!(row_bytes + changes.fragments[0].runs[0].descriptor.len() < 150, "{changes:?}");
 }

@@ -269,7 +269,8 @@ fn compute_equal_checksums_on_every_replica() {
         let activation_index = random.random_range(1..ENTRY_COUNT / 2);
         for index in 1..=ENTRY_COUNT {
             if index == activation_index {
-                let command = Command::ActivateVersion(ClusterVersion::FIRST_GATED);
+                let versions = [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4];
+                let command = Command::ActivateVersion(versions[seed as usize % 2]);
                 generator.log.push(LogRecord { time: generator.time, command });
             }
             let record =

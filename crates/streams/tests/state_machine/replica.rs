@@ -148,7 +148,7 @@ impl Replica {
         self.capture = match self.capture.take() {
             None => Some((self.applied_index, self.machines.capture_changes(GROUP))),
             Some((index, Some(changes))) => {
-                self.saved.save_changes(changes.encode());
+                self.saved.save_changes(changes.encode().unwrap());
                 if let Some(reader) = &self.immediate_reader {
                     reader.rows.lock().unwrap().clone_from(&self.saved.rows.0);
                 }

@@ -220,6 +220,26 @@ fn list_request_id_commands() -> Vec<Command> {
     ]
 }
 
+/// Segment 3 precedes the version, so only segment 4 has a checksum.
+fn list_segment_checksum_commands() -> Vec<Command> {
+    let append = |data: &[u8]| build_command("j", None, Operation::Append(build_append(data, None)));
+    vec![
+        build_create("j", Expiry::Retention),
+        append(b"first"),
+        Command::Seal { segment_id: SegmentId(3) },
+        append(b"the second append"),
+        Command::Seal { segment_id: SegmentId(4) },
+        Command::CommitObject(ObjectDescriptor {
+            key: ObjectKey { epoch: 1, term: TERM, attempt: 3 },
+            first_segment: SegmentId(3),
+            last_segment: SegmentId(4),
+            byte_count: 300,
+            footer_byte_count: 40,
+            footer_checksum: 5,
+        }),
+    ]
+}
+
 fn format_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
@@ -249,6 +269,9 @@ fn match_golden_entries_headers_and_rows() {
     list_writer_timeout_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     list_inherited_expiry_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
     list_request_id_commands().into_iter().for_each(|command| _ = apply_command(&mut replica, command));
+    for command in list_segment_checksum_commands() {
+        assert!(apply_command(&mut replica, command.clone()), "{command:?}");
+    }
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()

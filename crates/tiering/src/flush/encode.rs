@@ -1,8 +1,10 @@
 //! Builds one object from a group's checkpointed, sealed segments.
 
+use std::io;
+
 use tailwater_replica_store::StoreError;
 use tailwater_segment::{EncodedSegment, SegmentError, SegmentIdentity, SegmentWriter, merge_runs};
-use tailwater_types::{GroupId, ObjectDescriptor, SegmentId, StreamRun};
+use tailwater_types::{DataChecksum, GroupId, ObjectDescriptor, SegmentId, StreamRun};
 
 use crate::TieringContext;
 
@@ -40,29 +42,30 @@ pub(super) fn encode_object(
     context: &TieringContext,
     group: GroupId,
     first_segment: SegmentId,
-    last_segment: Option<SegmentId>,
+    last_segment: SegmentId,
     target_bytes: usize,
 ) -> Result<EncodedObject, EncodeError> {
     let view = context.replicas.open_view(group);
     let open_segment = view.get_header().map_or(first_segment, |header| header.open_segment);
     let mut identity = SegmentIdentity { group, first_segment, last_segment: first_segment };
     let mut runs = Vec::new();
-    let mut byte_count = 0;
+    let (mut byte_count, mut checksum) = (0, DataChecksum::default());
     loop {
         let segment = identity.last_segment;
         let segment_runs = view.read_segment(segment)?.ok_or(EncodeError::SegmentMissing(segment))?;
+        checksum += view.verify_segment(segment, &segment_runs)?;
         byte_count += segment_runs.iter().map(estimate_memory_bytes).sum::<usize>();
         runs.extend(segment_runs);
-        if byte_count >= target_bytes || segment.0 + 1 >= open_segment.0 || Some(segment) == last_segment {
+        if byte_count >= target_bytes || segment.0 + 1 >= open_segment.0 || segment == last_segment {
             break;
         }
         identity.last_segment = SegmentId(segment.0 + 1);
     }
     drop(view);
     let (mut writer, stream_bytes) =
-        (SegmentWriter::new(identity), runs.iter().map(|run| run.data.len()).sum());
+        (SegmentWriter::new(identity).with_verification(), runs.iter().map(|run| run.data.len()).sum());
     merge_runs(runs)?.into_iter().for_each(|run| writer.add_run(&run));
-    let segment = writer.finish();
+    let segment = writer.finish_verified(checksum)?;
     context.pacing.record_encoding(stream_bytes, segment.byte_count);
     Ok(EncodedObject { identity, segment })
 }
@@ -74,11 +77,12 @@ pub(crate) fn rebuild_object(
     object: ObjectDescriptor,
 ) -> Result<Option<(SegmentIdentity, EncodedSegment)>, StoreError> {
     let max_bytes = context.config.upload_budget_bytes / 4;
-    match encode_object(context, group, object.first_segment, Some(object.last_segment), max_bytes) {
+    match encode_object(context, group, object.first_segment, object.last_segment, max_bytes) {
         Ok(EncodedObject { identity, segment }) => {
             Ok((identity.last_segment == object.last_segment).then_some((identity, segment)))
         }
         Err(EncodeError::Store(error)) if !error.is_corruption() => Err(error),
+        Err(EncodeError::Merge(error @ SegmentError::ChangedInMemory)) => Err(io::Error::other(error).into()),
         Err(_) => Ok(None),
     }
 }

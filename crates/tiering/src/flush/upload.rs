@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{Command, TieringStatus};
-use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
+use tailwater_types::{ObjectDescriptor, Priority, SegmentId};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
@@ -72,7 +72,7 @@ impl Uploader {
         &self.memory
     }
 
-    /// Uploads until no checkpointed segment is left or a step fails. Commits are in segment order.
+    /// Uploads until no checkpointed and verified segment is left or a step fails. Commits are in segment order.
     /// Returns the first segment that is not known to be committed.
     pub async fn upload_backlog(&self, host: &impl TieringHost, led_group: LedGroup) -> SegmentId {
         let context = &*self.context;
@@ -83,9 +83,10 @@ impl Uploader {
         {
             // `None` ends the stream after a failure.
             let encodings = stream::unfold(Some(next_segment), async |first_segment| {
-                let first_segment =
-                    first_segment.filter(|&id| is_checkpointed(context, led_group.group, id))?;
-                let upload = self.encode_within_budget(led_group.group, first_segment).await;
+                let first_segment = first_segment.filter(|&id| {
+                    id < led_group.first_unverified_segment && is_checkpointed(context, led_group.group, id)
+                })?;
+                let upload = self.encode_within_budget(led_group, first_segment).await;
                 let next_segment =
                     upload.as_ref().map(|upload| SegmentId(upload.object.identity.last_segment.0 + 1));
                 Some((upload, next_segment))
@@ -134,7 +135,7 @@ impl Uploader {
     /// Reserves memory for the input and the output of the encoder, then keeps only the object's share.
     async fn encode_within_budget(
         &self,
-        group: GroupId,
+        LedGroup { group, first_unverified_segment, .. }: LedGroup,
         first_segment: SegmentId,
     ) -> Option<PendingUpload<'_>> {
         let context = self.context.clone();
@@ -143,8 +144,10 @@ impl Uploader {
         let burst_bytes =
             context.pacing.backlog_uploads.get_bytes_per_second() as f64 * BURST_DURATION.as_secs_f64();
         let target_bytes = self.object_target_bytes.min(MIN_BURST_BYTES.max(burst_bytes as usize));
+        let last_segment = SegmentId(first_unverified_segment.0 - 1);
         // The task owns the reservation, because it continues if this future is cancelled.
-        let task = move || (encode_object(&context, group, first_segment, None, target_bytes), reservation);
+        let task =
+            move || (encode_object(&context, group, first_segment, last_segment, target_bytes), reservation);
         match self.context.executor.run(Priority::Background, task).await {
             (Ok(object), mut reservation) => {
                 reservation.shrink_to(object.segment.bytes.len());

@@ -154,12 +154,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         first_input: ObjectDescriptor,
     ) -> Result<RewriteOutput> {
         let executor = &self.context.executor;
+        let build_error = |cause| MaintenanceError::Corrupt { key: first_input.key, cause };
         loop {
             let result;
             (result, rewriter) =
                 executor.run(Priority::Background, || (rewriter.advance(STEP_BYTES), rewriter)).await;
-            if result.map_err(|cause| MaintenanceError::Corrupt { key: first_input.key, cause })? {
-                return Ok(executor.run(Priority::Background, || rewriter.finish()).await);
+            if result.map_err(build_error)? {
+                return executor.run(Priority::Background, || rewriter.finish()).await.map_err(build_error);
             }
         }
     }

@@ -96,7 +96,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     /// Returns the offset of the next page, and the number of deleted orphans.
     async fn sweep_page(&self, epoch: u32, offset: Option<&Path>) -> Result<(Option<Path>, usize)> {
-        let LedGroup { group, term, status } = self.led_group;
+        let LedGroup { group, term, status, .. } = self.led_group;
         let list_page = async || {
             self.context.metrics.lists.add(1);
             Ok(self.context.bucket.list_objects(group, epoch, offset).await?)

@@ -41,6 +41,8 @@ pub struct Shard {
     /// How far the upper time bound is ahead.
     pub clock_error_ms: Cell<u64>,
     pub write_access: Cell<WriteAccess>,
+    /// No majority has confirmed this segment or a later one.
+    pub first_unverified_segment: Cell<SegmentId>,
 }
 
 impl Shard {
@@ -99,14 +101,25 @@ impl Shard {
         self.replicas.open_view(GROUP)
     }
 
+    pub fn has_proven_corruption(&self) -> bool {
+        self.replicas.has_proven_corruption(GROUP)
+    }
+
     pub fn get_status(&self, group: GroupId) -> TieringStatus {
         self.machines.borrow().get_tiering_status(group)
     }
 
     pub fn write_checkpoint(&self) {
+        self.write_edited_checkpoint(|_| {});
+    }
+
+    /// Calls `edit` with each group's changes after they were verified.
+    pub fn write_edited_checkpoint(&self, edit: impl Fn(&mut GroupChanges)) {
         let machines = &mut *self.machines.borrow_mut();
         let groups = self.list_groups().filter_map(|group| {
-            let action = GroupAction::Update(Some(machines.capture_changes(group)?.encode()));
+            let mut changes = machines.capture_changes(group)?.encode().unwrap();
+            edit(&mut changes);
+            let action = GroupAction::Update(Some(changes));
             Some(GroupCheckpoint { group, raft_state: Bytes::new(), applied_index: LogIndex::ZERO, action })
         });
         let checkpoint = Checkpoint { groups: groups.collect(), ..Checkpoint::default() };
@@ -125,7 +138,18 @@ impl TieringHost for Host {
 
     async fn list_led_groups(&self) -> Vec<LedGroup> {
         let term = self.0.term.get();
-        self.0.list_groups().map(|group| LedGroup { group, term, status: self.0.get_status(group) }).collect()
+        self.0
+            .list_groups()
+            .map(|group| {
+                let status = self.0.get_status(group);
+                LedGroup {
+                    group,
+                    term,
+                    status,
+                    first_unverified_segment: status.open_segment.min(self.0.first_unverified_segment.get()),
+                }
+            })
+            .collect()
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
@@ -249,6 +273,7 @@ impl TestNode {
             ignores_checkpoint_requests: Cell::new(false),
             clock_error_ms: Cell::new(0),
             write_access: Cell::new(WriteAccess::Delete),
+            first_unverified_segment: Cell::new(SegmentId(u64::MAX)),
         });
         for group in shard.list_groups() {
             shard.machines.borrow_mut().open_group(group, None);

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tailwater_streams::Command;
 use tailwater_tiering::TieringConfig;
-use tailwater_types::{SegmentId, Term};
+use tailwater_types::{ClusterVersion, SegmentId, Term};
 
 use crate::node::{GROUP, TestNode, build_config};
 
@@ -45,6 +46,38 @@ async fn upload_only_after_checkpoint() {
     assert!(node.store.state.lock().puts.is_empty());
     node.shard.write_checkpoint();
     node.drain_to_store().await;
+    node.verify_streams().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_no_segment_that_differs_from_its_replicated_checksum() {
+    let mut node = TestNode::start(1, build_config());
+    node.shard.apply_command(GROUP, Command::ActivateVersion(ClusterVersion::RELEASE_0_4));
+    node.drain_to_store().await;
+    node.append_bytes(3000);
+    node.shard.write_edited_checkpoint(|changes| {
+        let data = &mut changes.fragments[0].runs[0].data;
+        *data = [&data[..2999], &[data[2999] ^ 1]].concat().into();
+    });
+    node.run_for(5000).await;
+    let status = node.shard.get_status(GROUP);
+    assert_eq!((status.first_uncommitted_segment, status.open_segment), (SegmentId(1), SegmentId(2)));
+    assert!(node.shard.has_proven_corruption());
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_only_segments_that_a_majority_has_confirmed() {
+    let mut node = TestNode::start(1, build_config());
+    node.shard.first_unverified_segment.set(SegmentId(0));
+    for _ in 0..3 {
+        node.append_bytes(100);
+        node.run_for(2000).await;
+    }
+    for segment_id in (0..=3).map(SegmentId) {
+        node.shard.first_unverified_segment.set(segment_id);
+        node.run_for(2000).await;
+        assert_eq!(node.shard.get_status(GROUP).first_uncommitted_segment, segment_id);
+    }
     node.verify_streams().await;
 }
 
