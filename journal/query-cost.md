@@ -30,3 +30,5 @@ Only the chosen one was built and measured.
 
 A newest-first listing still takes time in proportion to the streams under its prefix: on the worker for the unsaved ones, within the pacing. The first query of a kind after a checkpoint
 sorts that kind's keys in one turn. The index is not charged, but it is at most proportional to the charged changes. A running scan is not interrupted. It visits at most 100,000 rows.
+
+Reads and queries that wait for their quorum round are limited by a count for each group, and by their routers' budgets, but not in bytes for the whole shard. No load has shown an effect of that.
