@@ -84,7 +84,7 @@ fn find_next_pass_time() -> Instant {
         - Duration::from_millis(get_true_time().0 % PASS_INTERVAL.as_millis() as u64)
 }
 
-/// The leader fails just before each of the last passes, so that none of them runs.
+/// All nodes restart at the time of each of the last passes, so that none of them runs.
 pub(in crate::scenarios) async fn run_missed_passes() {
     let end_time = Instant::now() + LIFETIME;
     let expiry = draw_option(&[
@@ -103,8 +103,12 @@ pub(in crate::scenarios) async fn run_missed_passes() {
         if Instant::now() >= end_time + max_lateness {
             return verify_stream_count(cluster, 0);
         }
-        sleep_until(pass_time - Duration::from_millis(draw_range(1..20))).await;
-        cluster.draw_leader().kill_process();
+        sleep_until(pass_time - Duration::from_secs(1)).await;
+        let machines = cluster.list_machines();
+        let outages: Vec<_> = machines.iter().map(|machine| machine.hold_down()).collect();
+        machines.iter().for_each(|machine| machine.kill_process());
+        sleep(Duration::from_secs(2)).await;
+        drop(outages);
         sleep(Duration::from_secs(20)).await;
         if matches!(expiry, Expiry::IdleSeconds(_)) {
             max_lateness += MAX_FAILOVER_PAUSE;
