@@ -67,7 +67,7 @@ budgets, a page refused itself forever on an idle cluster. A refusal now halves 
 
 Appends do not touch the timer index; a due timer is either enforced or moved. The check is a log entry that compares the
 last append's upper time bound with its own lower bound, so it is never early. An append that arrives after the deadline
-but before the check is accepted: after an outage, a live writer should win. The expiry job runs once a minute, which is
+but before the check is accepted: after an outage, a live writer should win. The expiry job runs every 20 s, which is
 too slow for a waiting reader, so timers share the release queue's one-second pass, and only in groups that have any.
 
 ## Rules in detail

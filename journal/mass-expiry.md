@@ -24,7 +24,7 @@ slows down when the replicas are busy. A node has one slot for every two workers
 itself would not help, because it sees only the time to propose.
 
 That rate is below the highest rate of creation. A group that grows by 256 streams during a pass therefore sends batches of 256 without a
-pause, until it has made up for that.
+pause, until it has made up for that. So does [a pass whose streams would be late](expiry-follows-state.md), which the results below precede.
 
 ## Result
 

@@ -22,15 +22,15 @@ A name *resolves* to its local row. Without one, it resolves to its newest *reco
 | The archiver; filling the cache | `crates/tiering/src/maintenance/archive`, `crates/tiering/src/archive` |
 | The model | `tools/model-check/src/archive` |
 
+[A loop of its own](expiry-follows-state.md) revives the streams that will expire within about two passes.
 The archiver makes a pass four times in each `tiering.archive_delay` (default `1d`):
 
-1. It revives the streams that will expire within about two passes.
-2. `BeginRun` starts a run. From then on, the deletion of any existing stream writes a marker. The archiver scans the stream rows of a later
+1. `BeginRun` starts a run. From then on, the deletion of any existing stream writes a marker. The archiver scans the stream rows of a later
    checkpoint, and uploads tables with the idle ones. `AddTable`, `AddPages` and `CommitRun` commit them.
-3. It waits for a checkpoint with the run, reads the tables back from the bucket, and proposes `Evict` with a hash of each stream row.
-4. It merges the newest runs by size, so that at most seven remain. It merges all of them once a deletion is half as old as the erasure
+2. It waits for a checkpoint with the run, reads the tables back from the bucket, and proposes `Evict` with a hash of each stream row.
+3. It merges the newest runs by size, so that at most seven remain. It merges all of them once a deletion is half as old as the erasure
    deadline. A merge drops the records of deleted streams, and of streams with local rows.
-5. It purges the merged markers and the dead runs. It deletes their tables after up to a quarter of the erasure deadline.
+4. It purges the merged markers and the dead runs. It deletes their tables after up to a quarter of the erasure deadline.
 
 | Request without a local row | Effect |
 |---|---|
@@ -63,7 +63,7 @@ earlier version of c94b8a11 held in 116 million states (5 minutes on up to three
 | When is a lookup outdated? | After an eviction or a purge under a later run | After any commit: every creation would wait for the next checkpoint |
 | Revival and write | One entry | Two entries need a proof of absence that depends on their being adjacent |
 | Reads | No revival | Reviving on each read is simpler, but an export would bring all rows back |
-| Expiry | One scan of the runs in each pass revives what is nearly due, and the usual job removes it | Expiry in the weekly merge is up to a week late. A due time for each block does not help: with random names every block has one every day. Runs by age make 90 probes and GETs |
+| Expiry | One scan of the runs in each interval of passes revives what is nearly due, and the usual job removes it | Expiry in the weekly merge is up to a week late. A due time for each block does not help: with random names every block has one every day. Runs by age make 90 probes and GETs |
 | A refused request for a stream whose TTL is about to end | The group's service clock stops, as it does for delayed requests without names | A postponement interval in the header passed the model (c94b8a11), but adds state for a case that needs an outage of half a day |
 | Finding idle streams | A scan of the stream rows, which are in name order | The retention index is lazy, lacks TTL streams, and needs a sort |
 | Replaced tables | The archiver deletes them, and then releases their rows | The delete queue has one writer, whose count of its end decides when erasure drops markers |
@@ -277,10 +277,11 @@ with all listings together. A request that would wait over a second gets 503.
 
 A group's leader makes four passes in each `tiering.archive_delay`, or one in each 32nd of `streams.erasure_deadline` if that is shorter. A pass does this:
 
-1. If any archived stream will soon expire, it reads all tables and brings those streams' rows back. They then expire as punctually as others.
-2. It writes the idle streams into a new *run* of tables, reads that back from the bucket, and only then deletes their rows.
-3. It merges runs, so that at most seven remain. Such merges yield to appends, as [background traffic](../docs/capacity.md#background-traffic).
-4. Once a deletion or a replacement of attributes is half as old as `streams.erasure_deadline`, it merges all runs, at `tiering.compaction_rate`. That erases names and attributes from the tables and the caches.
+1. It writes the idle streams into a new *run* of tables, reads that back from the bucket, and only then deletes their rows.
+2. It merges runs, so that at most seven remain. Such merges yield to appends, as [background traffic](../docs/capacity.md#background-traffic).
+3. Once a deletion or a replacement of attributes is half as old as `streams.erasure_deadline`, it merges all runs, at `tiering.compaction_rate`. That erases names and attributes from the tables and the caches.
+
+Apart from the passes, the leader checks every 20 s whether any archived stream will soon expire. If so, it reads all tables and brings those streams' rows back. They then expire as punctually as others.
 
 Replaced tables stay in the bucket for twice `tiering.archive_delay`, but for at most a quarter of the erasure deadline, and at least for `tiering.gc_grace`.
 That is 42 hours by default. A [forced recovery](../docs/recovery.md#cluster-recover) from a replica or a backup that is no older still finds its tables.
@@ -293,7 +294,8 @@ on its disks, besides those of one object and of deleted or expiring streams.
 If the bucket lacks a table, `cluster status` reports `missing_objects`. Any voter that has cached the table uploads it again. Otherwise:
 
 - requests for its names, and listings that need it, get 503;
-- the group cannot merge that run, so the erasure of names and the removal of expired archived streams wait.
+- the group cannot merge that run, so the erasure of names waits, and so does the expiry of the table's streams;
+- once an archived TTL is due, each refused request for one of its names pauses the group's timers for 4 s.
 
 | Remedy | Result |
 |---|---|
@@ -303,7 +305,7 @@ If the bucket lacks a table, `cluster status` reports `missing_objects`. Any vot
 
 The last command covers only the tables that are missing when it runs. A group gives them up once it may delete objects, and each of its voters has answered that it has
 no copy. That starts within about 10 s of the next request that needs such a table, or with the next pass. The names then answer 404 and can be created again, with a new
-incarnation, and every feed gets a `gap`. The filter of a lost table also matches one unrelated name in 16 million, whose stream is given up too.
+incarnation, their tails end, and every feed gets a `gap`. The filter of a lost table also matches one unrelated name in 16 million, whose stream is given up too.
 
 The bytes of those streams stay in the bucket, where neither retention nor erasure reaches them, and a later restore brings the streams back. A source of
 a lost fork keeps its pin. Treat a corrupt table, which the log names, as a lost one: delete the object.

@@ -162,6 +162,9 @@ earlier epochs, and leaves those groups with fewer voters for a while, but must 
 The scenario `sole-voter-catch-up` recovers a group whose appends overwrite its log memory during each snapshot transfer. It fails unless the group has all its voters within 15 s, and
 then tolerates a minority's failure. The swarm, too, requires those voters under load before it checks the availability.
 
+The scenarios `archive-missed-passes`, `archive-shorter-retention`, `archive-stale-due-time` and `archive-lost-timers` have minutes between the archiver's passes.
+They fail if an archived stream outlives its end by a minute, or a writer timeout is over 6 s late.
+
 The scenario `file-copies` moves all nodes after clean stops, and starts any number of them on outdated copies of their files.
 
 The scenario `undetectable-copy` starts a sole voter on a copy that [nothing can detect](directory-check.md#sole-voters), so its seeds can fail.

@@ -8,6 +8,6 @@
 
 **Fix** (5c622fc). The cursor is also reset after a 32nd of the deadline.
 
-**Cost.** More full passes with deadlines below 34 hours.
+**Cost.** More full passes with deadlines below 34 hours. [Cursors that follow the checkpoints](past-expiry-has-late-event.md) have since replaced them.
 
 **Tests.** `erase_stream_that_is_created_long_after_its_expiry` in `crates/tiering/tests/tiering/slow_store.rs` fails without the fix.
