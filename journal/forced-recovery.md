@@ -23,8 +23,8 @@ compares entries below its commit index, so it would keep them and diverge silen
 | Refuse the old nodes by ID | Their other groups are healthy, and reachable replicas can conflict too. |
 | The epoch is the upper 32 bits of the term (chosen) | Every message carries it already, and it is above all earlier terms, reported or not. A recovered group's terms take 4 more bytes. |
 
-A replica erases itself only for a message that proves that its sender holds the new log. Any other message of a later
-epoch only takes away its vote.
+A message of a later epoch takes away a replica's vote. The replica keeps its state
+[until it has a copy](copy-before-erasure.md) of the new one.
 
 Two old voters that return together are a quorum without the survivor. The bucket is the only other place that all nodes
 share, so it holds a record that they read at startup. Reading it periodically would not close the gap for a running
@@ -134,7 +134,7 @@ The [manual](../docs/recovery.md#cluster-recover) leaves out these details.
 `tailwater cluster recover` shows what may be lost, and asks for confirmation; scripts pass `--confirm PLAN_ID`. It
 refuses on a removed node, if the bucket ignores `If-None-Match`, or if the cluster runs elsewhere on it or is `contested`. That check
 takes 15 s if the metadata group is affected. Before it, every node verifies its untiered bytes and reads all its rows. A replica with corrupt bytes gets
-30 s to repair itself from an intact one, and does not survive if a majority of the voters is intact. A node with corrupt rows moves its files to `quarantine/`, and the
+30 s to repair itself from an intact one, and does not survive if a majority of the voters is intact. If it would survive beside an intact replica, the command fails. A node with corrupt rows moves its files to `quarantine/`, and the
 command fails without a change; its next plan does not count on that node. Run the command again after an interruption. The plan's unreachable nodes
 include those that joined while the survivors were down: if one of them can be started, start it first.
 
@@ -144,7 +144,7 @@ Repeat it until it succeeds, and do not restart that node meanwhile, or its grou
 It changes the groups that cannot elect a leader or, in a superseded cluster, all groups:
 
 - The most complete reachable replica becomes the only voter of a new *epoch*, of which a cluster has 999. Old voters
-  erase their replicas and copy it. Without a survivor, the group starts empty. Until it has other voters, the
+  replace their replicas with its snapshot. Without a survivor, the group starts empty. Until it has other voters, the
   survivor is a [sole voter](directory-check.md#sole-voters), so never start a copy of its directory from that time. Its failure also stops the group, so
   wait until `cluster status` shows no under-replicated group before you rely on any node's failure being tolerated.
 - Existing streams are closed as `failed`, so that no offset is reused. A stream may be shorter than acknowledged, be
@@ -169,4 +169,4 @@ directories may still refer to any object, so nothing at all is merged, erased o
 
 To end both restrictions, set `tiering.accepted_epoch` on every node to the epoch that
 `cluster recover` printed. The setting does not affect a later recovery, also in a restored cluster, whose printed epochs
-continue above those of its source. A node ignores a value that no recovery has printed yet, and logs an error.
+continue above those of its source. A node ignores a value that no recovery has printed yet, and logs an error. The command starts an epoch above the value of its node.

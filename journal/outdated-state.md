@@ -43,8 +43,8 @@ The second fix has a price. If snapshots hold a leader's unacknowledged entry, a
 value. The claim did the same, and so does any group that elects a leader before the command runs.
 
 A recovery closes streams and has sole voters, which the checkers used to forbid. They now allow a closure only for a stream that a planned group
-created in an earlier epoch. They allow a single sync only for such a group, until its leader has all voters again. During that time, no
-disk loses data, because it would be a majority. No check of a byte has an exception.
+created in an earlier epoch. They allow a single sync only for such a group, until its leader has all voters again. During that time, the
+survivor's disk loses no data, because it is a majority. [Another scenario](copy-before-erasure.md#cost-and-tests) destroys it. No check of a byte has an exception.
 
 Another guess was wrong: that a restore would treat the discarded copy as it did after a claim. It kept a discarded history in each
 group that had uploaded nothing since, and so returned the drill's bytes. It now drops the histories that a recovery from copies has discarded.

@@ -165,7 +165,7 @@ The [manual](../docs/operations.md) leaves out these details.
 | `groups_total`, `groups_available` | All groups, and those whose leader has reported |
 | `groups_unavailable`, `unavailable_group_ids` | Groups without a leader, and the first 100 of them. A leadership transfer briefly puts a group here or in the next row |
 | `groups_unknown`, `unknown_group_ids` | The rest. This is brief after a coordinator change; otherwise the answering node cannot connect to the leader |
-| `groups_under_replicated` | Groups with a voter that is down, unverified or catching up |
+| `groups_under_replicated` | Groups, the metadata group included, with a voter that is down, unverified or catching up |
 | `groups_zone_dependent` | Groups that the loss of one zone would stop |
 | `groups_moving`, `groups_to_move` | Running moves, and those plus the planned ones (`null` before a plan) |
 | `remaining_seconds.rebuild`, `.moves`, `.upload_backlog` | Estimates of when no group will be under-replicated, when the moves and drains will end, and when the uploads will have caught up. Each extrapolates the last ten minutes at most, and is `null` unless that work is shrinking |
@@ -202,7 +202,7 @@ The `cluster` commands call these paths under `/v1/cluster/` on the client port.
 | `POST trust-disk`, which returns `replica_count` | `node`, `skip_bucket_check` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `directory_superseded`, 503 `not_ready`, `storage_unavailable` |
 | `POST resume`, which answers once every group is available | | 409 `bucket_in_use`, 503 `not_ready` or `groups_unavailable` |
 | `GET recover`, which returns `plan_id`, `unreachable_nodes`, `is_superseded`, `groups` and `missing_objects` | | 409 `node_removed`, 503 `recovery_unavailable` |
-| `POST recover`, which returns `epoch` | `plan_id` | The same, 400 `invalid_confirmation`, 409 `plan_changed`, `bucket_in_use` or `epochs_exhausted` |
+| `POST recover`, which returns `epoch` | `plan_id` | The same, 400 `invalid_confirmation`, 409 `plan_changed`, `bucket_in_use`, `corrupt_survivor` or `epochs_exhausted` |
 
 Each of a plan's `groups` has `group`, `survivor`, `last_entry`, `committed_index`, `unconfirmed`, `missing_voters` and `has_quorum`.
 `GET recover/unconfirmed` lists `objects`, and `GET recover/unconfirmed/NAME` returns one's

@@ -149,4 +149,5 @@ A restore follows the record in `<cluster ID>/recoveries/` from a group's last e
 | An object to take bytes from | The lost voters had merged the survivor's objects into it | A stream that was used after the recovery keeps its final offset. Other discarded changes in that object return |
 
 To get the earlier streams of a group that `cluster recover` started empty, restore a copy of the bucket without
-`<cluster ID>/<epoch>/<group>/` and `<cluster ID>/references/<group>/`. That can bring deleted streams back.
+`<cluster ID>/<epoch>/<group>/` and `<cluster ID>/references/<group>/`. That can bring deleted streams back. After a
+recovery from copies, also remove `<cluster ID>/recoveries/`, and use `--accept-loss`. The streams can then have a drill's bytes.

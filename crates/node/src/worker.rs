@@ -175,6 +175,7 @@ impl Worker {
             read_budget_bytes: budgets.stored_read_bytes,
             max_wal_batch_bytes: node.config.tuning.max_wal_batch_bytes.unwrap_or(MAX_WAL_BATCH_BYTES),
             max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
+            expects_several_voters: descriptor.replica_count > 1,
             binary_id: node.config.tuning.binary_id,
             state_check_interval: node.config.tuning.state_check_interval.unwrap_or(STATE_CHECK_INTERVAL),
             faulty_stream_name: node.config.tuning.faulty_stream_name,
@@ -192,9 +193,9 @@ impl Worker {
             seed: router_seed,
             memory_budget_bytes: budgets.router_bytes,
         });
-        let mut context = ShardContext::new(index, worker_count, shard, router);
-        for (group, placement) in map.iter_groups() {
-            context.set_placement(group, placement);
+        let mut context = ShardContext::new(node_id, index, worker_count, shard, router);
+        for (group, _) in map.iter_groups() {
+            context.set_placement(group, &map);
         }
         context.shard.set_zones(collect_zones(&map));
         let wal = WorkerWal::new(shared.wal.clone(), index.into());

@@ -59,6 +59,14 @@ pub struct GroupPlacement {
 }
 
 impl GroupPlacement {
+    /// Returns whether this entry only records the voters that a forced recovery had left, and `leader` is none of them.
+    /// A later recovery has then replaced them, and a move to them would take the group from its survivor.
+    pub fn precedes_survivor(&self, leader: NodeId, replica_count: u8) -> bool {
+        self.voters.len() < replica_count.into()
+            && self.iter_added_nodes().next().is_none()
+            && !self.voters.contains(&leader)
+    }
+
     /// Returns whether the group's leader should change the membership.
     pub fn is_moving(&self) -> bool {
         !self.previous_nodes.is_empty()

@@ -11,7 +11,7 @@ use tailwater_types::{GroupId, NodeId, NodeList};
 use crate::assignment::order_groups;
 use crate::leaders::LeaderLoads;
 use crate::move_timeouts::MoveTimeouts;
-use crate::observations::Observations;
+use crate::observations::{GroupObservation, Observations};
 use crate::{ClusterMap, MapChanges, MemberState};
 
 /// A group that lacks a healthy voter may exceed the limit on concurrent moves by this factor.
@@ -34,7 +34,7 @@ pub(crate) fn reconcile_groups(
     for (group, placement) in map.iter_groups() {
         let observation =
             observations.find_group(group).filter(|known| known.map_version >= placement.version);
-        let Some(report) = observation.map(|known| &known.report) else { continue };
+        let Some(GroupObservation { leader, report, .. }) = observation else { continue };
         let is_on_target = has_same_nodes(&report.voters, &placement.voters);
         let is_unreachable = |node: &NodeId| !report.voters.contains(node) && observations.is_down(*node);
         if is_on_target && report.is_settled {
@@ -44,6 +44,7 @@ pub(crate) fn reconcile_groups(
             }
         } else if !placement.is_moving()
             || placement.voters.iter().any(is_unreachable)
+            || (!is_on_target && placement.precedes_survivor(*leader, map.replica_count))
             || (!is_on_target && timeouts.expire_move(group, placement))
         {
             let mut previous_nodes = placement.list_nodes();

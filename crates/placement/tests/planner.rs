@@ -626,3 +626,16 @@ fn repair_only_onto_disks_with_space() {
     }
     assert_eq!(model.count_replicas(5), 0);
 }
+
+/// The map still records the survivor of the first recovery, whose node is up with an empty disk.
+#[test]
+fn keep_group_on_survivor_of_second_recovery() {
+    let mut model = Model::create_cluster("aaa", 1, 3);
+    let (group, first_survivor, second_survivor) = (GroupId(0), NodeId(2), NodeId(1));
+    let placement = &mut model.map.groups[0];
+    placement.previous_nodes = std::mem::replace(&mut placement.voters, [first_survivor][..].into());
+    model.voters[0] = [second_survivor][..].into();
+    model.hung_nodes.insert(first_survivor.0);
+    model.run_for(1);
+    assert_eq!(model.map.get_group(group).voters[..], [second_survivor]);
+}

@@ -2,14 +2,15 @@
 //!
 //! It may discard committed entries, so other replicas' logs can conflict with the survivor's below
 //! their commit index. The upper 32 bits of a term are therefore its *epoch*, which only a forced
-//! recovery increases, and a replica erases itself before it takes part in a later epoch.
+//! recovery increases. A replica takes part in a later epoch only after a snapshot of that epoch has replaced it.
+//! Until then it is fenced, and keeps its state for another recovery.
 
 use tailwater_types::{
-    Bytes, Generation, LogIndex, LogPosition, Membership, Payload, RaftBody, RaftMessage, Term, Trust,
+    Bytes, Generation, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
 };
 
 use crate::replica::Role;
-use crate::{Replica, SavedReplica};
+use crate::{Environment, Replica, SavedReplica};
 
 const EPOCH_SHIFT: u32 = 32;
 
@@ -27,7 +28,9 @@ pub enum EpochCheck {
     Ignore,
     /// Drop it and call [`Replica::fence`]. The sender knows of a later epoch but may lack its log.
     Fence,
-    /// Call [`Replica::erase`]. The sender holds the log of a later epoch.
+    /// Call [`Replica::request_replacement`]. The sender leads a later epoch.
+    Replace,
+    /// Call [`Replica::erase`]. The replica has no state, or several voters hold the log of a later epoch.
     Erase,
 }
 
@@ -76,12 +79,17 @@ impl Replica {
         if epoch == own_epoch {
             return EpochCheck::Accept;
         }
-        let is_empty = self.log.get_last().index == LogIndex::ZERO && self.hard_state.removed_at.is_none();
+        let is_tombstone = self.hard_state.removed_at.is_some();
+        let is_empty = self.log.get_last().index == LogIndex::ZERO && !is_tombstone;
         match &message.body {
             // Terms protect against all other messages of earlier epochs.
             RaftBody::Removed { .. } if epoch < own_epoch => EpochCheck::Ignore,
             _ if epoch < own_epoch || is_empty => EpochCheck::Accept,
-            RaftBody::Append { .. } | RaftBody::Removed { .. } => EpochCheck::Erase,
+            RaftBody::Append { .. } if is_tombstone => EpochCheck::Erase,
+            RaftBody::Append { .. } | RaftBody::SnapshotRequired { .. } => EpochCheck::Replace,
+            // See `awaits_other_voters`.
+            RaftBody::Removed { .. } => EpochCheck::Erase,
+            // This node became a voter of that epoch on a later disk, and a unanimous election needs its vote.
             RaftBody::VoteRequest { last, .. } if get_epoch(last.term) == epoch => EpochCheck::Erase,
             _ => EpochCheck::Fence,
         }
@@ -93,6 +101,47 @@ impl Replica {
         if self.hard_state.trust != Trust::Lost {
             self.suspect_disk(Trust::Lost);
         }
+    }
+
+    /// Fences the replica, and rejects an append as an empty one would, so that `leader` offers a snapshot.
+    /// Returns whether `message` is that offer. The owner then fetches a full snapshot for [`Self::replace_epoch`].
+    pub fn request_replacement(
+        &mut self,
+        leader: NodeId,
+        message: &RaftMessage,
+        environment: &mut impl Environment,
+    ) -> bool {
+        self.fence();
+        let RaftBody::Append { previous, round, .. } = message.body else { return true };
+        let mut empty_replica = Self::open(self.node, self.run_id, SavedReplica::create_empty());
+        empty_replica.hard_state.term = message.term;
+        empty_replica.reject_append(leader, previous.index, round, environment);
+        false
+    }
+
+    /// Like [`Self::restore_snapshot`], for a full snapshot of a later epoch. It must have applied an entry of that
+    /// epoch, and so everything that the recovery has kept.
+    pub fn replace_epoch(&mut self, source: SavedReplica) -> bool {
+        let epoch = get_epoch(source.hard_state.term);
+        if epoch <= get_epoch(self.get_term()) || get_epoch(source.applied.term) < epoch || self.is_leader() {
+            return false;
+        }
+        self.erase(source.hard_state.term);
+        self.restore_snapshot(source)
+    }
+
+    /// Returns the first entry of the replica's epoch, if the log still begins in an earlier one.
+    pub fn find_epoch_start(&self) -> Option<LogIndex> {
+        let (base, epoch) = (self.log.get_base(), get_epoch(self.get_term()));
+        let mut entries = (get_epoch(base.term) < epoch).then(|| self.log.iter_from(base.index + 1))?;
+        Some(base.index + 1 + entries.position(|entry| get_epoch(entry.term) == epoch)? as u64)
+    }
+
+    /// Returns whether the survivor of a recovery is still the only voter, so that no other replica may be removed.
+    pub(crate) fn awaits_other_voters(&self, environment: &impl Environment) -> bool {
+        get_epoch(self.get_term()) > 0
+            && self.log.get_membership().voters.len() == 1
+            && environment.expects_several_voters()
     }
 
     /// Makes this an empty replica in the epoch of `term`.

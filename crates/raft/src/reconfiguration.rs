@@ -99,7 +99,10 @@ impl Replica {
 
     pub(crate) fn notify_if_removed(&self, node: NodeId, environment: &mut impl Environment) {
         let index = self.log.get_membership_index();
-        if index > LogIndex::ZERO && index <= self.commit_index && !is_member(self.log.get_membership(), node)
+        if index > LogIndex::ZERO
+            && index <= self.commit_index
+            && !is_member(self.log.get_membership(), node)
+            && !self.awaits_other_voters(environment)
         {
             self.send(node, RaftBody::Removed { index: self.commit_index }, environment);
         }

@@ -42,6 +42,11 @@ pub trait Environment {
         true
     }
 
+    /// Returns whether the cluster keeps more than one replica of each group.
+    fn expects_several_voters(&self) -> bool {
+        true
+    }
+
     /// Returns the size up to which an append holds more than one entry.
     fn get_max_append_bytes(&self) -> usize {
         DEFAULT_MAX_APPEND_BYTES

@@ -148,8 +148,10 @@ impl Group {
         base_index: LogIndex,
         context: &mut Context,
     ) -> Option<LogIndex> {
+        // A replica of an earlier epoch accepts no snapshot from before this epoch's start.
+        let min_index = self.replica.find_epoch_start().unwrap_or(base_index);
         let awaited_index = &mut self.leader.catch_up.get_or_insert_default().awaited_index;
-        if *awaited_index.get_or_insert(base_index) > self.checkpoint.get_index() {
+        if *awaited_index.get_or_insert(min_index) > self.checkpoint.get_index() {
             // A reservation may be refusing writes until the follower has its snapshot.
             match context.reservation_slot.get_reservation(self.id) {
                 Some(_) => context.request_checkpoint(),

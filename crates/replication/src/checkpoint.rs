@@ -214,7 +214,7 @@ impl Shard {
         let Some(group) = self.groups.mark_ready(group) else { return false };
         let is_replaceable = group.end_snapshot_fetch(&self.context);
         let Some(FetchedSnapshot { raft_state, header, is_delta }) =
-            snapshot.filter(|_| is_replaceable && group.checkpoint.replacement.is_none())
+            snapshot.filter(|_| group.checkpoint.replacement.is_none())
         else {
             return false;
         };
@@ -226,13 +226,15 @@ impl Shard {
                 return false;
             }
         };
-        // Logs of different epochs may conflict at committed indexes.
-        if get_epoch(source.hard_state.term) != get_epoch(group.replica.get_term()) {
-            return false;
-        }
         let (applied_index, was_empty) = (source.applied.index, group.get_applied_index() == LogIndex::ZERO);
-        let is_accepted = (!is_delta && group.is_repaired_by(&source, self.context.now))
-            || group.replica.restore_snapshot(source);
+        // Logs of different epochs may conflict at committed indexes.
+        let is_accepted = if get_epoch(source.hard_state.term) != get_epoch(group.replica.get_term()) {
+            !is_delta && group.replica.replace_epoch(source)
+        } else {
+            is_replaceable
+                && ((!is_delta && group.is_repaired_by(&source, self.context.now))
+                    || group.replica.restore_snapshot(source))
+        };
         if is_accepted {
             self.context.stats.installed_snapshot_count += 1;
             group.begin_replacement(Replacement::Snapshot(header), &mut self.context);

@@ -106,12 +106,20 @@ impl Group {
         counts
     }
 
-    /// Returns whether the replica may handle `message`. A message of a later epoch fences or erases it.
+    /// Returns whether the replica may handle `message`. A message of a later epoch fences, replaces or erases it.
     pub(crate) fn admit_epoch(&mut self, from: NodeId, message: &RaftMessage, context: &mut Context) -> bool {
         match self.replica.check_epoch(message) {
             EpochCheck::Accept => return true,
             EpochCheck::Ignore => {}
             EpochCheck::Fence => self.call_replica(context, |replica, _| replica.fence()),
+            EpochCheck::Replace => {
+                let is_offer = self.call_replica(context, |replica, environment| {
+                    replica.request_replacement(from, message, environment)
+                });
+                if is_offer {
+                    self.fetch_later_epoch(from, context);
+                }
+            }
             EpochCheck::Erase => {
                 tracing::debug!(group = %self.id, epoch = get_epoch(message.term), "erasing a replica of an earlier epoch");
                 self.call_replica(context, |replica, environment| {
@@ -195,7 +203,7 @@ impl Shard {
         .map(|command| LogRecord { time: GroupTime::default(), command }.encode());
         group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, &commands));
         if group.is_diverged() {
-            // The other replicas erase themselves, so this state is now the group's.
+            // The other replicas copy it, so this state is now the group's.
             group.state_check = StateCheck::default();
             group.checkpoint.mark_changed();
             context.request_checkpoint();

@@ -153,6 +153,10 @@ impl Environment for ReplicaEnvironment<'_> {
         self.has_known_leader
     }
 
+    fn expects_several_voters(&self) -> bool {
+        self.context.config.expects_several_voters
+    }
+
     fn get_max_append_bytes(&self) -> usize {
         self.context.config.max_raft_append_bytes.unwrap_or(DEFAULT_MAX_APPEND_BYTES)
     }

@@ -33,6 +33,23 @@ impl Group {
         }
     }
 
+    /// Fetches a full snapshot from the `leader` of a later epoch. Installing it frees this replica's space.
+    pub(crate) fn fetch_later_epoch(&mut self, leader: NodeId, context: &mut Context) {
+        self.cancel_stalled_fetch(leader, context);
+        if self.snapshot_fetch.is_running() {
+            return;
+        }
+        let source = self.choose_snapshot_source(leader, context);
+        self.snapshot_fetch = SnapshotFetch { source: Some(source), divergence_index: None };
+        context.output.start_job(Job::FetchSnapshot {
+            group: self.id,
+            source,
+            accepts_delta: false,
+            may_use_reserve: true,
+            divergence_index: None,
+        });
+    }
+
     /// Cancels a fetch from an unresponsive node other than `leader`. Even if this replica now catches up
     /// by log, the fetch would hold a transfer slot until its timeout.
     pub(crate) fn cancel_stalled_fetch(&self, leader: NodeId, context: &mut Context) {
@@ -63,7 +80,7 @@ impl Group {
         });
     }
 
-    /// Returns whether the fetched snapshot may replace the state machine, which may have diverged during the fetch.
+    /// Returns whether a fetched snapshot of the same epoch may replace the state machine, which may have diverged during the fetch.
     pub(crate) fn end_snapshot_fetch(&mut self, context: &Context) -> bool {
         std::mem::take(&mut self.snapshot_fetch).divergence_index == self.state_check.get_divergence_index()
             && !self.must_keep_diverged_state(context)

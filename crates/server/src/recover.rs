@@ -46,6 +46,7 @@ fn describe_error(error: RecoveryError) -> AdminResponse {
     match error {
         RecoveryError::PlanChanged(_) => build_problem(409, "plan_changed", error),
         RecoveryError::BucketInUse => build_problem(409, "bucket_in_use", error),
+        RecoveryError::CorruptSurvivor(..) => build_problem(409, "corrupt_survivor", error),
         RecoveryError::NodeRemoved(_) => build_problem(409, "node_removed", error),
         RecoveryError::EpochsExhausted => build_problem(409, "epochs_exhausted", error),
         _ => build_problem(503, "recovery_unavailable", error),

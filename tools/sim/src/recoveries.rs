@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tailwater_node::GroupRecovery;
 use tailwater_raft::get_epoch;
-use tailwater_types::{CloseReason, GroupId, Outcome, StreamError, StreamId, StreamInfo, StreamName};
+use tailwater_types::{CloseReason, GroupId, NodeId, Outcome, StreamError, StreamId, StreamInfo, StreamName};
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
@@ -25,6 +25,8 @@ pub(crate) struct RecoveredGroup {
     max_epoch: u32,
     /// When a leader first had all its voters again after the last command.
     replication_time: Option<Instant>,
+    /// The only voter until then. Absent if the plan leaves it open, or several commands may have chosen one.
+    survivor: Option<NodeId>,
 }
 
 pub(crate) type RecoveredGroups = BTreeMap<GroupId, RecoveredGroup>;
@@ -50,15 +52,21 @@ pub(crate) fn is_before_epoch(stream_id: StreamId, epoch: u32) -> bool {
 
 impl Recoveries {
     /// Records the start of a command on `planned_groups`. Returns the previous state, or `None` if a command runs.
-    pub fn begin_command(&self, planned_groups: impl Iterator<Item = GroupId>) -> Option<RecoveredGroups> {
+    pub fn begin_command(&self, planned_groups: &[GroupRecovery]) -> Option<RecoveredGroups> {
         if self.is_command_running.replace(true) {
             return None;
         }
         self.end_time.set(None);
         let previous_groups = self.groups.borrow().clone();
         let max_epoch = previous_groups.values().map(|group| group.max_epoch).max().unwrap_or(0) + 1;
-        let recovered_group = RecoveredGroup { max_epoch, replication_time: None };
-        self.groups.borrow_mut().extend(planned_groups.map(|group| (group, recovered_group)));
+        for planned in planned_groups {
+            let has_other_survivor = previous_groups.get(&planned.group).is_some_and(|previous| {
+                previous.replication_time.is_none() && previous.survivor != Some(planned.survivor)
+            });
+            let survivor = Some(planned.survivor).filter(|_| !planned.has_quorum && !has_other_survivor);
+            let recovered_group = RecoveredGroup { max_epoch, replication_time: None, survivor };
+            self.groups.borrow_mut().insert(planned.group, recovered_group);
+        }
         Some(previous_groups)
     }
 
@@ -109,6 +117,13 @@ impl Recoveries {
         }
     }
 
+    /// Returns whether `node` may be the only voter of a recovered group, and so have the only copy of new streams.
+    pub fn may_be_sole_voter(&self, node: NodeId) -> bool {
+        let groups = self.groups.borrow();
+        (groups.values())
+            .any(|group| group.replication_time.is_none() && group.survivor.is_none_or(|id| id == node))
+    }
+
     /// Returns whether a recovered group may lack voters now, so that one lost disk may be its majority.
     pub fn has_under_replicated_group(&self) -> bool {
         self.groups.borrow().values().any(|group| group.replication_time.is_none())
@@ -131,6 +146,13 @@ impl Cluster {
         !planned.has_quorum
             && planned.missing_voters == [planned.survivor]
             && self.find_machine(planned.survivor).is_some_and(|machine| machine.may_lack_data())
+    }
+
+    /// Tells the model of each stream which epochs may have closed it.
+    pub fn update_stream_epochs(&self) {
+        for stream in self.streams.borrow().iter() {
+            stream.model.borrow_mut().max_epoch = self.get_max_epoch(&stream.name);
+        }
     }
 
     fn find_recovered_group(&self, name: &StreamName) -> Option<RecoveredGroup> {

@@ -322,6 +322,11 @@ fn keep_promises_while_any_nodes_run_on_copied_files() {
 }
 
 #[test]
+fn lose_no_earlier_stream_with_disk_of_survivor() {
+    assert_seeds_reach("lost-survivor", 0..8, &["second recovery without the survivor"]);
+}
+
+#[test]
 fn lose_nothing_in_recovery_beside_lost_claim_and_wiped_disk() {
     assert_seeds_reach("lost-claim", 0..8, &["operator discards the claimant of a clean stop"]);
 }

@@ -177,9 +177,10 @@ fn lose_and_regain_zone(cluster: &mut TestCluster) {
     });
     let status = cluster.get_cluster_status(0);
     assert!(list_node_values(&status, "state").iter().all(|state| state == "active"), "{status:#}");
+    // The second count includes the metadata group.
     assert_eq!(
         (&status["groups_moving"], &status["groups_under_replicated"]),
-        (&0.into(), &status["groups_total"])
+        (&0.into(), &(status["groups_total"].as_u64().unwrap() + 1).into())
     );
     zone_nodes.iter().for_each(|&index| cluster.restart_node(index));
     wait_until_settled(cluster, 11);

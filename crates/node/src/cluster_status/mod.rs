@@ -91,7 +91,7 @@ pub struct ClusterStatus {
     pub groups_unavailable: usize,
     /// The other groups: no voter is reachable, or one follows a leader that is not.
     pub groups_unknown: usize,
-    /// Available groups with fewer healthy voters than `replicas`.
+    /// Available groups with fewer healthy voters than `replicas`. This count includes the metadata group.
     pub groups_under_replicated: usize,
     /// Groups that the loss of one zone would stop, if the cluster has several zones.
     pub groups_zone_dependent: usize,
@@ -372,8 +372,9 @@ impl StatusCollector {
         let mut leaders: BTreeMap<GroupId, (NodeId, &GroupReport)> =
             claims.into_iter().map(|(node, report)| (report.group, (node, report))).collect();
         let metadata_group = map.get_metadata_group();
+        let metadata_leader = leaders.remove(&metadata_group);
         let (coordinator, coordinator_term) =
-            leaders.remove(&metadata_group).map(|(node, report)| (node.0, report.term.0)).unzip();
+            metadata_leader.map(|(node, report)| (node.0, report.term.0)).unzip();
         let (waiting_groups, leaders): (BTreeMap<_, _>, BTreeMap<_, _>) =
             leaders.into_iter().partition(|(_, (node, _))| reports[node].usage.awaits_permit);
         let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) =
@@ -457,6 +458,7 @@ impl StatusCollector {
             groups_unknown: unknown_ids.len(),
             groups_under_replicated: leaders
                 .values()
+                .chain(&metadata_leader)
                 .filter(|(_, report)| report.is_under_replicated(map.replica_count))
                 .count(),
             groups_zone_dependent: map.count_zone_dependent_groups(),

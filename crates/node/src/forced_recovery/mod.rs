@@ -33,6 +33,7 @@ use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
 use crate::ownership::{BucketOwnership, ServingPermit};
+use crate::recovery_fences::mark_conflicting_replicas;
 use crate::recovery_plan::{GroupRecovery, RecoveryPlan, Reports};
 use crate::repair::DiskMonitor;
 use crate::store_binding::StoreBinding;
@@ -86,6 +87,13 @@ pub enum RecoveryError {
         "node {0} has unreadable rows, or stopped answering while it verified its files; repeat the command"
     )]
     Unscrubbed(NodeId),
+    /// Either choice of survivor would lose acknowledged bytes. Nothing was done.
+    #[error(
+        "node {0} has the most complete replica of the groups {1:?}, but it is corrupt, and the intact ones are too \
+         far behind to repair it; start a missing node, or stop node {0} to recover without its last entries, or stop \
+         the intact replicas' nodes to recover without the corrupt bytes"
+    )]
+    CorruptSurvivor(NodeId, Vec<u32>),
     /// A survivor or the bucket did not answer. Retry.
     #[error("cannot check that the bucket has the survivors' objects: {0}")]
     Unchecked(String),
@@ -261,7 +269,10 @@ impl ForcedRecovery {
             // A group with a leader has extended its logs meanwhile.
             (plan, reports) = self.confirm_plan(plan_id).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
-            let last_epoch = epochs.fold(record.last_epoch, u32::max);
+            // A setting from before the bucket was restored from a backup must not accept the new epoch.
+            let setting = Some(self.node.config.lifecycle.accepted_epoch).filter(|&epoch| epoch < MAX_EPOCH);
+            let accepted_epoch = setting.unwrap_or(0).saturating_sub(self.tiering.count_inherited_epochs());
+            let last_epoch = epochs.fold(record.last_epoch.max(accepted_epoch), u32::max);
             if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {
                 return Err(RecoveryError::EpochsExhausted);
             }
@@ -451,6 +462,7 @@ impl ForcedRecovery {
                 }
             }
         }
+        mark_conflicting_replicas(&mut reports, &self.ownership.fences.get_group_epochs());
         Ok(reports)
     }
 

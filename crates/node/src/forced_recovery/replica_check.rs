@@ -1,4 +1,4 @@
-//! Keeps a replica with undetected corruption from becoming a survivor, after which the intact replicas erase themselves.
+//! Keeps a replica with undetected corruption from becoming a survivor, which no other replica could copy.
 
 use std::time::Duration;
 
@@ -20,8 +20,20 @@ fn has_repairable_replica(planned: &GroupRecovery, reports: &Reports) -> bool {
     replicas.clone().any(|replica| replica.is_corrupt) && replicas.any(|replica| !replica.is_corrupt)
 }
 
+fn require_intact_survivors(plan: &RecoveryPlan, reports: &Reports) -> Result<(), RecoveryError> {
+    let has_corrupt_survivor = |planned: &&GroupRecovery| {
+        let survivor = reports.get(&planned.survivor).and_then(|replicas| replicas.get(&planned.group));
+        survivor.is_some_and(|replica| replica.is_corrupt) && has_repairable_replica(planned, reports)
+    };
+    let corrupt_groups = plan.groups.iter().filter(has_corrupt_survivor);
+    let Some(node) = corrupt_groups.clone().next().map(|planned| planned.survivor) else { return Ok(()) };
+    let groups = corrupt_groups.filter(|planned| planned.survivor == node).map(|planned| planned.group.0);
+    Err(RecoveryError::CorruptSurvivor(node, groups.collect()))
+}
+
 impl ForcedRecovery {
     /// Verifies the untiered bytes and the rows of all nodes in `reports`, and waits for the repair of the replicas in `plan`.
+    /// Fails if a survivor stays corrupt beside an intact replica.
     pub(super) async fn repair_replicas(
         &self,
         plan: &RecoveryPlan,
@@ -29,14 +41,16 @@ impl ForcedRecovery {
     ) -> Result<(), RecoveryError> {
         try_join_all(reports.keys().map(|&node| self.scrub_node(node))).await?;
         let deadline = Instant::now() + REPAIR_TIMEOUT;
-        while Instant::now() < deadline {
+        loop {
             let reports = self.exchange_reports(0, &[]).await?;
             if !plan.groups.iter().any(|planned| has_repairable_replica(planned, &reports)) {
-                break;
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return require_intact_survivors(&self.compute_plan(&reports), &reports);
             }
             sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
     async fn scrub_node(&self, node: NodeId) -> Result<(), RecoveryError> {

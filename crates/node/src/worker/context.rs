@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
-use tailwater_placement::GroupPlacement;
+use tailwater_placement::ClusterMap;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication as replication;
 use tailwater_replication::Shard;
 use tailwater_router::RouterHandle;
 use tailwater_tiering::ProposalResult;
-use tailwater_types::{GroupId, WorkerIndex};
+use tailwater_types::{GroupId, NodeId, WorkerIndex};
 
 /// The state that requests and job results act on.
 pub(super) struct ShardContext {
+    node_id: NodeId,
     worker: WorkerIndex,
     worker_count: usize,
     pub shard: Shard,
@@ -25,15 +26,24 @@ pub(super) struct ShardContext {
 }
 
 impl ShardContext {
-    pub fn new(worker: WorkerIndex, worker_count: usize, shard: Shard, router: RouterHandle) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        worker: WorkerIndex,
+        worker_count: usize,
+        shard: Shard,
+        router: RouterHandle,
+    ) -> Self {
         let (staged_snapshots, proposals, queue_delays) = Default::default();
-        Self { worker, worker_count, shard, router, staged_snapshots, proposals, queue_delays }
+        Self { node_id, worker, worker_count, shard, router, staged_snapshots, proposals, queue_delays }
     }
 
     /// Gives the router, and the shard if it owns `group`, the group's placement.
-    pub fn set_placement(&mut self, group: GroupId, placement: &GroupPlacement) {
+    pub fn set_placement(&mut self, group: GroupId, map: &ClusterMap) {
+        let placement = map.get_group(group);
+        let is_moving =
+            placement.is_moving() && !placement.precedes_survivor(self.node_id, map.replica_count);
         self.router.set_replicas(group, &placement.list_nodes());
-        match (group.get_worker(self.worker_count) == self.worker, placement.is_moving()) {
+        match (group.get_worker(self.worker_count) == self.worker, is_moving) {
             (true, true) => self.shard.set_target(group, &placement.voters),
             (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
             (false, _) => {}

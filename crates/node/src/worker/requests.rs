@@ -16,7 +16,7 @@ impl WorkerRequest {
         match self {
             Self::SetMap { map, changed_groups, zones } => {
                 shard.set_zones(zones);
-                changed_groups.iter().for_each(|&group| context.set_placement(group, map.get_group(group)));
+                changed_groups.iter().for_each(|&group| context.set_placement(group, &map));
             }
             Self::SetRouteMap(route_map) => context.router.set_route_map(route_map),
             Self::SetAcceptedVersions(versions) => shard.set_accepted_versions(versions),

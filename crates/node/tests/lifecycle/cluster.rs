@@ -40,6 +40,8 @@ pub struct Faults {
     pub hung_wal_nodes: BTreeSet<u32>,
     /// Nodes whose checkpoints do not finish.
     pub hung_checkpoint_nodes: BTreeSet<u32>,
+    /// Whether the pages of snapshots vanish.
+    pub drops_snapshots: bool,
     /// Reads from disk wait, and then run just before the hung checkpoints.
     pub defers_reads: bool,
     /// A process whose messages vanish, unlike those of others with its node ID.
@@ -121,6 +123,9 @@ impl Outbox for MemorySender {
     fn send(&mut self, destination: NodeId, message: Message) {
         if let Message::Snapshot(payload) = &message {
             assert!(payload.len() <= MAX_MESSAGE_BYTES, "a snapshot message has {} bytes", payload.len());
+            if self.network.faults.lock().drops_snapshots {
+                return;
+            }
         }
         if self.network.faults.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0))
         {

@@ -3,6 +3,7 @@
 mod corrupt_rows;
 mod evidence;
 mod lost_claims;
+mod redundancy;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -198,6 +198,7 @@ impl TestCluster {
                 read_budget_bytes: 64 << 20,
                 max_wal_batch_bytes: 64 << 20,
                 max_raft_append_bytes: None,
+                expects_several_voters: voters.len() > 1,
                 binary_id: 0,
                 state_check_interval: STATE_CHECK_INTERVAL,
                 faulty_stream_name: None,

@@ -64,7 +64,7 @@ impl Cluster {
         evidence
     }
 
-    /// Returns whether `destination` may handle `message`. A message of a later epoch fences or erases it.
+    /// Returns whether `destination` may handle `message`. A message of a later epoch fences, replaces or erases it.
     pub(super) fn admit_epoch(&mut self, source: NodeId, destination: NodeId, message: &RaftMessage) -> bool {
         if self.get_node(destination).is_frozen() || self.weakness == Some(Weakness::IgnoreEpoch) {
             return true;
@@ -73,6 +73,20 @@ impl Cluster {
             EpochCheck::Accept => return true,
             EpochCheck::Ignore => {}
             EpochCheck::Fence => drop(self.call_replica(destination, |replica, _| replica.fence())),
+            EpochCheck::Replace => {
+                let result = self.call_replica(destination, |replica, environment| {
+                    replica.request_replacement(source, message, environment)
+                });
+                if result == Some(true) {
+                    // The offer has waited for a checkpoint.
+                    let leader = self.get_replica(source);
+                    let snapshot = leader.build_saved_state(leader.get_commit_index());
+                    self.get_node_mut(destination).fetched_snapshot = Some(snapshot);
+                    if self.syncs_immediately {
+                        self.install_snapshot(destination);
+                    }
+                }
+            }
             EpochCheck::Erase => {
                 let node = self.get_node_mut(destination);
                 node.replica.erase(message.term);

@@ -246,7 +246,10 @@ impl Cluster {
         let node = Arc::make_mut(&mut self.nodes[id.0 as usize]);
         let Some(snapshot) = node.fetched_snapshot.take().filter(|_| !node.is_frozen()) else { return false };
         let is_same_epoch = get_epoch(snapshot.hard_state.term) == get_epoch(node.replica.get_term());
-        let is_accepted = is_same_epoch && node.replica.restore_snapshot(snapshot);
+        let is_accepted = match is_same_epoch {
+            true => node.replica.restore_snapshot(snapshot),
+            false => node.replica.replace_epoch(snapshot),
+        };
         if is_accepted {
             node.queue_replacement();
             if self.syncs_immediately {

@@ -97,11 +97,10 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
         return;
     }
     let recoveries = &cluster.recoveries;
-    let Some(previous_groups) = recoveries.begin_command(plan.groups.iter().map(|planned| planned.group))
-    else {
+    let Some(previous_groups) = recoveries.begin_command(&plan.groups) else {
         return;
     };
-    update_stream_epochs(cluster);
+    cluster.update_stream_epochs();
     let lossy_groups = plan.groups.iter().filter(|planned| cluster.is_survivor_on_old_disk(planned));
     recoveries.announce_loss(lossy_groups.map(|planned| planned.group));
     let (node, plan_id) = (process.get_node().clone(), plan.plan_id.clone());
@@ -112,13 +111,14 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
         Some(Err(RecoveryError::PlanChanged(_)
             | RecoveryError::Unchecked(_)
             | RecoveryError::Unscrubbed(_)
+            | RecoveryError::CorruptSurvivor(..)
             | RecoveryError::BucketInUse))
     );
     if !is_refused {
         recoveries.is_unfinished.set(!matches!(result, Some(Ok(_))));
     }
     recoveries.finish_command(is_refused.then_some(previous_groups));
-    update_stream_epochs(cluster);
+    cluster.update_stream_epochs();
     if let Some(Ok(epoch)) = result {
         recoveries.limit_announced_losses(epoch);
     }
@@ -130,12 +130,6 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
         // The clients need open streams again.
         let stream_count = cluster.streams.borrow().len().min(cluster.settings.stream_count);
         (0..stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
-    }
-}
-
-fn update_stream_epochs(cluster: &Cluster) {
-    for stream in cluster.streams.borrow().iter() {
-        stream.model.borrow_mut().max_epoch = cluster.get_max_epoch(&stream.name);
     }
 }
 

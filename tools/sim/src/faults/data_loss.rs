@@ -17,7 +17,7 @@ pub(super) fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
     let other_count = machines.iter().filter(|other| other.may_lack_data() && other.id != machine.id).count();
     cluster.are_faults_active()
         && other_count < cluster.settings.get_minority_size()
-        && !cluster.recoveries.has_under_replicated_group()
+        && !cluster.recoveries.may_be_sole_voter(machine.id)
 }
 
 pub(super) async fn wipe_disk(cluster: Rc<Cluster>) {

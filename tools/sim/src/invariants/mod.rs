@@ -9,6 +9,7 @@ mod memory;
 mod objects;
 mod placement;
 mod recovery;
+mod redundancy;
 mod verdicts;
 
 use std::cell::RefCell;
@@ -49,6 +50,7 @@ impl Default for Invariants {
     fn default() -> Self {
         Self(RefCell::new(vec![
             Box::new(recovery::Recovery),
+            Box::new(redundancy::Redundancy::default()),
             Box::new(consensus::Consensus::default()),
             Box::new(agreement::Agreement::default()),
             Box::new(memory::Memory::default()),

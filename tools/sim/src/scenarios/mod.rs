@@ -14,6 +14,7 @@ mod large_cluster;
 mod leader_change;
 mod lifecycle;
 mod lost_claim;
+mod lost_survivor;
 mod membership;
 mod metadata;
 mod peer_traffic;
@@ -79,6 +80,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "reelected-coordinator", run: || reelection::run_reelected_coordinator().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "lost-claim", run: || lost_claim::run_lost_claim().boxed_local() },
+    Scenario { name: "lost-survivor", run: || lost_survivor::run_lost_survivor().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "metadata", run: || metadata::run_metadata().boxed_local() },
     Scenario { name: "feeds", run: || feeds::run_feeds().boxed_local() },

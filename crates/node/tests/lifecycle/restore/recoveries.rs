@@ -399,3 +399,24 @@ fn ignore_foreign_objects_beside_reference_lists_and_recovery_records() {
         }
     });
 }
+
+#[test]
+fn restore_earlier_streams_of_group_that_recovery_from_copy_has_emptied() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.takeover_delay = Some(Duration::from_secs(1));
+        let machines = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+        let survivor = start_and_recover(&mut launcher, 1, &machines[0].copy_files()).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(survivor);
+        delete_objects(&launcher, "/recoveries/").await;
+        let processes = restore_cluster(&mut launcher).await;
+        accept_reported_loss(&processes[0], "/recoveries/").await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}

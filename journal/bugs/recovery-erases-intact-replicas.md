@@ -1,0 +1,18 @@
+# A recovery erased intact replicas before they had copied the survivor
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Three nodes were moved after a crash, and recovered. The survivor's disk failed one second later, and 24 of 24 streams were lost, although the other
+two disks had never failed. In a second case, the survivor had one bad bit, and the only other replica lagged. The command waited 30 s for a repair, succeeded, and
+so erased the only intact copy of those bytes.
+
+**Cause.** The first append of a later epoch erased a replica. The wait for repairs treated its timeout as success.
+
+**Fix**. A replica [stays fenced](../copy-before-erasure.md) until a verified snapshot replaces it. The command fails with 409 `corrupt_survivor`, and changes
+nothing, if its survivor stays corrupt beside an intact replica.
+
+**Cost.** A copy needs space beside the old replica. In the second case, the operator must start a missing node or choose between two losses. No mechanism
+copies single fragments from a lagging replica, which would lose nothing.
+
+**Tests.** `recover_again_from_fenced_replicas_if_survivor_fails_before_its_copy` and `refuse_corrupt_survivor_that_lagging_replica_cannot_repair` in
+`crates/node/tests/lifecycle/forced_recovery/redundancy.rs`, and the simulator's `lost-survivor`.
