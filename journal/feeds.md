@@ -33,7 +33,7 @@ after reading it misses nothing. For the same reason, consecutive gaps are not m
 **The registry is in a stream group**, the one that owns `__ds/feeds`, and not in the metadata group. It is reachable through
 the router, and the attributes of that hidden stream carry the feeds to the bucket for a restore. A change is a compare-and-set there. The
 request then installs the set in every group, and the registry group's leader does the same until it has recorded a complete pass. A recovered
-registry group raises its version above all earlier ones. That can bring back a deleted feed, which gets a gap and continues above its old indexes.
+registry group [adopts the newest set](bugs/recovery-deletes-feeds.md) of any group, and raises its version above all earlier ones. That can bring back a deleted feed, which gets a gap and continues above its old indexes.
 
 **A partition is recognized by its content type's `profile`**, which survives a restore. That decides only whether a leftover stream at a
 partition's name may be replaced. Events are suppressed by name and ID, or a client could hide its stream from moderation with a header.
@@ -181,7 +181,7 @@ longest such wait. If events may have been lost, the partition gets a `gap` afte
 | An accepted [loss of archived streams](row-archive.md#a-lost-table) | One `gap` from that group. The lost streams get no event |
 | A [restore](../docs/recovery.md#cluster-restore) | The feed is kept. Each partition starts a new incarnation with a `gap`, and gets another from each of its groups |
 
-A forced recovery or a restore can also undo the latest creation or deletion of a feed, so check `tailwater feed list` afterwards.
+A restore, or a forced recovery after which no group has the change, can also undo the latest creation or deletion of a feed, so check `tailwater feed list` afterwards.
 The partitions of a feed that a restore has lost can remain as closed streams. Delete them, or create the feed again.
 
 ### Retention and erasure of events

@@ -8,7 +8,7 @@ use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{FirstDeadline, QueryPlan, RowVisits, StoredQuery};
 use tailwater_types::{
     Answer, FeedTask, GroupId, LogIndex, MAX_QUERY_ENTRY_COUNT, Query, Reply, RequestContext, Term,
-    Unavailability, UnixMillis,
+    Unavailability, UnixMillis, build_registry_name,
 };
 
 use crate::archive_lookups::{LookupRequest, SharedLookup};
@@ -203,6 +203,14 @@ impl Group {
         }
         if context.is_restoring(self.id) {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
+            return true;
+        }
+        // A change of that set would delete the feeds that only the other groups still have.
+        if matches!(*pending.query, Query::ListFeeds)
+            && build_registry_name().get_group(context.config.group_count) == self.id
+            && context.machines.get_header(self.id).has_regressed_feed_set()
+        {
+            context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
             return true;
         }
         let mut time = self.read_time(context);

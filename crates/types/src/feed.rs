@@ -238,8 +238,9 @@ impl FeedStep {
 /// What a group's leader must do for the feeds.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FeedTask<'a> {
-    /// The group has started this epoch, and may have lost events or changes of the feeds.
-    Synchronize(u64),
+    /// The group has started this epoch, and may have lost events or changes of the feeds. With its set, if that is
+    /// from before a forced recovery.
+    Synchronize(u64, Option<FeedSet>),
     /// This is the registry group, and other groups may lack its set.
     Propagate,
     /// An outbox has entries.

@@ -2,6 +2,7 @@
 
 mod corrupt_rows;
 mod evidence;
+mod feeds;
 mod lost_claims;
 mod redundancy;
 mod verdicts;

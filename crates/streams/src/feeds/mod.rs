@@ -73,6 +73,12 @@ impl GroupHeader {
         self.feeds.as_ref().map_or(0, |state| state.synchronized_epoch) != self.get_feed_epoch()
     }
 
+    /// Returns whether a forced recovery may have lost a later set than the installed one.
+    pub fn has_regressed_feed_set(&self) -> bool {
+        let version = self.feeds.as_ref().map_or(0, |state| state.version);
+        self.epoch > 0 && version <= self.get_epoch_base() && self.needs_feed_synchronization()
+    }
+
     /// Returns the feeds that the group has installed.
     pub fn get_feed_set(&self) -> FeedSet {
         self.feeds.as_ref().map_or_else(FeedSet::default, |state| FeedSet {
@@ -110,7 +116,7 @@ impl GroupHeader {
         }
         let epoch = self.get_feed_epoch();
         if self.needs_feed_synchronization() {
-            visit(FeedTask::Synchronize(epoch));
+            visit(FeedTask::Synchronize(epoch, self.has_regressed_feed_set().then(|| self.get_feed_set())));
         }
         let Some(state) = &self.feeds else { return };
         if state.is_propagation_due {

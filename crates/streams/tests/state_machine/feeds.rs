@@ -440,7 +440,7 @@ fn deliver_reused_indexes_after_recovery_of_the_source() {
     source.complete_deliveries(0, 2);
     assert_eq!(source.read_outbox(0, 0), []);
     source.execute_group_step(GroupStep::Install { set: source.get_set(), epoch: Some(0) });
-    assert_eq!(source.list_tasks()[0], FeedTask::Synchronize(1));
+    assert!(matches!(source.list_tasks()[0], FeedTask::Synchronize(1, Some(_))));
     for _ in 0..2 {
         source.execute_group_step(GroupStep::Install { set: source.get_set(), epoch: Some(1) });
     }

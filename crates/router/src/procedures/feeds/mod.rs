@@ -5,6 +5,8 @@ mod delivery;
 mod message;
 mod runner;
 
+use std::cmp::max_by_key;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tailwater_types::{
     ByteString, ClusterVersion, FEED_CONTENT_TYPE, Feed, FeedConfig, FeedSerial, FeedSet, FeedStep, GroupId,
@@ -13,7 +15,7 @@ use tailwater_types::{
 };
 
 pub use self::runner::FeedTaskRunner;
-use super::{ProcedureError, Result};
+use super::{FromAnswer, ProcedureError, Result};
 use crate::{RouteError, RouterHandle};
 
 /// Most groups that one propagation waits for at a time.
@@ -218,14 +220,34 @@ impl RouterHandle {
     }
 
     /// Catches up `group`, which is in `epoch` after a forced recovery or a restore.
-    async fn synchronize_group(&self, group: GroupId, epoch: u64) -> Result<()> {
-        let set = self.read_registry().await?;
-        // The other groups may have installed changes that the registry group has lost.
-        if self.find_group(&build_registry_name()) == Some(group) && !self.register_feeds(set.clone()).await?
-        {
-            return Ok(());
+    async fn synchronize_group(
+        &self,
+        group: GroupId,
+        epoch: u64,
+        regressed_set: Option<FeedSet>,
+    ) -> Result<()> {
+        if self.find_group(&build_registry_name()) == Some(group) {
+            let set = match regressed_set {
+                Some(set) => FeedSet { version: set.version, ..self.find_newest_set(group, set).await? },
+                None => self.read_registry().await?,
+            };
+            // This raises the version above those of all earlier epochs.
+            if !self.register_feeds(set).await? {
+                return Ok(());
+            }
         }
+        let set = self.read_registry().await?;
         self.execute_group_step(group, GroupStep::Install { set, epoch: Some(epoch) }).await
+    }
+
+    /// Returns the newest of `own_set` and the sets of all other groups, which have the changes that `own_group` has lost.
+    async fn find_newest_set(&self, own_group: GroupId, own_set: FeedSet) -> Result<FeedSet> {
+        let read_set = async |group| -> Result<FeedSet> {
+            Ok(FeedSet::from_answer(self.submit_query(group, Query::ListFeeds).await?)?)
+        };
+        let groups = (0..self.get_group_count()).map(GroupId).filter(|&group| group != own_group);
+        let sets = stream::iter(groups).map(read_set).buffer_unordered(MAX_CONCURRENT_INSTALL_COUNT);
+        sets.try_fold(own_set, async |newest, set| Ok(max_by_key(set, newest, |set| set.version))).await
     }
 
     /// Maintains all partitions of `feed`, and returns a name that a client's stream holds.

@@ -115,9 +115,9 @@ impl FeedTaskRunner {
 
     fn handle_task(&mut self, router: &RouterHandle, group: GroupId, task: FeedTask<'_>) {
         match task {
-            FeedTask::Synchronize(epoch) => {
+            FeedTask::Synchronize(epoch, regressed_set) => {
                 self.start_if_due(router, Lane::Synchronize, group, Duration::ZERO, async move |router| {
-                    router.synchronize_group(group, epoch).await
+                    router.synchronize_group(group, epoch, regressed_set).await
                 })
             }
             FeedTask::Propagate => {
