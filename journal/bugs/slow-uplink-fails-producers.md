@@ -12,6 +12,9 @@ all started again together.
 **Fix for one producer.** After a timeout of an append of at least 64 KiB, the producer repeats its appends one at a time, and each one's retry timeout starts with its turn. Later appends
 keep the longer timeout, until one arrives at four times the assumed rate.
 
+That was not enough for Python, which still failed with 4 MiB stored and 64 KiB acknowledged. aiohttp closes the connection of an abandoned request only after it has sent the buffered
+body, so each retry competed with all earlier attempts. A body above 256 KiB is now written in parts, which end with the attempt. An `http_client` is not covered.
+
 **What remains.** Up to 32 batches of 512 KiB still share the link. Two designs were worked out and rejected without being built.
 
 | Design | Why not |
@@ -21,5 +24,5 @@ keep the longer timeout, until one arrives at four times the assumed rate.
 
 A fix needs evidence of progress, such as a node's interim responses during an upload.
 
-**Tests.** `large appends that have timed out are repeated one at a time` in `retries.test.js`, and `test_repeat_large_appends_one_at_a_time_after_timeout`. The test for batches in
+**Tests.** `large appends that have timed out are repeated one at a time` in `retries.test.js`, `test_repeat_large_appends_one_at_a_time_after_timeout` and `test_discard_unsent_bytes_of_abandoned_request`. The test for batches in
 `retries.test.js` is marked `todo`.

@@ -1,14 +1,18 @@
 """Which requests wait for each other, and which failures end an operation. A mock stands for the nodes."""
 
 import asyncio
+import socket
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
+import aiohttp
 import httpx
 import pytest
 from support import NODE_HEADERS
 
 from tailwater import AsyncClient, AsyncStream, RetryPolicy, TailwaterError, _cluster, _connection, _retry
+from tailwater._transport import AiohttpTransport, Request
 
 pytestmark = pytest.mark.anyio
 
@@ -157,3 +161,31 @@ def test_start_retry_timeout_at_first_failure() -> None:
     state = _retry.RetryState(60, start_time=time.monotonic() - 100)
     state.take_delay(ConnectionError(), 1)
     assert not state.exceeds_timeout()
+
+
+async def test_discard_unsent_bytes_of_abandoned_request(monkeypatch: pytest.MonkeyPatch) -> None:
+    def create_socket(_: object) -> socket.socket:
+        connection = socket.socket()
+        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+            connection.setsockopt(socket.SOL_SOCKET, option, 4096)
+        return connection
+
+    monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, socket_factory=create_socket))
+    body, listener = bytes(1 << 20), create_socket(None)
+    listener.bind(("127.0.0.1", 0))
+    connections: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+    transport = AiohttpTransport(None)
+    async with await asyncio.start_server(
+        lambda *pair: connections.put_nowait(pair), sock=listener
+    ) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        request = asyncio.create_task(
+            transport.open_response(url, Request("POST", "/", {}, body), 600, 600).__aenter__()
+        )
+        reader, writer = await connections.get()
+        await reader.readexactly(1000)
+        request.cancel()
+        await asyncio.wait([request])
+        assert len(await reader.read()) < len(body) * 3 // 4
+        writer.close()
+    await transport.close()

@@ -49,7 +49,7 @@ pub use attributes::Attributes;
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
 pub use feeds::{Feed, FeedEvent, FeedOptions};
-pub use listing::{ListedStream, Listing, NewestStreams};
+pub use listing::{ListedStream, Listing, NewestStreams, convert_to_addressable_name};
 pub use message::get_close_reason_name;
 pub use metadata::MetadataPatch;
 pub use producer::Producer;

@@ -91,7 +91,8 @@ fn parse_with_any_attributes<T: DeserializeOwned>(
     Some(parsed)
 }
 
-pub(crate) fn convert_to_addressable_name(stored_name: &mut StreamName) {
+/// Turns a stored name, as in the events of a tail set, into the argument of [`Client::get_stream`] for that stream.
+pub fn convert_to_addressable_name(stored_name: &mut StreamName) {
     if stored_name.as_str().ends_with('/') {
         // `StreamName::parse` would refuse the additional byte of a name with the maximum length.
         *stored_name =

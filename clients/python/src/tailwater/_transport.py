@@ -15,6 +15,8 @@ import aiohttp
 import httpx
 from yarl import URL
 
+MAX_BUFFERED_BODY_BYTES = 256 * 1024
+
 RequestClass = Literal["producer", "write", "read"]
 """Requests other than appends wait only behind those of their own class.
 
@@ -130,8 +132,11 @@ class AiohttpTransport:
 
 
 def build_payload(body: bytes) -> bytes | io.BytesIO | None:
-    """aiohttp warns about `bytes` above 1 MiB."""
-    return io.BytesIO(body) if len(body) > 1024 * 1024 else body or None
+    """aiohttp writes a file in parts, but buffers all of `bytes`, and sends them even after a timeout.
+
+    On a slow link, such an abandoned attempt would compete with its retry.
+    """
+    return io.BytesIO(body) if len(body) > MAX_BUFFERED_BODY_BYTES else body or None
 
 
 class HttpxTransport:

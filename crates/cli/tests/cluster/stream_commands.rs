@@ -149,6 +149,15 @@ fn print_a_split_character_as_text_in_tail_many() {
 }
 
 #[test]
+fn print_names_that_resume_the_same_streams_of_tail_many() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let run = |arguments: &[&str]| expect_success(run_command(&cluster, arguments, b""));
+    run(&["create", "a//"]);
+    run(&["close", "a//"]);
+    assert_eq!(run(&["tail-many", "a//"]), b"{\"stream\":\"a//\",\"close_reason\":\"completed\"}\n");
+}
+
+#[test]
 fn fork_stream_of_many_pages() {
     let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
     let run = |arguments: &[&str], input: &[u8]| expect_success(run_command(&cluster, arguments, input));

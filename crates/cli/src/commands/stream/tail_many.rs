@@ -41,7 +41,8 @@ pub fn print_tails(args: &Args) -> anyhow::Result<()> {
         args.resume.iter().for_each(|(name, offset)| tails.add_stream(name, *offset));
         let (mut output, mut failure_count) = (BufWriter::new(io::stdout().lock()), 0);
         let mut joiner = CharacterJoiner::default();
-        while let Some((name, event)) = tails.read_event().await? {
+        while let Some((mut name, event)) = tails.read_event().await? {
+            tailwater_client::convert_to_addressable_name(&mut name);
             failure_count += usize::from(matches!(event, TailEvent::Failed(..)));
             match joiner
                 .push_event(&name, event)
