@@ -45,7 +45,7 @@ window. So would twice as many publications. But one position of an interrupted 
 - **Copies that reach the original's nodes** [no longer delete](reachable-copy-deletes-objects.md), and [get no permit beside a running original](copy-gets-permit-beside-original.md). One that takes the place of a stopped node does, and the copies acknowledge appends after they have split off.
   Until the original answers in the bucket, that looks to each copy like a reboot beside running peers that then rebooted too.
 
-A developer (a model) built four prototypes against those two cases, and ran them on in-memory nodes. None is in the code.
+Developers (models) built five prototypes against those two cases, and ran them on in-memory nodes. None is in the code.
 
 | Attempt | Result |
 |---|---|
@@ -53,5 +53,7 @@ A developer (a model) built four prototypes against those two cases, and ran the
 | A `contested` cluster drops its permit | The offset is reused all the same. It would also stop a running cluster beside a drill |
 | A node passes its permit on only once it has no unverified replica | The offset is reused all the same |
 | The directory check of unverified replicas ends only once the coordinator's first heartbeat has stayed unanswered | The copy acknowledges nothing, but 15 other lifecycle tests fail. In nine, `cluster recover` refuses, because it waits for that check. Others lack the leaders that they need, as in a `contested` cluster |
+| Unverified replicas of stream groups only vote as lost until then, which `cluster recover` ignores | The offset is not reused, and no recovery refuses. But in six other lifecycle tests, groups get no leader or a step never happens: in a `contested` cluster, and where the metadata group has no leader |
 
-The last one might work with a separate state that `cluster recover` ignores, which was not built. Elections would then depend on the metadata group, and a paused original would still go unnoticed.
+The last one closes the case, at the price of making every unanimous election depend on the metadata group and on an uncontested bucket. A drill on the cluster's bucket would then keep a rebooted majority
+of the original from serving. A paused original would still go unnoticed.
