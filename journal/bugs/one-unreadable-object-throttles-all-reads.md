@@ -1,0 +1,21 @@
+# One unreadable object in MinIO makes cold reads of intact streams fail on the whole node
+
+**Status: open.** No fix has been tried.
+
+**Found by** an independent tester (a model), on real processes at 61ca79ea.
+
+**Trigger.** One object loses its read quorum, for which MinIO answers 503 `SlowDownRead`. Twenty readers of its streams retry, and obey `Retry-After`.
+Other clients read 50 intact cold streams per second.
+
+**Expected.** Only the damaged streams fail.
+
+**Observed.** 149-308 of 1,500 reads of intact streams fail, and their p90 rises from about 7 ms to 1.1-1.3 s. The store is healthy and nearly idle.
+Three retrying readers caused 38 and 191 failures (one run each).
+
+**Frequency.** 5 of 5: three on a real MinIO with `xl.meta` zeroed on two of four drives, and two through a proxy.
+Control, in which the same object answers 500: 0 of 4, without any failed read.
+
+**Cause.** `crates/tiering/src/monitored_store.rs` takes every 503 containing `SlowDown` for throttling, and keeps one throttle per method for the node.
+Each refusal doubles the gap between all GETs (`throttle.rs`), and each damaged read makes six attempts (`read/cold.rs`). Successes for other keys are not counted. Intact reads then exceed the maximum wait of 1 s.
+
+**Elsewhere (not tested).** Archive lookups share that throttle, so creations and appends may fail too. Likewise `SlowDownWrite` from one erasure set, and GCS's 429 for one object.
