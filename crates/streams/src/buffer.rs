@@ -12,8 +12,9 @@ use std::{iter, mem};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::{
-    DataChecksum, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset,
+    DataChecksum, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset, StreamRun,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::arena::{Arena, RunBytes};
 use crate::descriptor::StreamDescriptor;
@@ -24,13 +25,14 @@ use tailwater_types::cpu_cache::{prefetch_after, prefetch_value};
 pub(crate) type BufferId = u64;
 
 const INITIAL_RECEIPT_CAPACITY: usize = 16;
+const RECEIPT_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Each such part of a run has its own checksum, which bounds the cost of verifying a short read.
 const CHECKSUM_WINDOW_BYTES: usize = 16 << 10;
 
-/// Bytes in memory differ from those that were applied. The log still has the right ones.
+/// Bytes or receipts in memory differ from those that were applied. The log still has the right ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the bytes of stream {stream_id} from offset {offset} have changed in memory; check this machine's RAM"
+    "the bytes or receipts of stream {stream_id} from offset {offset} have changed in memory; check this machine's RAM"
 )]
 pub struct MemoryCorruption {
     stream_id: StreamId,
@@ -90,6 +92,27 @@ pub(crate) struct ReceiptBuffer {
     /// The run that the receipts belong to.
     pub run: BufferId,
     pub receipts: ReceiptRun,
+    /// The result of [`hash_producer`], and then of [`hash_receipt`] for each receipt.
+    checksum: u64,
+}
+
+impl ReceiptBuffer {
+    /// Verifies `receipts`, which are a copy of this buffer's. They belong to `run`.
+    pub fn verify_receipts(&self, receipts: &ReceiptRun, run: &StreamRun) -> Result<(), MemoryCorruption> {
+        let checksum = receipts.end_offsets.iter().copied().fold(hash_producer(receipts), hash_receipt);
+        let corruption = MemoryCorruption { stream_id: run.stream_id, offset: run.start_offset };
+        (checksum == self.checksum).then_some(()).ok_or(corruption)
+    }
+}
+
+fn hash_producer(receipts: &ReceiptRun) -> u64 {
+    xxh3_64_with_seed(receipts.producer_id.as_bytes(), receipts.epoch).wrapping_add(receipts.first_sequence)
+}
+
+/// Each argument changes the result, because the multiplier is odd.
+#[inline]
+fn hash_receipt(checksum: u64, end_offset: StreamOffset) -> u64 {
+    checksum.wrapping_mul(RECEIPT_MULTIPLIER).rotate_left(u64::BITS / 2) ^ end_offset.0
 }
 
 /// Buffers with consecutive IDs.
@@ -192,10 +215,10 @@ impl GroupBuffers {
             prefetch_value(&buffer.checksums);
             prefetch_value(&buffer.descriptor.lifecycle);
         }
-        self.open
-            .receipts
-            .find_buffer(receipts)
-            .inspect(|buffer| prefetch_value(&buffer.receipts.end_offsets));
+        if let Some(buffer) = self.open.receipts.find_buffer(receipts) {
+            prefetch_value(&buffer.receipts.end_offsets);
+            prefetch_value(&buffer.checksum);
+        }
     }
 
     /// Starts loading the memory that an append of `byte_count` bytes will fill in those buffers.
@@ -267,12 +290,19 @@ impl GroupBuffers {
         };
         self.open_byte_count +=
             size_of::<ReceiptBuffer>() + tuple.id.len() + capacity * size_of::<StreamOffset>();
-        self.open.receipts.add_buffer(ReceiptBuffer { previous, run, receipts })
+        self.open.receipts.add_buffer(ReceiptBuffer {
+            previous,
+            run,
+            checksum: hash_producer(&receipts),
+            receipts,
+        })
     }
 
     #[inline]
     pub fn add_receipt(&mut self, id: BufferId, end_offset: StreamOffset) {
-        let end_offsets = &mut self.open.receipts.get_buffer_mut(id).receipts.end_offsets;
+        let buffer = self.open.receipts.get_buffer_mut(id);
+        buffer.checksum = hash_receipt(buffer.checksum, end_offset);
+        let end_offsets = &mut buffer.receipts.end_offsets;
         let previous_capacity = end_offsets.capacity();
         end_offsets.push(end_offset);
         self.open_byte_count += (end_offsets.capacity() - previous_capacity) * size_of::<StreamOffset>();
@@ -343,12 +373,40 @@ mod tests {
     use crate::rows::ContentType;
     use crate::{CapturedChanges, GroupHeader};
 
-    #[test]
-    fn refuse_changed_window_in_reads_and_checkpoints() {
+    fn start_run() -> (GroupBuffers, StreamRow) {
         let (mut buffers, name) = (GroupBuffers::new(), StreamName::parse("a").unwrap());
         let mut stream = StreamRow::new(StreamId(1), ContentType::Json, Expiry::Retention);
         stream.tail_offset = StreamOffset(3);
         buffers.start_run(&mut stream, &name, SegmentId(0));
+        (buffers, stream)
+    }
+
+    fn find_checkpoint_error(mut buffers: GroupBuffers) -> Option<MemoryCorruption> {
+        let (header, writes, batch) = (GroupHeader::default(), Default::default(), buffers.capture_buffers());
+        CapturedChanges { header, writes, batch }.encode().err()
+    }
+
+    #[test]
+    fn refuse_changed_receipt_in_checkpoints() {
+        let changes: [fn(&mut ReceiptRun); 4] = [
+            |_| {},
+            |receipts| receipts.end_offsets[1].0 ^= 1,
+            |receipts| receipts.first_sequence ^= 1,
+            |receipts| receipts.producer_id = "q".into(),
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            let (mut buffers, stream) = start_run();
+            let tuple = ProducerTuple { id: "p".into(), epoch: 1, sequence: 2 };
+            let id = buffers.start_receipts(0, stream.last_buffer, &tuple);
+            [4, 6, 8].into_iter().for_each(|offset| buffers.add_receipt(id, StreamOffset(offset)));
+            change(&mut buffers.open.receipts.buffers[0].receipts);
+            assert_eq!(find_checkpoint_error(buffers).is_some(), index > 0, "change {index}");
+        }
+    }
+
+    #[test]
+    fn refuse_changed_window_in_reads_and_checkpoints() {
+        let (mut buffers, mut stream) = start_run();
         for byte_count in [5, CHECKSUM_WINDOW_BYTES - 6, 2 * CHECKSUM_WINDOW_BYTES + 7] {
             buffers.extend_run(&stream, &vec![b'x'; byte_count]);
             stream.tail_offset += byte_count as u64;
@@ -364,7 +422,6 @@ mod tests {
         let read_range = |range| buffers.read_suffix(stream.last_buffer, range).err();
         assert_eq!([start..second, third..stream.tail_offset].map(read_range), [None, None]);
         assert_eq!([start..second + 1, second + 9000..third].map(read_range), [corruption, corruption]);
-        let (header, writes, batch) = (GroupHeader::default(), Default::default(), buffers.capture_buffers());
-        assert_eq!(CapturedChanges { header, writes, batch }.encode().err(), corruption);
+        assert_eq!(find_checkpoint_error(buffers), corruption);
     }
 }

@@ -156,10 +156,7 @@ impl CapturedChanges {
     /// Sorts the rows, and builds and verifies the fragments. It copies the bytes of short runs.
     pub fn encode(self) -> Result<GroupChanges, MemoryCorruption> {
         let buffers = &self.batch.runs.buffers;
-        let mut runs = build_runs(&self.batch);
-        for (buffer, run) in buffers.iter().zip(&runs) {
-            buffer.verify_range(&run.data, 0..run.data.len())?;
-        }
+        let mut runs = build_runs(&self.batch)?;
         let mut fragments = Vec::new();
         for segment_buffers in buffers.chunk_by(|left, right| left.segment_id == right.segment_id) {
             let later_runs = runs.split_off(segment_buffers.len());
@@ -171,7 +168,8 @@ impl CapturedChanges {
     }
 }
 
-fn build_runs(batch: &Arc<BufferBatch>) -> Vec<StreamRun> {
+/// Verifies the copies, which the checkpoint saves.
+fn build_runs(batch: &Arc<BufferBatch>) -> Result<Vec<StreamRun>, MemoryCorruption> {
     let (buffers, receipt_buffers) = (&batch.runs.buffers, &batch.receipts.buffers);
     prefetch_value(&buffers[..]);
     prefetch_value(&receipt_buffers[..]);
@@ -203,8 +201,14 @@ fn build_runs(batch: &Arc<BufferBatch>) -> Vec<StreamRun> {
             receipts: Vec::new(),
         })
         .collect();
-    for buffer in receipt_buffers {
-        runs[(buffer.run - batch.runs.first_id) as usize].receipts.push(buffer.receipts.clone());
+    for (buffer, run) in buffers.iter().zip(&runs) {
+        buffer.verify_range(&run.data, 0..run.data.len())?;
     }
-    runs
+    for buffer in receipt_buffers {
+        let (run, receipts) =
+            (&mut runs[(buffer.run - batch.runs.first_id) as usize], buffer.receipts.clone());
+        buffer.verify_receipts(&receipts, run)?;
+        run.receipts.push(receipts);
+    }
+    Ok(runs)
 }
