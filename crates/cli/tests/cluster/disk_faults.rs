@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::{
     NO_UPLOAD_SETTINGS, RecordedStream, append_to_streams, assert_streams_read_back, create_stream_per_group,
@@ -54,6 +54,14 @@ fn wait_for_repair_restart(cluster: &TestCluster) {
     let log = cluster.read_node_log(0);
     let (earlier_log, _) = log.split_once(QUARANTINE_MESSAGE).unwrap();
     assert_eq!(earlier_log.matches("process: serving").count(), 1, "the node served from corrupt rows");
+}
+
+/// Waits until node 0 returns `stream`. It may execute itself again meanwhile, which resets its connections.
+pub fn wait_until_readable(cluster: &TestCluster, stream: &RecordedStream) {
+    let url = cluster.get_stream_url(0, &stream.name);
+    wait_until("node 0 returns the stream", || {
+        send_request("GET", &url, &[], &[]).is_ok_and(|response| response.status == 200)
+    });
 }
 
 /// Corrupts all files at `path` on node 0, and expects it to repair itself. Returns its log.
@@ -129,6 +137,7 @@ fn repair_one_inverted_bit_in_each_table_of_only_replica() {
         fs::write(&path, content).unwrap();
     }
     cluster.restart_node(0);
+    wait_until("a table is repaired", || cluster.read_node_log(0).contains("restored a damaged page"));
+    wait_until_readable(&cluster, &streams[0]);
     assert_streams_read_back(&streams, &[0]);
-    assert!(cluster.read_node_log(0).contains("restored a damaged page of a row table"));
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use memchr::memmem;
 use tailwater_testkit::{ClusterOptions, TestCluster};
 
+use crate::disk_faults::wait_until_readable;
 use crate::support::{RecordedStream, assert_streams_read_back, generate_bytes, start_cluster};
 
 const RESTART_MESSAGE: &str = "restarting to replay the WAL";
@@ -53,6 +54,7 @@ fn replay_wal_after_applied_bytes_have_changed_in_memory() {
         cluster.pause_node(0);
         corrupt_pattern(&cluster, &data[2000..2032]);
         cluster.resume_node(0);
+        wait_until_readable(&cluster, &streams[0]);
         assert_streams_read_back(&streams, &[0]);
         if cluster.read_node_log(0).contains(RESTART_MESSAGE) {
             return;
