@@ -7,7 +7,7 @@ next restart, which deletes its unconfirmed operations and discarded objects.
 
 **Cause.** The setting names only a number.
 
-**Fix**. The command starts an epoch above the setting of the node that runs it.
+**Fix** (2eac1ebf). The command starts an epoch above the setting of the node that runs it.
 
 **Cost.** A setting that is too high uses up epochs. A value of 999 or more is ignored, and so is one that only other nodes have.
 

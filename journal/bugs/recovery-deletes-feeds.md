@@ -7,7 +7,7 @@ were deleted with their 60 unconsumed events.
 
 **Cause.** A recovered registry group registered its own set again, with a version above all others. That set was empty.
 
-**Fix**. It now registers the newest set that any group has installed. Until then it refuses to list its feeds, because a client's creation or deletion would
+**Fix** (e25a8d39). It now registers the newest set that any group has installed. Until then it refuses to list its feeds, because a client's creation or deletion would
 otherwise register the outdated set first. A restore keeps the earlier rule, because no other group has a set then.
 
 **Cost.** One query to each group. Requests for feeds, and the gaps of recovered groups, wait until every group answers.

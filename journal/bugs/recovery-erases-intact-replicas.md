@@ -8,7 +8,7 @@ so erased the only intact copy of those bytes.
 
 **Cause.** The first append of a later epoch erased a replica. The wait for repairs treated its timeout as success.
 
-**Fix**. A replica [stays fenced](../copy-before-erasure.md) until a verified snapshot replaces it. The command fails with 409 `corrupt_survivor`, and changes
+**Fix** (2eac1ebf). A replica [stays fenced](../copy-before-erasure.md) until a verified snapshot replaces it. The command fails with 409 `corrupt_survivor`, and changes
 nothing, if its survivor stays corrupt beside an intact replica.
 
 **Cost.** A copy needs space beside the old replica. In the second case, the operator must start a missing node or choose between two losses. No mechanism

@@ -7,9 +7,10 @@ metadata group. A restart then left the cluster without a leader, because the no
 
 **Cause.** The cluster map adopts a group's actual voters as a move to them. That entry outlived the first survivor, and the second one carried it out.
 
-**Fix**. A node ignores an entry that adds no node, has fewer voters than the cluster's replica count, and lacks that node. The planner replaces such an
+**Fix** (2eac1ebf). A node ignores an entry that adds no node, has fewer voters than the cluster's replica count, and lacks that node. The planner replaces such an
 entry with the actual voters at once.
 
 **Cost.** None known.
 
-**Tests.** `keep_group_on_survivor_of_second_recovery` in `crates/placement/tests/planner.rs`. The simulator checks that no epoch has two sole voters.
+**Tests.** `keep_group_on_survivor_of_second_recovery` in `crates/placement/tests/planner.rs`. A check in the simulator that no epoch has two sole
+voters was wrong, and is removed: while only one zone is up, the planner may move a sole replica within it for balance.

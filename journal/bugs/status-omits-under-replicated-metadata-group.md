@@ -6,7 +6,7 @@
 
 **Cause.** `groups_under_replicated` counted only stream groups.
 
-**Fix**. It includes the metadata group.
+**Fix** (2eac1ebf). It includes the metadata group.
 
 **Cost.** It can exceed `groups_total` by one.
 

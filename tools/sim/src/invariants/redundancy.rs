@@ -16,8 +16,6 @@ const CHECK: &str = "copy before erasure";
 pub(super) struct Redundancy {
     /// The nodes that have sent or acknowledged entries in each epoch after the first.
     holders: BTreeMap<(GroupId, u32), BTreeSet<NodeId>>,
-    /// The first sole voter of each such epoch.
-    survivors: BTreeMap<(GroupId, u32), NodeId>,
     /// The epoch of each replica that had committed entries in its run's last sample.
     epochs: BTreeMap<RunId, BTreeMap<GroupId, u32>>,
 }
@@ -52,19 +50,6 @@ impl Invariant for Redundancy {
         for status in &sample.groups {
             let epoch = get_epoch(status.term);
             let is_later = previous_epochs.get(&status.group).is_some_and(|&previous| previous < epoch);
-            if let [voter] = status.membership.voters[..]
-                && status.is_available
-                && epoch > 0
-                && cluster.settings.replica_count > 1
-            {
-                let survivor = *self.survivors.entry((status.group, epoch)).or_insert(voter);
-                verify!(
-                    CHECK,
-                    voter == survivor,
-                    "group {} moves from node {survivor} to node {voter} alone",
-                    status.group
-                );
-            }
             if status.commit_index > LogIndex::ZERO {
                 self.epochs.entry(process.run_id).or_default().insert(status.group, epoch);
             } else if is_later {
