@@ -14,7 +14,7 @@ use tailwater_node::{Environment, Node, NodeConfig, StoreConfig, Tuning};
 use tailwater_storage::{
     FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
 };
-use tailwater_tiering::{ObjectStore, StoreClock, build_store_with_resolver};
+use tailwater_tiering::{ObjectStore, build_store_with_resolver};
 use tailwater_types::{RunId, UnixMillis};
 
 use crate::Settings;
@@ -59,17 +59,16 @@ pub(crate) fn open_node(
     let (root, wal_disk) = (disk.get_root(), disk.clone());
     let row_config =
         LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64, ..LsmConfig::default() };
-    let store_clock = Arc::<StoreClock>::default();
     let environment = Environment {
         rows: Arc::new(
             LsmRowStore::open(root.join("rows"), row_config).context("cannot open the row store")?,
         ),
         marker: open_marker(root)?,
         location: read_location(root).unwrap_or_else(|_| rand::random::<u64>().to_string()),
-        object_store: open_object_store(settings, root, store_clock.clone())?,
+        object_store: open_object_store(settings, root)?,
         executor: thread_pools,
         control_transport: Arc::new(TcpControlTransport(peer_security)),
-        wall_clock: Arc::new(move || store_clock.limit_time(read_wall_clock())),
+        wall_clock: Arc::new(read_wall_clock),
         run_id: RunId(rand::random()),
         // The kernel reseeds its generator when a hypervisor reports a new generation of the machine.
         generate_nonce: Arc::new(|| OsRng.try_next_u64().unwrap_or_else(|_| rand::random())),
@@ -122,14 +121,13 @@ fn read_location(data_directory: &Path) -> io::Result<String> {
 pub(crate) fn open_object_store(
     settings: &Settings,
     data_directory: &Path,
-    clock: Arc<StoreClock>,
 ) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let mut config = settings.object_store.clone();
     if config.url.is_empty() {
         let url = url::Url::from_directory_path(data_directory.join("objects"));
         config.url = url.map_err(|()| anyhow!("node.data_dir {data_directory:?} has no file URL"))?.into();
     }
-    Ok(build_store_with_resolver(&config, Arc::new(crate::transport::StoreResolver), clock)?)
+    Ok(build_store_with_resolver(&config, Arc::new(crate::transport::StoreResolver))?)
 }
 
 /// Returns whether `store_url` names a directory that does not use the free space of `data_directory`.

@@ -84,16 +84,15 @@ pub enum BackendError {
 /// Returns a client whose successful PUTs are durable and which never retries by itself.
 /// Sends no request.
 pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_connector(config, PacingConnector { resolver: None, clock: Arc::default() })
+    build_store_with_connector(config, PacingConnector { resolver: None })
 }
 
-/// Like [`build_object_store`], with `resolver` for host names. The responses set `clock`.
+/// Like [`build_object_store`], with `resolver` for host names.
 pub fn build_store_with_resolver(
     config: &ObjectStoreConfig,
     resolver: Arc<dyn DnsResolver>,
-    clock: Arc<crate::StoreClock>,
 ) -> Result<Arc<dyn ObjectStore>, BackendError> {
-    build_store_with_connector(config, PacingConnector { resolver: Some(resolver), clock })
+    build_store_with_connector(config, PacingConnector { resolver: Some(resolver) })
 }
 
 fn build_store_with_connector(

@@ -34,7 +34,6 @@ mod pacing;
 mod phase;
 mod read;
 mod scheduler;
-mod store_clock;
 mod store_features;
 mod throttle;
 mod transfer;
@@ -65,5 +64,4 @@ pub use ownership::{
 pub use pacing::{AdjustableRate, TieringPacing};
 pub use read::{ImmediateReader, StoredReadError, StoredReader};
 pub use scheduler::run_tiering;
-pub use store_clock::StoreClock;
 pub use store_features::verify_store_features;

@@ -57,12 +57,11 @@ impl PacedBody {
 #[derive(Debug, Clone)]
 pub(crate) struct PacingConnector {
     pub resolver: Option<Arc<dyn DnsResolver>>,
-    pub clock: Arc<crate::StoreClock>,
 }
 
 impl HttpConnector for PacingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let standard_client = self.clock.observe_client(ReqwestConnector::default().connect(options)?);
+        let standard_client = ReqwestConnector::default().connect(options)?;
         let is_set = |key| options.get_config_value(&key).is_some_and(|value| value != "false");
         // The second client would not reach the store.
         if [ClientConfigKey::ProxyUrl, ClientConfigKey::AllowInvalidCertificates, ClientConfigKey::Http2Only]

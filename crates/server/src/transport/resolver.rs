@@ -124,7 +124,7 @@ mod tests {
             secret_access_key: Some("test".into()),
             ..Default::default()
         };
-        let store = crate::wiring::open_object_store(&settings, "/".as_ref(), Default::default()).unwrap();
+        let store = crate::wiring::open_object_store(&settings, "/".as_ref()).unwrap();
         tokio::select! {
             result = listener.accept() => drop(result.unwrap()),
             result = store.list_with_delimiter(None) => panic!("the client has not connected: {result:?}"),
