@@ -15,3 +15,6 @@ leader is the paused node.
 **Cost.** One more entry for such a `PATCH`, and one comparison for every other write. Within those 25 s, a patched TTL can fire up to 25 s late. No rule of apply changes.
 
 **Tests.** `count_silent_tail_for_25_s_when_a_patch_sets_a_short_ttl` and `hold_no_patched_ttl_without_a_tail` in `crates/replication`.
+
+**Second fix.** An independent tester (a model) showed the bug again with `Stream-Request-Id`, which all our clients send. That header came from a concurrent change, and has its own operation, which the hold did not match.
+It now matches both, and the test has both.

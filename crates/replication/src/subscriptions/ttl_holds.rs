@@ -152,7 +152,11 @@ impl Group {
         command: &StreamCommand,
         context: &Context,
     ) -> Option<Command> {
-        let Operation::UpdateMetadata(update) = &command.operation else { return None };
+        let (Operation::UpdateMetadata(update) | Operation::UpdateMetadataOnce(update, _)) =
+            &command.operation
+        else {
+            return None;
+        };
         let Some(IncarnationCondition::Equals(stream_id)) = command.condition else { return None };
         let applied_hold = context.machines.find_ttl_hold(self.id, &command.name);
         if !matches!(update.expiry, Expiry::IdleSeconds(..MIN_UNHELD_TTL_SECONDS))

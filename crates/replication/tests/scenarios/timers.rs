@@ -336,6 +336,10 @@ fn count_tail_for_25_s_after_its_missed_renewal() {
 }
 
 fn patch_short_ttl(cluster: &mut TestCluster) {
+    send_short_ttl(cluster, Operation::UpdateMetadata);
+}
+
+fn send_short_ttl(cluster: &mut TestCluster, build_operation: impl Fn(MetadataUpdate) -> Operation) {
     let leader = cluster.wait_for_leader(&NODES);
     let stream_id = cluster.read_stream(leader, false).info.stream_id;
     let update = MetadataUpdate {
@@ -343,7 +347,7 @@ fn patch_short_ttl(cluster: &mut TestCluster) {
         attributes: None,
         expiry: Expiry::IdleSeconds(5),
     };
-    let Request::Write(mut command) = build_write(Operation::UpdateMetadata(update)) else { unreachable!() };
+    let Request::Write(mut command) = build_write(build_operation(update)) else { unreachable!() };
     command.condition = Some(IncarnationCondition::Equals(stream_id));
     let reply = cluster.call_node(leader, Request::Write(command));
     assert!(matches!(reply, Reply::Applied { outcome: Outcome::MetadataUpdated(_), .. }), "{reply:?}");
@@ -351,8 +355,12 @@ fn patch_short_ttl(cluster: &mut TestCluster) {
 
 #[test]
 fn count_silent_tail_for_25_s_when_a_patch_sets_a_short_ttl() {
-    let events: [fn(&mut TestCluster); 4] = [
+    let events: [fn(&mut TestCluster); 5] = [
         patch_short_ttl,
+        |cluster| {
+            let request_id = tailwater_types::ClientRequestId(std::num::NonZeroU64::MIN);
+            send_short_ttl(cluster, |update| Operation::UpdateMetadataOnce(update, request_id));
+        },
         |cluster| {
             patch_short_ttl(cluster);
             replace_leader(cluster);
