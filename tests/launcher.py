@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -23,6 +23,12 @@ FIRST_PORTS = range(31_000, 32_000, 20)
 class Response:
     status: int  # 0: connection error or timeout
     body: bytes
+    headers: dict[str, str] = field(default_factory=dict)  # The keys are in lower case.
+
+
+def read_response(connection: http.client.HTTPConnection) -> Response:
+    reply = connection.getresponse()
+    return Response(reply.status, reply.read(), {key.lower(): value for key, value in reply.getheaders()})
 
 
 def send_request(
@@ -38,8 +44,7 @@ def send_request(
     all_headers = {"Content-Type": "application/octet-stream", **(headers or {})}
     try:
         connection.request(method, f"{parts.path}?{parts.query}".rstrip("?"), body, all_headers)
-        reply = connection.getresponse()
-        return Response(reply.status, reply.read())
+        return read_response(connection)
     except (OSError, http.client.HTTPException):
         return Response(0, b"")
     finally:
