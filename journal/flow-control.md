@@ -54,3 +54,5 @@ These loops still sleep and retry:
 | A bulk write that the leader has deferred (`gateway/service/retry.rs`), every 4 to 50 ms for up to 10 s | The budget is the leader's. A queue there would hold the payload in the memory that is short, so a waiter needs a new message that reserves without a payload |
 | A step of a fork or removal (`router/procedures/overload.rs`), every 100 ms for up to 5 s | The same |
 | A delta snapshot that waits for half of its budget (`replica-store/snapshot/service.rs`) | It is no request. A waiter in the semaphore's queue would collect the permits that running deltas need to finish |
+
+Such requests are not served in order. A larger `node.memory_budget` makes them wait less often.

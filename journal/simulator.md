@@ -76,7 +76,7 @@ Seeds 0 to 99,999 then ran on 9e8fc3e, in 1,087 s on 8 cores. Two failed: bugs 2
 `membership`, `forks`, `retention` and `restore` passed. With both fixes, on 0dd6bce, seeds 300,000 to 364,999 all passed.
 
 For release 0.3, at least 10,000 new swarm seeds ran on c6ba2d10 with three failures, 5,000 on 06648d02 with one, and 30,000 on 3726fb31 with four. One of the last
-was [a loss](bugs/recovery-cuts-append-beside-two-lost-claims.md), which b9321307 fixes. The three on c6ba2d10 are fixed too, and the [others](../docs/known-issues.md) are delays and one outage.
+was [a loss](bugs/recovery-cuts-append-beside-two-lost-claims.md), which b9321307 fixes. The three on c6ba2d10 are fixed too, and the [others](../README.md#known-issues) are delays and one outage.
 At least 25,000 further seeds ran on b9321307. One failed, 12041432, with stored reads that stayed refused.
 
 Each large run has found two or three new causes, so a clean run does not show that none is left.

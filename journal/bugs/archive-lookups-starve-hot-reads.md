@@ -23,3 +23,5 @@ therefore keeps its whole page reserved as a hot read, for up to 8 s. Such reads
 - the gateway's hot page budget of a connection (`crates/gateway/src/client.rs`);
 - the refreshes of tails, of which a group gets four at a time (`crates/router/src/tails/refresh.rs`);
 - a leader search, whose probe reads a waiting request's name (`crates/router/src/requests/search.rs`, `send_probe`).
+
+**Test.** [`archive_lookups_starve_hot_reads.py`](../../tests/known-bugs/slow/archive_lookups_starve_hot_reads.py) is expected to fail.

@@ -22,3 +22,5 @@ second copy of all tables until ENOSPC, and its uploaded tables stay.
 smaller merges add up.
 
 This repeats [the same mistake of segments' merges](merges-fill-local-disk.md).
+
+**Test.** [`archive_merge_fills_local_disk.py`](../../tests/known-bugs/slow/archive_merge_fills_local_disk.py) is expected to fail.

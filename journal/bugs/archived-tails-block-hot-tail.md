@@ -15,3 +15,5 @@
 **Cause.** After a leader change, each subscription needs a refresh, of which a group runs four at a time (`crates/router/src/tails/refresh_queue.rs`). `refresh.rs` assumes that "a refresh never waits for the object store". For an archived stream it waits up to 8 s for its lookup (`crates/replication/src/reads.rs`), fails, and queues again (`refresh.rs`).
 
 **Elsewhere (not run).** The refresh after a link reset or a `PATCH` of the expiry, and TTL renewals, use the same queue. The [search for a leader](leader-search-waits-for-bucket.md) and the [admission of reads](archive-lookups-starve-hot-reads.md) have the same assumption.
+
+**Test.** [`archived_tails_block_hot_tail.py`](../../tests/known-bugs/slow/archived_tails_block_hot_tail.py) is expected to fail.

@@ -36,3 +36,5 @@ Counting every upload would leave one of 26 s no time for an election, and [had 
 **Cost.** With 256 MiB for each worker, a group replicates one append of 8 MiB at a time, and a deferred one is sent again. After a counted upload of 24 to 27 s, a write has only 3 s.
 
 **Tests.** `defer_bulk_writes_behind_an_uncommitted_largest_append` in `crates/replication` and `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` in `crates/gateway` fail without their fixes.
+
+**Workaround.** Send smaller bodies, or retry.

@@ -15,3 +15,5 @@
 **Cause.** `crates/replica-store/src/snapshot/service.rs` bypasses `SpaceRetries` for every replica that exists, and for `may_use_reserve`. Up to 16 transfers then share the free space until `check_staging_space` (`staging.rs`) fails them all. `journal/full-disks.md` describes this livelock, and fixed it only for missing replicas.
 
 **Elsewhere.** It needs 16 replicas to exceed the free space, so few groups or a few large ones. Deltas share `delta_budget_bytes` in the same way: 24 deltas with about 140 MB took 673 MB of transfers.
+
+**Test.** [`concurrent_snapshots_never_fit.py`](../../tests/known-bugs/slow/concurrent_snapshots_never_fit.py) is expected to fail.

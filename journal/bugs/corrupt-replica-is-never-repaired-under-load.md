@@ -15,3 +15,5 @@
 **Cause** (by reading): the source counts a transfer only if `leader.catch_up` is set (`crates/replication/src/health/report.rs`), and a repair never sets it. So the pacer keeps `NORMAL_POLICY`, whose rate falls to the minimum between pages, as `journal/replica-copies.md` describes. Neither `MIN_WRITE_RATE_FACTOR` nor the deadline rate applies. Meanwhile the follower frees its log (`log_cache.rs`), so `is_repaired_by` (`repair.rs`) rejects the snapshot.
 
 **Elsewhere.** The rebuild of a diverged replica takes the same path, and no upload ends it. So does every snapshot whose source is a follower.
+
+**Test.** [`corrupt_replica_is_never_repaired_under_load.py`](../../tests/known-bugs/slow/corrupt_replica_is_never_repaired_under_load.py) is expected to fail.

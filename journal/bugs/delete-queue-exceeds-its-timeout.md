@@ -17,3 +17,5 @@ requested. With 1.5 s and 480 objects, 1,140 DELETEs went to 400 keys (one run).
 `crates/tiering/src/maintenance/deletion.rs` records progress only for the whole batch, so each attempt starts at the first key again, and ends at the same one.
 
 **Elsewhere (not tested).** A bulk deletion that takes over 30 s; one key that always fails, such as a locked object; the archive's `collection.rs`, with up to 512 tables per call.
+
+**Test.** [`delete_queue_exceeds_its_timeout.py`](../../tests/known-bugs/slow/delete_queue_exceeds_its_timeout.py) is expected to fail.

@@ -9,3 +9,5 @@
 **Fix.** None was attempted. A worker could let one request copy for each name, but a different request must still get its 409 without waiting.
 
 **Test.** `copy_each_page_once_for_equal_concurrent_forks` in `crates/gateway` is expected to fail.
+
+**Workaround.** Send one request at a time.

@@ -15,3 +15,5 @@
 **Cause** (by reading): `journal/bugs/fork-fence-livelock.md` is fixed only for the first 16 pins. A fork whose cold read fails aborts its copy (`crates/router/src/procedures/fork.rs`), and the release of an incomplete fork raises the source's pin fence (`crates/streams/src/fork.rs`), once directly and once from the queue. That fences the pins of all concurrent forks. After `MAX_PIN_COUNT` fenced pins (`fork.rs`), `pin_source` returns `None`, so that fork aborts too and raises the fence again, up to four times per request. From then on the aborts sustain each other, and the store no longer matters.
 
 **Elsewhere** (not run): any other burst of fence raises should start it, such as `overloaded` or `hot_budget_exhausted` during copies, or the deletion of many forks whose `PUT` was repeated (`is_joined`).
+
+**Test.** [`forks_of_one_source_never_recover.py`](../../tests/known-bugs/slow/forks_of_one_source_never_recover.py) is expected to fail.

@@ -15,3 +15,5 @@
 **Cause** (by reading): once the other voters lack a quorum, `lacks_space_for_entries` (`crates/replication/src/repair.rs`) lets the follower take all entries in its leaders' log memory, without checking space. They go to both the WAL and hot files, while snapshots use the same reserve. The checkpoint then waits forever (`crates/replica-store/src/hot_files.rs`), and only a later one can free space. With 14 MiB free, `staging.rs` probably refuses the snapshots that would.
 
 **Elsewhere.** Each further leader adds its own log memory.
+
+**Test.** [`full_follower_fills_its_disk_for_good.py`](../../tests/known-bugs/slow/full_follower_fills_its_disk_for_good.py) is expected to fail.

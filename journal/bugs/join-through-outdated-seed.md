@@ -14,3 +14,5 @@
 `admit_id_of_removed_coordinator_through_seed_with_outdated_map` is expected to fail.
 
 **Test.** `admit_removed_id_through_seed_with_outdated_map` in `crates/node/tests/lifecycle/membership.rs` fails without the fix. The tester's script passes.
+
+**Workaround.** Empty the node's directory again.

@@ -14,3 +14,5 @@
 
 **What stays open.** An independent tester (a model) paused the member for 4 s, and the node joined: an unanswered call counts as a stopped member. There was no time to require the node's own answer instead.
 `refuse_new_node_with_address_of_briefly_unreachable_member` is expected to fail.
+
+**Workaround.** Correct the new node's `peer.advertise`.

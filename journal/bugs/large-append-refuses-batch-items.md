@@ -9,3 +9,5 @@
 **Fix.** None was attempted. A higher limit would bring back part of the excess memory.
 
 **Test.** `accept_moderate_write_behind_an_uncommitted_largest_append` in `crates/replication` is expected to fail.
+
+**Workaround.** Retry those items, or raise `node.memory_budget`.

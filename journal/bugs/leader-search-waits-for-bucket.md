@@ -15,3 +15,5 @@
 **Cause.** The probe is a zero-byte read of the newest waiting request's name (`crates/router/src/requests/search.rs`). If that stream is archived, the leader answers only after its lookup (`crates/replication/src/reads.rs`). `Reply::Loading` extends the probe, but does not confirm the leader (`crates/router/src/requests/retry.rs`). A node gets no second probe meanwhile, so all of that router's requests for the group wait.
 
 **Elsewhere (not run).** Every lost attempt and every `NotLeader` reply without a newer term starts such a search.
+
+**Test.** [`leader_search_waits_for_bucket.py`](../../tests/known-bugs/slow/leader_search_waits_for_bucket.py) is expected to fail.

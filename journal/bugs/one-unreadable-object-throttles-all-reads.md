@@ -19,3 +19,5 @@ Control, in which the same object answers 500: 0 of 4, without any failed read.
 Each refusal doubles the gap between all GETs (`throttle.rs`), and each damaged read makes six attempts (`read/cold.rs`). Successes for other keys are not counted. Intact reads then exceed the maximum wait of 1 s.
 
 **Elsewhere (not tested).** Archive lookups share that throttle, so creations and appends may fail too. Likewise `SlowDownWrite` from one erasure set, and GCS's 429 for one object.
+
+**Test.** [`one_unreadable_object_throttles_all_reads.py`](../../tests/known-bugs/slow/one_unreadable_object_throttles_all_reads.py) is expected to fail.

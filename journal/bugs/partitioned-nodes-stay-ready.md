@@ -18,3 +18,5 @@ replicas lack a quorum. Reaching two of six peers fails the first condition. Amo
 The check that counts all members and the coordinator (`crates/node/src/health/mod.rs`) applies only to a node without replicas.
 
 **Elsewhere.** The same verdict ends a node's tails, and makes it check whether its permit is outdated (`ownership/service/permit.rs`).
+
+**Test.** [`partitioned_nodes_stay_ready.py`](../../tests/known-bugs/slow/partitioned_nodes_stay_ready.py) is expected to fail.

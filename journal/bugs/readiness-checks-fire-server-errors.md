@@ -15,3 +15,5 @@
 **Cause.** `crates/gateway/src/service/dispatch.rs` counts the 503 of `/readyz` as a server error. The load balancer has removed the node, so health checks are nearly all of its requests.
 
 **Elsewhere** (not run): every state that is unready for over five minutes, such as a disk's replacement or a long catch-up, and the readiness probe in `tailwater.yaml`. The rule could use `tailwater_refusals_total`.
+
+**Test.** [`readiness_checks_fire_server_errors.py`](../../tests/known-bugs/slow/readiness_checks_fire_server_errors.py) is expected to fail.

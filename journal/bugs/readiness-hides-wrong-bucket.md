@@ -13,3 +13,5 @@
 **Cause.** Not examined.
 
 **Workaround.** Read the log of a node that does not join. Do not run `cluster init` on it.
+
+**Test.** [`readiness_hides_wrong_bucket.py`](../../tests/known-bugs/slow/readiness_hides_wrong_bucket.py) is expected to fail.

@@ -18,3 +18,5 @@ has a quorum.
 outdated (`journal/placement.md` § What tests found). The manual omits it, and the message hides it.
 
 **Elsewhere.** None seen.
+
+**Test.** [`rebooted_node_unready_without_coordinator.py`](../../tests/known-bugs/slow/rebooted_node_unready_without_coordinator.py) is expected to fail.

@@ -15,3 +15,5 @@
 **Cause** (by reading): 16 transfers run at once (`crates/replica-store/src/snapshot/mod.rs`), each with a page of 256 KiB in flight. Those 4 MiB take longer than the fixed `request_timeout` of 5 s (`service.rs`). A late first page fails its transfer, and a later page is requested up to three times (`service.rs`), which lengthens the queue. The pacer's minimum, 1.5 MiB/s for each source, exceeds the link. Neither the timeout nor the concurrency adapts.
 
 **Elsewhere.** By calculation, any path below about 7 Mbit/s, or 13 Mbit/s with pages of large fragments. Packet loss can bring one TCP connection that low. Deltas and moves use the same code.
+
+**Test.** [`rebuild_over_slow_link_never_finishes.py`](../../tests/known-bugs/slow/rebuild_over_slow_link_never_finishes.py) is expected to fail.

@@ -17,3 +17,7 @@ move, and no remedy for that. By the code, the default command would wait for an
 limit (`goal.rs`). No node is both, so the goal keeps the removed node.
 
 **Elsewhere.** `cluster drain` uses the same rule.
+
+**Workaround.** Remove all nodes of that zone in one command.
+
+**Test.** [`removal_in_dead_zone_rebuilds_nothing.py`](../../tests/known-bugs/slow/removal_in_dead_zone_rebuilds_nothing.py) is expected to fail.

@@ -10,3 +10,5 @@
 which lowers the map version, and later started the discarded directory. It ignored the current one's position and led: 3 of 18 streams lost an acknowledged append. That is worse than this outage.
 
 **Test.** `lead_with_id_that_was_removed_and_reused_during_store_outage` in `crates/node/tests/lifecycle/sole_voters.rs` is expected to fail.
+
+**Workaround.** Give the new node an unused ID.

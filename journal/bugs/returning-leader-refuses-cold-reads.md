@@ -19,3 +19,5 @@ correctly deleted.
 the checkpoint with the applied state, or request a new one.
 
 **Elsewhere.** `crates/tiering/src/read/archive.rs` judges a missing archive table in the same way, which would refuse appends too. Confirmations and one merge also reported deleted objects as missing.
+
+**Test.** [`returning_leader_refuses_cold_reads.py`](../../tests/known-bugs/slow/returning_leader_refuses_cold_reads.py) is expected to fail.

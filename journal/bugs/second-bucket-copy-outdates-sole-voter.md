@@ -9,3 +9,5 @@
 **Why it stays.** Recording it in `runs` was not tried. The same file decides whether a witness's position refutes the directory, so a copy that has rejoined only some groups could lose the evidence against it.
 
 **Test.** `lead_on_new_disk_after_position_of_replaced_one_returns` in `crates/node/tests/lifecycle/sole_voters.rs` is expected to fail.
+
+**Workaround.** Copy the bucket once, with all nodes stopped.

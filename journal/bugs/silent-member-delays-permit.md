@@ -23,3 +23,5 @@
 This seed's store also took up to 486 ms for each request, which extends each challenge by design. No fix was attempted.
 
 **Test.** `serve_soon_after_power_loss_and_node_pause` in `crates/node/tests/lifecycle/ownership.rs` is expected to fail. `serve_soon_after_power_loss_and_node_crash` is its passing control. No test covers the second cause.
+
+**Workaround.** Stop the silent member's process.

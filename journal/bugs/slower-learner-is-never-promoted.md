@@ -15,3 +15,5 @@
 **Cause** (by reading): `crates/raft/src/reconfiguration.rs` promotes a learner only within `MAX_PROMOTION_LAG`, 256 entries, of the commit index. No commit waits for a learner, so its lag is the append rate times its extra delay: here at least 600 entries. Nothing limits the group's writes, or measures the lag in time.
 
 **Elsewhere.** A learner in a farther zone, or one with long cycles. `MAX_TRANSFER_LAG` in `crates/replication/src/successor.rs` is also a count of entries.
+
+**Test.** [`slower_learner_is_never_promoted.py`](../../tests/known-bugs/slow/slower_learner_is_never_promoted.py) is expected to fail.

@@ -16,3 +16,5 @@ An earlier tester's script for blocked writer timeouts requires that 204 in its 
 
 **Tests.** `free_source_before_acknowledging_deletion_whose_first_reply_was_lost` and `acknowledge_no_deletion_of_a_fork_whose_source_does_not_answer`
 in `crates/gateway` fail without the fix.
+
+**Workaround.** After such a 504, the fork is deleted. Repeat the request later.

@@ -18,3 +18,5 @@ treats a missing report as an unreachable node. The planner knows that such a no
 their reports, but keeps only the errors.
 
 **Elsewhere.** The advice to run `trust-disk` uses the same list of unreachable nodes.
+
+**Test.** [`status_advises_recovery_after_failover.py`](../../tests/known-bugs/slow/status_advises_recovery_after_failover.py) is expected to fail.

@@ -17,3 +17,5 @@
 **Cause.** Not examined.
 
 **Workaround.** The [alerts](../../docs/monitoring.md) and their [runbooks](../../docs/runbooks.md) cover a dead node, the store and the hot budget.
+
+**Test.** [`status_omits_remedies.py`](../../tests/known-bugs/slow/status_omits_remedies.py) is expected to fail.

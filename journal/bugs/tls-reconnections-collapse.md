@@ -22,3 +22,5 @@
 **Cause.** `crates/server/src/worker_thread.rs` queues every accepted socket for handshake turns, without a deadline. Each step rejoins the same FIFO queue (`crates/gateway/src/scheduler.rs`), so a started handshake waits behind all new ones. The node also signs for clients that have closed. Their sockets fill the connection limit (here, of 20,000 descriptors), which then refuses everybody.
 
 **Elsewhere.** The token queue had this mistake until 2cbd8c84.
+
+**Test.** [`tls_reconnections_collapse.py`](../../tests/known-bugs/slow/tls_reconnections_collapse.py) is expected to fail.

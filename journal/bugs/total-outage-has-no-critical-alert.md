@@ -15,3 +15,7 @@
 **Cause.** `deploy/monitoring/alerts.yaml` subtracts two aggregates of the nodes' own series. Without a successful scrape, both are empty, and so is the result. No rule has `absent()` or `max(up) == 0`.
 
 **Elsewhere.** The dashboard's "Groups without a leader" has the same expression. Every critical rule also loses its input if the scrape token is refused. The second plain `keys rotate` after the token was issued revokes it (2 of 2).
+
+**Workaround.** Add a critical rule on `max(up{job="tailwater"}) == 0`. That was not tested.
+
+**Test.** [`total_outage_has_no_critical_alert.py`](../../tests/known-bugs/slow/total_outage_has_no_critical_alert.py) is expected to fail.

@@ -15,3 +15,7 @@
 **Cause.** `convert_table` (`crates/storage/src/rows/lsm/table/directory.rs`) replaces one table at a time, and the manual assumes equal sizes. Probably the new ones are larger because their blocks have 2 KiB instead of 4 (`writer.rs`), and are compressed only if that saves 25% (`block.rs`). Nothing checks the space before `recover_manifest` irreversibly raises the version. The retry loop (`full_disk.rs`) does not watch for signals.
 
 **Elsewhere.** Release 0.1 has the same table format (not run).
+
+**Workaround.** Free a tenth of the size of `rows/`, plus 35 MB, before the upgrade. The manual now says so.
+
+**Test.** [`upgrade_needs_more_free_space.py`](../../tests/known-bugs/slow/upgrade_needs_more_free_space.py) is expected to fail.

@@ -17,3 +17,5 @@ The nodes had three cores in total; the threshold depends on the shard's memory 
 Writes of up to 64 KiB to different names are in neither class. They fill the whole budget, which then refuses every lookup, also those that need no object.
 
 **Elsewhere (not tested).** Lookups of missing names, and requests for archived streams whose table is cached, pass the same check.
+
+**Test.** [`waiting_appends_block_creations.py`](../../tests/known-bugs/slow/waiting_appends_block_creations.py) is expected to fail.
