@@ -28,6 +28,7 @@ Only the last one was built.
 - A late report without names stops the clock, whose own count can be past a deadline by then. So no further time is confirmed until the clock runs again.
 - At a lag of 8 s, the clock stops too. A spread of over 10 s would make each append rewrite its stream's expiry row.
 - Probing ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
+- A node that has answered no probe of the last 25 s [holds no timer](bugs/unanswered-probes-stop-all-timers.md), even if its reports keep arriving.
 - A shard sends at most 200 probes a second, so the interval grows beyond 50 congested nodes.
 - Probes need cluster version 7, because an older node would never answer.
 

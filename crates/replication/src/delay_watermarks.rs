@@ -19,7 +19,8 @@ const PROBE_SPACING: Duration = Duration::from_millis(5);
 const MAX_REPORT_WAIT: Duration = Duration::from_millis(600);
 /// Probing ends once the watermark is this far past the last sign of congestion.
 const RECOVERY_DURATION: Duration = Duration::from_secs(5);
-/// It also ends this long after that sign, when the node's routers have timed out the requests of that time.
+/// It also ends this long after that sign, when the node's routers have timed out the requests of that time. A node that
+/// has answered no probe of this time counts as cut off, and holds no timer until it answers again.
 const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Debug)]
@@ -36,12 +37,17 @@ impl CongestedNode {
     fn get_watermark(&self) -> Duration {
         self.watermarks.iter().copied().min().unwrap_or_default()
     }
+
+    /// Returns the watermark, unless the node counts as cut off.
+    fn find_holding_watermark(&self, now: Duration) -> Option<Duration> {
+        Some(self.get_watermark()).filter(|&watermark| now < watermark + MAX_REPORT_WAIT + PROBING_TIMEOUT)
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct DelayWatermarks {
     nodes: BTreeMap<NodeId, CongestedNode>,
-    /// At most the watermark of each of `nodes`, and absent only if there is none.
+    /// At most the watermark of each of `nodes` that is not cut off, and absent only if there is none.
     min_watermark: Option<Duration>,
 }
 
@@ -75,9 +81,10 @@ impl Context {
             watermarks: [now.saturating_sub(MAX_REPORT_WAIT)].into_iter().collect(),
         });
         state.congested_at = now;
-        let watermark = state.get_watermark();
-        let min_watermark = self.delay_watermarks.min_watermark.get_or_insert(watermark);
-        *min_watermark = watermark.min(*min_watermark);
+        if let Some(watermark) = state.find_holding_watermark(now) {
+            let min_watermark = self.delay_watermarks.min_watermark.get_or_insert(watermark);
+            *min_watermark = watermark.min(*min_watermark);
+        }
     }
 
     /// Runs in each tick.
@@ -87,7 +94,7 @@ impl Context {
             state.get_watermark() < state.congested_at + RECOVERY_DURATION
                 && now < state.congested_at + PROBING_TIMEOUT
         });
-        *min_watermark = nodes.values().map(CongestedNode::get_watermark).min();
+        *min_watermark = nodes.values().filter_map(|state| state.find_holding_watermark(now)).min();
         let interval = MIN_PROBE_INTERVAL.max(PROBE_SPACING * nodes.len() as u32);
         let probe = DelayProbe {
             run_id: self.config.run_id,

@@ -536,6 +536,22 @@ fn fire_unreported_timer_once_congested_node_answers_or_times_out() {
 }
 
 #[test]
+fn fire_timer_beside_node_that_reports_but_receives_no_probe() {
+    let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
+    cluster.heal_network();
+    cluster.drop_packets(|packet| matches!(packet.message, Message::DelayProbe(_)));
+    for second in 0..30 {
+        assert!(
+            second > 22 || !has_fired(&mut cluster, Timer::WriterTimeout),
+            "it has fired after {second} s"
+        );
+        report_delay(&mut cluster, "other", true);
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
 fn ignore_answer_that_may_follow_lost_reports() {
     let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
     cluster.advance_time(Duration::from_secs(6));
