@@ -267,3 +267,19 @@ fn keep_the_digits_of_numbers_in_commands() {
         assert!(output.contains(ATTRIBUTES), "{output}");
     }
 }
+
+#[test]
+fn repeat_answer_of_patch_that_would_no_longer_fit() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    create_stream(&cluster, "a", &[]);
+    let send_patch = |request_id, attributes: Value| {
+        let (headers, body) =
+            ([PATCH_TYPE, ("stream-request-id", request_id)], json!({"attributes": attributes}));
+        send_to_stream(&cluster, "PATCH", "a", &headers, &body.to_string()).status
+    };
+    let text = "x".repeat(600);
+    assert_eq!(send_patch("1", json!({"draft": text})), 204);
+    assert_eq!(send_patch("2", json!({"draft": null, "title": text})), 204);
+    assert_eq!(["1", "3"].map(|request_id| send_patch(request_id, json!({"draft": text}))), [204, 413]);
+    assert_eq!(fetch_entry(&cluster, "a")["attributes"], json!({"title": text}));
+}

@@ -28,13 +28,15 @@ impl StreamService {
         body: &[u8],
         deadline: Deadline,
     ) -> Result<ResponseHead, Problem> {
-        let patch = MetadataPatch::parse(body)?;
+        // A parsed patch can take a hundred times the memory of its text, so none is held while the request waits.
+        MetadataPatch::parse(body)?;
         for conflict_count in 0..MAX_CONFLICT_COUNT {
             let stream = deadline.limit_read(self.router.read_metadata(&head.name).err_into()).await?;
             let stream_id = stream.info.stream_id;
+            let (operation, refusal) = self.build_operation(head, &MetadataPatch::parse(body)?, &stream)?;
             let write = self.router.submit_write_with_timeout(
                 head.name.clone(),
-                self.build_operation(head, &patch, &stream)?,
+                operation,
                 Some(IncarnationCondition::Equals(stream_id)),
                 ClientClass::Busy,
                 deadline.get_remaining_time(),
@@ -45,7 +47,10 @@ impl StreamService {
                     return Ok(ResponseHead { stream_id, metadata_version, ..ResponseHead::new(204) });
                 }
                 Err(ProcedureError::Rejected(StreamError::StaleMetadataVersion(_)))
-                    if head.version.is_none() => {}
+                    if head.version.is_none() || refusal.is_some() =>
+                {
+                    refusal.map_or(Ok(()), Err)?
+                }
                 Err(ProcedureError::Rejected(StreamError::IncarnationMismatch))
                     if head.stream_id.is_none() => {}
                 Err(error) => return Err(error.into()),
@@ -61,28 +66,34 @@ impl StreamService {
         ))
     }
 
+    /// Also returns the refusal of a patch whose operation only asks whether an earlier attempt has applied it.
     fn build_operation(
         &self,
         head: &PatchHead,
         patch: &MetadataPatch,
         stream: &ListedStream,
-    ) -> Result<Operation, Problem> {
+    ) -> Result<(Operation, Option<Problem>), Problem> {
         if head.stream_id.is_some_and(|stream_id| stream_id != stream.info.stream_id) {
             return Err(StreamError::IncarnationMismatch.into());
         }
         let request_id = head.request_id.filter(|_| self.accepts_request_ids());
         let update = match head.version.filter(|&version| version != stream.metadata_version) {
-            None => self.build_update(head, patch, stream)?,
-            // Only the group knows whether an earlier attempt has raised the version. This update cannot apply.
-            Some(version) if version < stream.metadata_version && request_id.is_some() => {
-                MetadataUpdate { expected_version: version, attributes: None, expiry: stream.info.expiry }
-            }
-            Some(_) => return Err(StreamError::StaleMetadataVersion(stream.metadata_version).into()),
+            None => self.build_update(head, patch, stream),
+            Some(_) => Err(StreamError::StaleMetadataVersion(stream.metadata_version).into()),
         };
-        Ok(match request_id {
-            Some(request_id) => Operation::UpdateMetadataOnce(update, request_id),
-            None => Operation::UpdateMetadata(update),
-        })
+        match (update, request_id, stream.metadata_version.0.checked_sub(1)) {
+            (Ok(update), None, _) => Ok((Operation::UpdateMetadata(update), None)),
+            (Ok(update), Some(request_id), _) => {
+                Ok((Operation::UpdateMetadataOnce(update, request_id), None))
+            }
+            // Only the group knows whether an earlier attempt has raised the version. This update cannot apply.
+            (Err(refusal), Some(request_id), Some(version)) => {
+                let (expected_version, expiry) = (MetadataVersion(version), stream.info.expiry);
+                let update = MetadataUpdate { expected_version, attributes: None, expiry };
+                Ok((Operation::UpdateMetadataOnce(update, request_id), Some(refusal)))
+            }
+            (Err(refusal), ..) => Err(refusal),
+        }
     }
 
     fn build_update(

@@ -78,6 +78,7 @@ fn charge_each_waiting_request_its_real_memory() {
     let (long_text, fork) = ("0".repeat(8000), ("stream-forked-from", "/v1/stream/s"));
     let (long_tag, long_host) = (("if-none-match", &*long_text), ("host", &*long_text));
     let long_admin_target = format!("GET /{long_text}?wait");
+    let nested_patch = format!(r#"{{"attributes":{{"a":[{}0]}}}}"#, r#"{"":{"":{"":0}}},"#.repeat(50));
     let requests: &[(&str, Headers<'_>, &str)] = &[
         ("PUT /v1/stream/t", &[TEXT], "x"),
         ("PUT /v1/stream/t", &[long_host], "x"),
@@ -92,6 +93,7 @@ fn charge_each_waiting_request_its_real_memory() {
         ),
         ("POST /v1/batch", &[], "{\"stream\":\"s\",\"content-type\":\"text/plain\",\"length\":1}\nx"),
         ("PATCH /v1/stream/s", &[], "{}"),
+        ("PATCH /v1/stream/s", &[], &nested_patch),
         ("DELETE /v1/stream/s", &[], ""),
         ("DELETE /v1/stream/s?purge=true", &[], ""),
         ("POST /v1/trim/s?offset=1", &[], ""),
