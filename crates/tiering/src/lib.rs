@@ -33,6 +33,7 @@ mod paced_put;
 mod pacing;
 mod phase;
 mod read;
+mod response_check;
 mod scheduler;
 mod store_features;
 mod throttle;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::backend::{CLIENT_TIMEOUT, IDLE_CONNECTION_TIMEOUT};
 use crate::pacing::TIMER_TOLERANCE;
+use crate::response_check::check_responses;
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// A body is sent faster if it would take longer. Its PUT must not time out, and it holds memory that others need.
@@ -61,7 +62,7 @@ pub(crate) struct PacingConnector {
 
 impl HttpConnector for PacingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let standard_client = ReqwestConnector::default().connect(options)?;
+        let standard_client = check_responses(ReqwestConnector::default().connect(options)?);
         let is_set = |key| options.get_config_value(&key).is_some_and(|value| value != "false");
         // The second client would not reach the store.
         if [ClientConfigKey::ProxyUrl, ClientConfigKey::AllowInvalidCertificates, ClientConfigKey::Http2Only]
