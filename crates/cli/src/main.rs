@@ -1,5 +1,8 @@
 //! The `tailwater` command.
 
+// These macros panic if the output is closed.
+#![warn(clippy::print_stderr, clippy::print_stdout)]
+
 mod allocator;
 mod commands;
 mod credentials;
@@ -79,7 +82,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", terminal::escape_control_characters(&format!("{error:#}")));
+            terminal::print_notice!("error: {}", terminal::escape_control_characters(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

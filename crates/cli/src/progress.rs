@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::terminal::print_notice;
+
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// An unchanged state is repeated this often, to show that the command is alive.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
@@ -23,7 +25,7 @@ impl Progress {
         let interval = if state == self.previous_state { REPEAT_INTERVAL } else { REPORT_INTERVAL };
         if self.report_time.elapsed() >= interval {
             let elapsed = Duration::from_secs(self.start_time.elapsed().as_secs());
-            eprintln!("[{}] {state}", humantime::format_duration(elapsed));
+            print_notice!("[{}] {state}", humantime::format_duration(elapsed));
             (self.report_time, self.previous_state) = (Instant::now(), state);
         }
     }

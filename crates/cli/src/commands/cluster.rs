@@ -21,6 +21,7 @@ use self::members::MemberArgs;
 use self::table::format_status;
 use crate::credentials::{CredentialArgs, build_agent};
 use crate::progress::Progress;
+use crate::terminal::print_notice;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a request that lists every object, or uploads the uncheckpointed part of every log.
@@ -159,7 +160,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             let request =
                 json!({ "from": from, "branch": branch, "accept_loss": accept_loss, "replicas": replicas });
             client.bootstrap_cluster("restore", request, || start_time.elapsed() >= timeout)?;
-            eprintln!("Restoring. Each group becomes available when all of its objects are copied.");
+            print_notice!("Restoring. Each group becomes available when all of its objects are copied.");
             format_status(&client.wait_for_restore(accept_loss)?)
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
@@ -167,7 +168,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Top(args) => client.describe_load(&args)?,
         Operation::Set(args) => client.change_settings(args)?,
         Operation::ClaimBucket { accept_loss } => {
-            eprintln!("Checking the bucket, and that no other copy of the cluster is running.");
+            print_notice!("Checking the bucket, and that no other copy of the cluster is running.");
             client.post_operation(
                 "claim-bucket",
                 json!({ "accept_loss": accept_loss }),

@@ -18,6 +18,8 @@ use x509_cert::der::Decode;
 use x509_cert::ext::pkix::name::GeneralName;
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectAltName, SubjectKeyIdentifier};
 
+use crate::terminal::print_notice;
+
 const TOKEN_KEYS_FILE: &str = "token-keys.json";
 const AUTHORITY_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
@@ -94,7 +96,7 @@ fn renew_certificates(directory: &Path, mut hosts: Vec<String>) -> anyhow::Resul
             })?;
         match is_renewable {
             true => port_names.push(port_name),
-            false => eprintln!("{path:?} is from another authority, and stays unchanged"),
+            false => print_notice!("{path:?} is from another authority, and stays unchanged"),
         }
     }
     ensure!(!port_names.is_empty(), "{directory:?} has no certificate to renew");
@@ -195,7 +197,7 @@ fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
         tls_key = peer_key
         tls_ca = authority
     };
-    eprintln!("Copy every file except {AUTHORITY_KEY_FILE} to each node, and add these settings:");
+    print_notice!("Copy every file except {AUTHORITY_KEY_FILE} to each node, and add these settings:");
     Ok(write!(std::io::stdout(), "{settings}")?)
 }
 

@@ -8,6 +8,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_object_server::ObjectServer;
 use tokio::net::TcpSocket;
 
+use crate::terminal::print_notice;
+
 /// Large enough for every node of a cluster to connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -36,7 +38,7 @@ pub fn run_object_store(args: Args) -> anyhow::Result<()> {
             .bind(args.listen)
             .and_then(|()| socket.listen(LISTEN_BACKLOG))
             .with_context(|| format!("failed to listen on {}", args.listen))?;
-        eprintln!("object store listening on http://{}", listener.local_addr()?);
+        print_notice!("object store listening on http://{}", listener.local_addr()?);
         server.serve_listener(listener).await;
         Ok(())
     })

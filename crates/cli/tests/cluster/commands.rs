@@ -105,3 +105,17 @@ fn wait_for_removal_despite_status_that_cannot_show_it() {
         assert_eq!((output.status.success(), has_timed_out), (is_finished, !is_finished), "{later_status:?}");
     }
 }
+
+#[test]
+fn finish_command_whose_standard_error_has_no_reader() {
+    let directory = TempDir::new().unwrap();
+    let generate_keys = || {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.args(["keys", "generate"]).current_dir(&directory).stderr(writer).output().unwrap()
+    };
+    let output = generate_keys();
+    assert_eq!(output.status.code(), Some(0));
+    assert!(output.stdout.starts_with(b"[auth]"));
+    assert_eq!(generate_keys().status.code(), Some(1), "the keys exist");
+}

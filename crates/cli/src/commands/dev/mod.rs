@@ -18,6 +18,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use self::layout::Layout;
 use self::process::{MemberProcess, stop_processes};
 use self::startup::Startup;
+use crate::terminal::print_notice;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -115,7 +116,7 @@ pub fn run_local_cluster(args: Args) -> anyhow::Result<()> {
     while !is_stopping.load(Ordering::Relaxed) {
         for process in processes.iter_mut() {
             if let Some(status) = process.take_exit_status() {
-                eprintln!(
+                print_notice!(
                     "{} exited ({status}) and stays down; its log is {:?}",
                     process.name,
                     process.child.get_log_path()
@@ -166,7 +167,10 @@ fn write_cluster_file(path: &Path, layout: &Layout, processes: &Processes) -> an
 fn print_summary(layout: &Layout, processes: &Processes) {
     let members = layout.nodes.iter().chain([&layout.object_store]);
     for (member, process) in members.zip(processes.nodes.iter().chain(&processes.object_store)) {
-        eprintln!("{:<14}{}  pid {}", process.name, member.get_url(), process.child.get_pid());
+        print_notice!("{:<14}{}  pid {}", process.name, member.get_url(), process.child.get_pid());
     }
-    eprintln!("The cluster is ready. Data and logs are in {}. Ctrl-C stops it.", layout.directory.display());
+    print_notice!(
+        "The cluster is ready. Data and logs are in {}. Ctrl-C stops it.",
+        layout.directory.display()
+    );
 }

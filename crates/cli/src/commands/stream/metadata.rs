@@ -7,6 +7,7 @@ use tailwater_client::{Attributes, Client, Expiry, ListedStream, Listing, Metada
 
 use super::{ClusterArgs, StreamArgs, parse_expiry_time, parse_ttl};
 use crate::terminal::escape_control_characters;
+use crate::terminal::print_notice;
 
 /// Most streams of a listing that is newest first.
 const MAX_NEWEST_COUNT: usize = 1000;
@@ -79,7 +80,7 @@ fn print_streams(streams: &[ListedStream], is_json: bool) -> anyhow::Result<bool
 async fn print_newest_streams(client: &Client, args: &ListArgs) -> anyhow::Result<()> {
     let listing = client.list_newest_streams(&args.prefix, args.limit.unwrap_or(MAX_NEWEST_COUNT)).await?;
     if print_streams(&listing.streams, args.json)? && listing.has_more && args.limit.is_none() {
-        eprintln!("Only the {MAX_NEWEST_COUNT} most recently updated streams are listed.");
+        print_notice!("Only the {MAX_NEWEST_COUNT} most recently updated streams are listed.");
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use tailwater_client::{Client, ClientError, ListedStream, Listing};
 
 use super::ClusterArgs;
 use crate::terminal::escape_control_characters;
+use crate::terminal::print_notice;
 
 const MAX_CONCURRENT_PURGES: usize = 32;
 
@@ -44,7 +45,7 @@ async fn purge_stream(client: &Client, ListedStream { name, .. }: ListedStream) 
         // It has expired, or was a fork of another listed stream.
         Err(ClientError::Rejected { code, .. }) if code == "stream_not_found" => {}
         Err(ClientError::Rejected { code, .. }) if code == "owned_by_feed" => {
-            eprintln!("skipping {printed_name}, which belongs to a feed");
+            print_notice!("skipping {printed_name}, which belongs to a feed");
             return Ok(());
         }
         result => result.with_context(|| format!("stream {name}"))?,
