@@ -27,6 +27,8 @@ const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
 /// A worker's queues each have capacity for two largest appends, whatever their share of the budget.
 const MIN_BUDGET_PER_WORKER: ByteSize = ByteSize::mib(256);
+/// Percentages of a larger budget could overflow.
+const MAX_MEMORY_BUDGET: ByteSize = ByteSize::pib(1);
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -252,6 +254,13 @@ impl Settings {
             return reject(
                 "node.threads",
                 format!("{} is not in 1 to {MAX_WORKER_COUNT}", self.worker_count),
+            );
+        }
+        if self.memory_budget_bytes > MAX_MEMORY_BUDGET.as_u64() {
+            let budget = ByteSize(self.memory_budget_bytes);
+            return reject(
+                "node.memory_budget",
+                format!("{budget} is above the maximum of {MAX_MEMORY_BUDGET}"),
             );
         }
         let min_budget = MIN_BUDGET_PER_WORKER * self.worker_count as u64;

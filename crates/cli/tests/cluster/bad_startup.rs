@@ -50,6 +50,10 @@ fn name_unknown_or_invalid_setting() {
         build_command().args(["--set", "storage.hot_budget=big"]),
         &["storage.hot_budget", "big"],
     );
+    assert_command_fails(
+        build_command().args(["--set", "node.memory_budget=16EiB"]),
+        &["node.memory_budget", "above the maximum"],
+    );
     assert_command_fails(build_command().args(["--config", "missing.toml"]), &["missing.toml"]);
     assert!(!directory.path().join("tailwater-data").exists());
 }
