@@ -28,7 +28,7 @@ const BARRIER: Headers<'_> = &[("stream-barrier", "1"), ("stream-incarnation", "
 const FORK: Headers<'_> = &[("stream-forked-from", "/v1/stream/flood/0")];
 
 /// The gateway's name of each route, its method and path, its headers and its body. `#` stands for a stream's index.
-const ROUTES: &[(&str, &str, Headers<'_>, &str)] = &[
+pub(crate) const ROUTES: &[(&str, &str, Headers<'_>, &str)] = &[
     ("Create", "PUT /v1/stream/flood/#", TEXT, "x"),
     ("Append", "POST /v1/streams/flood/#", TEXT, "x"),
     ("Delete", "DELETE /v1/stream/flood/absent/#", &[], ""),

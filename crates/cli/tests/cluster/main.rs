@@ -31,6 +31,7 @@ mod monitoring;
 mod operator_tools;
 mod partition_keys;
 mod quarantine;
+mod random_requests;
 mod recovery;
 mod released_data;
 mod routes;
