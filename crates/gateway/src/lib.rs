@@ -30,6 +30,8 @@ pub use config::GatewayConfig;
 use guard::Credentials;
 pub use guard::{AccessConfig, AccessGuard};
 pub use metrics::{GatewayMetrics, Metric};
+#[doc(hidden)]
+pub use service::dispatch::decode_head;
 pub use transport::{Gateway, WriteDelay};
 
 /// Returns the valid appends in the body of a `POST /v1/batch`. The entry point of a fuzz target.

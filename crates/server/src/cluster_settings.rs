@@ -98,6 +98,12 @@ fn describe_values(values: &SettingValues) -> AdminResponse {
     build_json(&BTreeMap::from(ClusterSetting::ALL.map(format_entry)))
 }
 
+/// Returns the description of the values in a valid request's `body`. The entry point of a fuzz target.
+pub fn normalize_cluster_settings(body: &[u8]) -> Option<bytes::Bytes> {
+    let values = parse_changes(body).ok()?.into_iter().filter_map(|(key, value)| Some((key, value?)));
+    Some(describe_values(&values.collect()).body)
+}
+
 pub(crate) async fn handle_settings_request(server: &Server, request: &AdminRequest) -> AdminResponse {
     if server.get_workers().is_empty() {
         return build_problem(503, "not_ready", describe_startup(server));

@@ -44,6 +44,8 @@ mod wiring;
 mod worker_thread;
 
 pub use allocation_cache::CachingAllocator;
+#[doc(hidden)]
+pub use cluster_settings::normalize_cluster_settings;
 pub use memory::ReleaseFreeMemory;
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};

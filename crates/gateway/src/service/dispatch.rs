@@ -459,6 +459,18 @@ impl RequestDispatcher {
     }
 }
 
+/// Parses a request's head, or returns the status of its refusal. The entry point of a fuzz target.
+pub fn decode_head<'a>(
+    method: &'a str,
+    path: &'a str,
+    query: &'a str,
+    headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+) -> Result<(), u16> {
+    let head = RawHead { method, path, query, authority: None, is_tls: false, is_http10: false };
+    let route = parse_route(head, headers, ClusterId::default(), &mut 0);
+    route.map(drop).map_err(|problem| problem.into_parts().0.status)
+}
+
 /// Sets `head_bytes` to the size of what the route can have copied from the head.
 fn parse_route<'a>(
     raw: RawHead<'a>,
