@@ -75,7 +75,10 @@ All ran on development builds, with assertions and overflow checks.
 | Commands with extreme arguments | 113, and 87 of `bench` that ran for at most 2 s | 0 |
 | A proxy that modifies the store's statuses, headers, listings and bodies, through load, a restart and a restore | 15,600 of 73,300 responses, in 10 runs | 1 site, twice |
 
-The first two are in CI, with 4,000 requests and small fixed numbers of runs. The others were temporary scripts. The
+The first five seeds of requests used only four streams, which were too busy to be archived. The last six runs of the proxy
+left out the `Content-Range` that the first four had found, to look behind it.
+
+The first two experiments are in CI, with 4,000 requests and small fixed numbers of runs. The others were temporary scripts. The
 random requests take their routes from the flood test, which fails if a route is missing. They reuse offsets, incarnations
 and tags from earlier responses, so that conditions can hold. The seed fixes each client's draws, but not the
 interleaving of the eight clients.
