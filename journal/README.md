@@ -27,9 +27,12 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Restores in place](restores-in-place.md) | Change times reveal a backup that is written over its source |
 | [Outdated state](outdated-state.md) | A new epoch for every acceptance of outdated disks, and the faults that the swarm found in it |
 | [Kept entries](kept-entries.md) | Which uncommitted entries a recovery keeps, and which cases are indistinguishable |
+| [Replica verdicts](replica-verdicts.md) | One saved verdict for votes, `recover` and `trust-disk`, and its model |
+| [Copy before erasure](copy-before-erasure.md) | Keeping fenced replicas until a snapshot of the new epoch replaces them |
 | [Version gate](version-gate.md) | Cluster versions, their activation, and the startup probe |
 | [Rolling upgrade](rolling-upgrade.md) | The baseline commit, the test with two real binaries, and golden layouts |
 | [State checksums](state-checksums.md) | How replicas compare their state, its cost, and what it does not detect |
+| [Data checksums](data-checksums.md) | Verifying stream bytes from apply to the bucket |
 
 ## Local storage
 
@@ -38,6 +41,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Write-ahead log](wal.md) | The cost of a group commit, and telling a torn write from damage |
 | [Checkpoints](checkpoints.md) | Moving all groups' bytes and rows out of memory and the WAL |
 | [Row store](row-store.md) | The embedded key-value store, its compaction and its erasure |
+| [Parity in row tables](row-table-parity.md) | Repairing one damaged page without a peer |
 | [Many active streams](many-active-streams.md) | The table format, loads on the worker, and the missed goal |
 | [Index layout](index-layout.md) | The rows of a stream, and the cost of applying an append |
 | [Client budgets and the scheduler](client-budgets.md) | Backpressure for heavy clients, and what it costs them |
@@ -58,6 +62,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
 | [Mass expiry](mass-expiry.md) | How fast a backlog of expired streams is removed |
+| [Expiry follows the state](expiry-follows-state.md) | Punctual expiry of archived streams, without a periodic pass |
 | [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
 | [The store stall](store-stall.md) | Ten minutes without the store, on one machine |
 | [Cold reads](cold-reads.md) | Caches, shared fetches, hedged GETs, and an outage of the store |
@@ -93,6 +98,9 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
 | [Write delay](write-delay.md) | One rule for when to write to a socket, short cycles, and polling |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |
+| [Request permits](request-permits.md) | Charging every request its real memory, and the flood test |
+| [Proposal permits](proposal-permits.md) | Why no path can exceed the WAL's batch limit |
+| [Query cost](query-cost.md) | Listings that cost what they return, and their cancellation |
 | [Fairness in an overload](overload-fairness.md) | A bounded backlog, a light client beside it, and large appends |
 | [Throughput in an overload](overload-throughput.md) | Retries, session tags and held refusals beyond the capacity |
 | [Node health](health.md) | Detecting and ejecting a slow node |
@@ -109,13 +117,16 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Cluster top](cluster-top.md) | Finding the busiest streams by sampling on request |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
+| [Delay watermarks](delay-watermarks.md) | Holding timers until the reports of a congested node have arrived |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
 | [Fuzzing](fuzzing.md) | An hour for each hand-written parser, with executions and coverage |
+| [Reachable panics](reachable-panics.md) | The search for panics that input or load can reach |
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
 | [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
 | [Review of the clients](client-review.md) | A collapse after overload, lost tool outputs, and the official proxy's tests |
 | [Append barrier](append-barrier.md) | Ending abandoned appends, the alternatives and the costs |
+| [Request IDs](request-ids.md) | Recognizing a repeated patch, and two producers that claim one epoch |
 | [AI SDK resumption](ai-sdk-resumption.md) | Resuming a response as a send |
 | [Load balancer](load-balancer.md) | SSE delay, dead nodes' tails, and reserved connections |
 
@@ -131,6 +142,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
 | [Comparison with peers](comparison-with-peers.md) | Tailwater, NATS JetStream, Valkey, Ursula and Electric's server on the same machine |
 | [Cost of release 0.3](cost-of-release-0.3.md) | The small cluster beside release 0.2 and the first version, and where the added CPU time goes |
+| [Cost of release 0.4](cost-of-release-0.4.md) | Its fixes beside release 0.3, on three small nodes |
 | [Capacity and cost](cost-model.md) | Unit costs, 20 million streams, heavy clients, and the price of a large service |
 | [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |

@@ -968,3 +968,119 @@ The method is reading, unless a row names a run. Nobody else has checked that te
 | `serve_soon_after_power_loss_and_store_stall` is no longer expected to fail, and the planner's tests pass the map (0e0d051f, afa626f8) | Stricter, and the same assertions |
 | The tests of released data tell release 0.3 from earlier ones (3726fb31) | Each earlier archive keeps its assertions, and one more header is compared. Only the new archive skips the refusal beside a peer of release 0.2, which concerns a directory without a cluster version |
 | The benchmark of many streams compares with a cluster that archives nothing, and skips empty records (8925ff24) | Stricter: the baseline no longer pays for lookups. An empty record names no stream |
+
+## After release 0.3
+
+Five independent testers (models), who wrote none of these changes, judged them from their diffs. A verdict describes the commit that it names.
+
+### Permits, tokens and listings
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| f0025df6 | `shorten_an_expiry_only_with_delete` | Removing a TTL now needs `delete`; three further cases | Stricter. The old form was wrong: reads postpone a TTL but not the retention, so the removal can delete a stream earlier |
+| f0025df6 | `end_tails_after_key_change`, now `end_idle_tail_after_its_key_is_removed` | Removes the key instead of appending a space to the file | As strict for revocation, with new tests that no later byte arrives. The old form required the end of tails whose key was still valid, which no document promised |
+| f0025df6 | docs/security.md | A token must last until the body has arrived, and no read returns later bytes | Stronger |
+| 3e35cd19 | The gateway's test server | The admin handler can wait for ever | As strict: only new tests use that |
+| 1acd140f, d6422814 | `small_node_exceeds_memory_budget.py`, an expected failure | Deleted. A unit test checks that such a node does not start | Acceptable, but the setting was removed, not made to hold. The script was deleted two commits before that refusal. At 256 MiB, its load at twice the rate peaked at 203 MiB in one independent run |
+| d6422814 | `start_without_huge_pages_below_the_budget_for_each_worker` | Deleted | Justified: its configuration and its code no longer exist |
+| d6422814 | `catch_up_from_snapshot_without_object_store` | 64 to 256 MiB of memory, and 48 to 75 MiB of missed appends | As strict: the node still misses 2.4 times what the log holds |
+| d6422814 | `recycle_wal_and_recover_from_checkpoint` | 128 to 512 MiB | As strict: the load and the limits on the WAL are unchanged, and the 160 MiB still exceed the unsaved budget several times |
+| d6422814 | `queue_cold_reads_that_exceed_their_budget` | 256 to 512 MiB | As strict: with two workers, the budget of stored reads is at its minimum in both |
+| d6422814 | `tests/soak/soak.py` | Two workers to one, at the same 256 MiB | **Weaker.** The old setting no longer starts, but the soak now covers no message or memory between workers. Two workers with 512 MiB would keep that |
+| d6422814 | docs/configuration.md, docs/capacity.md | The budget is a limit instead of a target; the minimum rises from 64 MiB to 256 MiB for each worker | Stronger as a bound, **narrower** in what starts. The changelog and the upgrade steps must list that |
+| d143a5f6 | `let_slow_upload_wait_for_memory_that_is_free_before_its_deadline` | No longer expected to fail | Stricter, with the same limits |
+| 59edec8d | docs/http-api.md | Only JSON that is not an array has a limit of one byte less | Not weaker |
+| d260dfb6, 0aad3d07 | The simulator's settings | A scaled limit on WAL batches, then raised to twice the largest entry, including a feed's delivery | Stricter than release 0.3, which had no scaled limit. The first form was wrong: production asserts at compile time that an entry is at most half of a batch. Any large entry raises the limit until the node restarts, so the check is looser after one |
+| 6f8899ba | `slow-decoding` | 64 to 100 streams | Stricter |
+| 6f8899ba | The router harness's `take_messages` | Omits cancellations | As strict for all earlier messages. Older tests cannot notice a surplus cancellation; a new test checks the expected ones |
+| 6f8899ba | The state machine's archive simulation | Passes an unlimited number of visits | As strict: the earlier call had no limit |
+| 6f8899ba, 3eef450f | docs/conversations.md | Sorted listings of prefixes with thousands of streams are paced, and the excess gets 503 | **Weaker**, as the recorded cost of the fix. 100 concurrent listings of 9,000 streams were all answered |
+| 2833e672 | The replication scenarios' cluster | Nodes with only a router cannot be paused | As strict: those nodes are new |
+| be655665 | docs/performance.md, docs/capacity.md | 300 B between nodes for each append is missed by default | **Weaker** performance promise, as the stated cost of the safe default for compression |
+| a262f224, b7342f20, fdc49418, 2fc01eff, b9b21beb, 244bdf18 | | No existing limit, timing, workload, seed or assertion has changed | Nothing to judge |
+
+### Timers and expiry
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| 0aad3d07 | The assertion on the size of a WAL batch | In every debug build, each record raises the writer's limit to twice its own size, for the writer's lifetime | **Weaker.** The old limit was too low for a feed's delivery. But now no single entry can fail the check, whatever its kind or size, even at the production limit. One large entry also loosens the check for all later batches. As strict: exempt only a feed's delivery, only for its batch, and never beyond the production limit |
+| 0852bb35 | The simulator's check for unexpected stops | It accepts "another node has joined with its ID" from a machine that has moved, and whose removal was requested | **Justified, but slightly wider than needed.** The old check rejected a correct refusal. The new flag is set before the request, also if that fails, and is never cleared. Nothing checks that the stopped server is the old one, so a wrong refusal of the new server would pass |
+| 78148322 | `omit_no_stream_whose_deadline_an_uncommitted_patch_removes` | Dropped entries replace hung WALs. The waits grow from 240 to 300 ms, and from 100 ms to 1 s | Stricter. With hung followers the listing had no answer, so the assertion could not fail. The longer wait is for the retransmission. The test would still accept a listing without an answer |
+| 80397cb1 | The scenario of missed archive passes | All nodes are down for 2 s around each pass, instead of one killed leader | Stricter: every pass is missed, and the bound on lateness is unchanged |
+| 6f8899ba | The scenario `slow-decoding` | 100 streams instead of 64 | Stricter. The journal records 5 of 12 failing seeds at that size before the fix |
+| 6f8899ba | The router's test harness | `take_messages` omits cancellations, and collects them separately | As strict for the earlier messages. Existing tests do not notice a superfluous cancellation |
+| 708eaec0 | `let_report_of_delays_overtake_many_small_writes` | Also runs with a forwarded report | Stricter, with the same limit |
+| 4966cee3 | `count_silent_tail_for_25_s_when_a_patch_sets_a_short_ttl` | A fifth case, with a request ID | Stricter |
+| 2b99b986, 2833e672, e97bdd04, a18fe965, cb3a53ff, 6f8899ba | Helpers of the scenarios and the state machine's tests | New parameters, visibility and imports | As strict |
+| 708eaec0 | docs/tiering.md | Beside a congested node, timers can be several seconds late, or 25 s after its crash | **Weaker,** as the price of not firing early. A node that can send but not receive exceeded even this bound until 2aa27723 |
+| 708eaec0 | docs/tiering.md | Timers also do not pause for clients that reach only a node that is cut off | **Narrower.** It states what release 0.3 already did |
+| cb3a53ff | docs/tiering.md | For 25 s after a fault or a change of leader, a patched TTL can be up to 25 s late | **Weaker** than the TTL plus 10%, as the price of not firing early |
+| 65805c34 | docs/tiering.md | A download renews a TTL only once it has lasted 100 ms | **Narrower.** It states existing behavior, and remains after the revert |
+| 65805c34 | docs/tiering.md | A store whose clock is behind makes `Stream-Expires-At` late by its error | Was weaker. 8467a10e has reverted it |
+| 92c1d74d | docs/tiering.md | The minute for a removal no longer holds for millions of streams at once, or for archived streams in a store outage | **Weaker.** Release 0.3 promised the minute without conditions, and missed it |
+
+### Recovery
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| f29c2fb5 | `outdate_original_replica_after_lost_claim_only_with_later_position` | Moved to `replicas.rs`, and judges one replica instead of the directory | As strict: the same three cases and both assertions |
+| f29c2fb5 | Model check `copies` | Reads `votes_as_lost` instead of `VoteRestriction` | As strict: both say whether the replica votes as lost after `cluster resume` |
+| f29c2fb5 | Golden layouts | `Presence` and `DiskEvidence` gain trailing fields; a message and two layouts are new | As strict. Real clusters that mix this build with release 0.3 recovered without a loss |
+| a2533498 | `recover_and_export_many_groups_despite_store_errors` | Creates its 256 streams concurrently, after all groups are available | As strict: the error rate and the limits of three attempts and more than 64 objects remain. The old workload relied on idle commits staying unsaved, which the commit fixes. The new one depends on finishing before those commits are saved |
+| 05397e46 | The simulator's swarm | One more fault, one more invariant and one more required path | Stricter. The longer list of faults changes what each fixed seed of the swarm draws, so such a seed no longer replays the failure for which it was chosen |
+| 2eac1ebf | `lose_and_regain_zone` | Expects `groups_total + 1` under-replicated groups | As strict: still an equality. The old count omitted the metadata group. The status can now show more under-replicated groups than groups |
+| 2eac1ebf | The simulator's `can_corrupt` | After a recovery, spares only possible survivors instead of all disks | Stricter |
+| 2eac1ebf | The simulator's `recover_cluster` | Counts `CorruptSurvivor` as a refusal | As strict: the error is new, and precedes any change |
+| 2eac1ebf | Model check of forced recovery | A later epoch replaces a replica by a snapshot | As strict: it follows the code, and no property changes. It does not call `mark_conflicting_replicas`, so it says nothing about that rule |
+| e25a8d39 | `deliver_reused_indexes_after_recovery_of_the_source` | Matches `Synchronize(1, Some(_))` instead of comparing with `Synchronize(1)` | As strict: the epoch is still exact, and the new field must be present |
+| 358238c6 | `docs/recovery.md`, `trust-disk` | Refuses a disk with a replica that has not caught up since a later position, instead of any disk behind the record | Narrower, and rightly: the old rule refused a disk whose replicas had all rejoined |
+| 358238c6 | `docs/recovery.md`, "What is kept" | States that a commit is saved within about 0.2 s, or 0.7 s on a follower | Stronger. The new test allows 0.25 s and 0.9 s. On real processes, 200 of 200 appends were kept after 0.7 s |
+| 2eac1ebf | `docs/recovery.md`, steps 4 and 5 | Adds the refusal of a corrupt survivor, and the advice to recover again | Not weaker in its words, but at that commit the code kept less than "What is kept" promises. A second recovery cut acknowledged appends beside a voter that had missed an election, although `copy-before-erasure.md` says that only a crash during an election does that |
+| e25a8d39 | `docs/feeds.md` | A recovery undoes a change of feeds only if no group has kept it; requests for feeds get 503 until every group is available | Stronger for data, and **weaker for availability**. The journal records that cost |
+
+### Corruption and restores
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| 3d409b0c | `suspend_restore_at_unknown_version_of_reference_list` | The list with the unknown version is named `ffffffff-0000000000000000-0000000000000000` instead of `ffffffff` | As strict. No release writes the old name, which now counts as another program's object, and a new test covers that. The content and all assertions are unchanged. A later release must keep the three-part name, or this one ignores its lists |
+| 30e85845 | `compute_equal_checksums_on_every_replica` | Odd seeds activate cluster version 7 instead of 3, and the number of seeds is unchanged | Slightly weaker for version 3, which mixed clusters still use: it has half its seeds. The old form was not wrong. Running each seed at both versions would restore it |
+| 30e85845 | `match_golden_entries_headers_and_rows` | Six lines are rewritten, and six are added | As strict. All six rewritten lines are of version 7, which no release has. The lines of versions 1 to 6 are unchanged |
+| 30e85845 | `keep_a_difference_that_a_delta_snapshot_does_not_replace` | Its body moved into a helper | As strict: the same inputs and assertions |
+| 30e85845 | The tiering tests' host; `rewrite_in_steps`; the state machine's replica; the fuzz target `segment` | The host confirms every segment by default, and new results are unwrapped or returned | As strict. The old tests see the old behavior, and the unwraps add a check |
+| 30e85845 | The benchmark `apply` | It runs at version 7, and also times the encoding | No limit depends on it |
+| 61636733 | `keep_intact_groups_and_quarantine_of_last_node_through_recovery`, `restore_only_corrupt_group_from_peers` | They also invert a bit of each table's parity | As strict. Otherwise the parity would repair the block, and the salvage would not run. The assertions are unchanged, and a new test covers the repair |
+| 61636733 | `report_corruption_as_corruption`, `keep_rows_or_report_corruption_when_pending_merge_is_corrupt` | Faults avoid the parity page | As strict. They hit the same kinds of bytes as before, with the same seeds and minimum counts. No read uses the parity, so faults there would only lower the counts |
+| 136b126a | `repair_one_inverted_bit_in_each_table_of_only_replica` | It waits for the repair's log line and for status 200 before it reads back | As strict. The node executes itself again by design, so a reset connection is a right answer, and the old form was wrong. The log line is still required |
+| 136b126a | `replay_wal_after_applied_bytes_have_changed_in_memory` | It waits for status 200 before it reads back | **Weaker.** The old form was wrong about reset connections. But `wait_until_readable` discards the body of the first 200, which is the read that meets the changed byte. If that read returned the wrong byte and the node restarted before the next one, the test would pass. The helper should compare the body of each 200 |
+| 4fdf461b, 68bcc220, f2cacd78, da89ace5 | | They only add tests, and da89ace5 moves one's setup into helpers | As strict |
+| 30e85845 | `docs/guarantees.md` | A new row promises that a changed bit of stored bytes in one replica's memory is harmless, and a new exclusion names unchecked memory | No earlier promise covered faulty memory, so none is weaker. The row claims too much: a logged entry is unchecked until it is applied or replicated, and the exclusion does not name it |
+
+### Clients
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| 2f6b4d99 | `haproxy.test.js`, stalled reader | The HTTP/2 half is deleted | As strict for what remains: the proxy now refuses that protocol. HTTP/2-only clients lose service |
+| 2f6b4d99 | `haproxy.test.js`, abort over TLS | It requires a refusal of HTTP/2 instead of its negotiation | As strict. It also covers HTTP/2 without TLS, and still requires the abort |
+| 420e05f5 | `test_repeat_large_appends_one_at_a_time_after_timeout` | An event replaces a busy loop | As strict: the condition and the assertions are the same |
+| 420e05f5 | `claims.test.js`, reloaded page | New, and marked `todo` | It replaces nothing |
+| 609242ba | `workerd.test.js` | The compatibility date is a parameter | As strict: the default is the earlier date |
+| 2bab62a9 | `chat-sidebar.test.js` | 18 "Ready" marks instead of 0 and 1 | As strict. The counts are exact, and the earlier ones expected the loss of unread marks |
+| 2bab62a9 | `chat-sidebar.test.js`, page's token | Two more refusals | Stricter |
+| 5abcc2d4 | `test_client.py`, `client.test.js` | The refused name is `..` instead of `a/../b` | As strict. The latter is now supported, and TypeScript addresses it correctly, also through HAProxy |
+| 5abcc2d4 | `worker-thread.test.js` | One more fault | Stricter |
+| 5abcc2d4 | `resume_a_tail_at_the_last_complete_page` | The query has `heartbeat=15` | As strict |
+| c02fb3fe | `docs/producers.md` | A read or barrier fails a Python producer after a cancelled call | **Weaker.** The fourth guarantee no longer holds for a producer that other tasks still use, and programs for release 0.3 break |
+| c02fb3fe | `docs/http-api.md` | A range keeps characters whole only in `text/*` streams | **Weaker in wording.** Nodes did no more before, and the TypeScript and Python clients now align other types. Rust and the command line do not |
+| c02fb3fe | `docs/producers.md` | TypeScript refuses `NaN`, an invalid `Date`, and a `Map` or `Set` with entries | Stricter, but a breaking change. So is the refusal of an absent `ifUnchanged` or `if_unchanged` |
+| 609242ba | `docs/ai-sdk.md` | After `stop`, a resumption restores a deleted or changed answer | **A new limit** for behavior that release 0.3 had too |
+| 609242ba | Clients' READMEs | The retry timeout counts from the first failure | A call can last one attempt longer. No guarantee about data changes |
+| 420e05f5 | `docs/ai-sdk.md` | Only the first equal request gets a producer, and a failed step runs again | Stronger than the code: the former needs cluster version 7, and the latter misses some failures |
+| 94efd51e | `docs/producers.md`, `docs/conversations.md` | Claims and request IDs | Stronger, and the limits are stated |
+
+### Without an independent verdict
+
+| Commit | Test | Change |
+|---|---|---|
+| 94bd0f2b | The upgrade test's features | The new baseline has feeds and the row archive, so their refusal before the finalization is no longer checked. Both are now used among mixed releases too, and the feed is checked from the start |
+| 313d103f | The simulator's invariant `redundancy`, new in 2eac1ebf | It no longer requires one sole voter for each epoch, because a planned move within a zone changes it |
+| | `tests/promises/upgrade.py` | It no longer forbids archiving before the finalization, which release 0.3 does by itself. The tester of timers reported that check as outdated |

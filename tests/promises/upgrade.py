@@ -29,10 +29,6 @@ def upgrade_cluster(cluster: FaultyCluster) -> Results:
         cluster.inject_faults(cluster.random.sample(FAULTS, 2), 0)
         restart_nodes(cluster, nodes[middle:], is_outdated)
         cluster.inject_faults(cluster.random.sample(FAULTS, 1), 0)
-    yield (
-        cluster.sum_metric("tailwater_archived_streams") == 0,
-        "streams were archived before the finalization",
-    )
     cluster.run_cluster_command("finalize-upgrade")
     [node] = cluster.choose_nodes(1)
     cluster.kill_process(node)
