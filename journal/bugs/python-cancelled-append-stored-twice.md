@@ -20,6 +20,9 @@ The stream ended as `Hello world world`, even with `fence_appends()` before the 
 A producer that has no incarnation yet has sent nothing, so a read excludes it by removing its entry. Leaving a `with` block unregisters the barrier, because the stream is about
 to be closed. The first version did not, and an existing test showed that a tail in the same process then discarded the block's last value.
 
+Two later bugs changed this fix: [a read failed a running producer](read-fails-running-python-producer.md), and
+[a cancelled block still stored values twice](python-cancelled-block-stored-twice.md).
+
 **Cost.** If a read or a barrier comes before the acknowledgement, the producer fails with `producer_cancelled`. Each read yields to the event loop once more.
 
 **Tests.** `clients/python/tests/test_cancellation.py`, and the driver `python-tasks` in `tests/producers`.

@@ -2,15 +2,17 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import closing, nullcontext
 
 import httpx
 import pytest
 from support import collect_text
 
-from tailwater import AsyncClient, AsyncProducer, AsyncStream, TailwaterError
+from tailwater import AsyncClient, AsyncProducer, AsyncStream, RetryPolicy, RetryTimeoutError, TailwaterError
 from tailwater._barriers import get_barriers
 
 pytestmark = pytest.mark.anyio
+TIMEOUT_PATH = "tailwater._barriers.UNUSED_PRODUCER_TIMEOUT_SECONDS"
 
 
 class GatedTransport(httpx.AsyncHTTPTransport):
@@ -77,6 +79,90 @@ async def test_exclude_cancelled_append(
     assert await read_text(other_stream) == ""
 
 
+async def read_during_delay(stream: AsyncStream, transport: GatedTransport) -> str:
+    """A read that does not wait for the delayed request returns before its release."""
+    task = asyncio.ensure_future(read_text(stream))
+    await asyncio.wait([task], timeout=0.3)
+    transport.release.set()
+    return await task
+
+
+@pytest.mark.parametrize("is_bound", [True, False])
+async def test_read_waits_for_cancelled_append(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    is_bound: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(TIMEOUT_PATH, 60)
+    stream, other_stream = handles
+    if not is_bound:
+        transport.is_delayed = lambda request: "incarnation" in request.url.params
+    producer = stream.create_producer()
+    await transport.cancel_append(producer)
+    assert await read_during_delay(other_stream, transport) == "cancelled"
+    await producer.append(" later")
+    assert await read_text(other_stream) == "cancelled later"
+
+
+@pytest.mark.parametrize("is_exit_cancelled", [True, False])
+async def test_read_waits_for_values_of_cancelled_block(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, is_exit_cancelled: bool
+) -> None:
+    stream, other_stream = handles
+
+    async def write_value() -> None:
+        async with stream.create_producer() as producer:
+            await (producer.submit if is_exit_cancelled else producer.append)("cancelled")
+
+    task = asyncio.create_task(write_value())
+    await transport.arrival.wait()
+    task.cancel()
+    assert await read_during_delay(other_stream, transport) == "cancelled"
+
+
+@pytest.mark.parametrize("has_block", [True, False])
+async def test_read_never_excludes_producer_in_use(
+    endpoints: list[str], handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, has_block: bool
+) -> None:
+    producer = handles[0].create_producer()
+    async with asyncio.TaskGroup() as tasks, producer if has_block else nullcontext():
+        await transport.cancel_append(producer)
+        if not has_block:
+            tasks.create_task(producer.flush())
+        try:
+            async with AsyncClient(endpoints, policy=RetryPolicy(retry_timeout=0.1)) as client:
+                with pytest.raises(RetryTimeoutError, match="cancelled append"):
+                    await read_text(client.get_stream(handles[0].name))
+        finally:
+            transport.release.set()
+    assert await read_text(handles[1]) == "cancelled"
+
+
+@pytest.mark.parametrize("is_bound", [True, False])
+async def test_read_excludes_append_of_stopped_event_loop(
+    endpoints: list[str], handles: tuple[AsyncStream, AsyncStream], is_bound: bool
+) -> None:
+    stream, transport = handles[1], GatedTransport()
+    if not is_bound:
+        transport.is_delayed = lambda request: "incarnation" in request.url.params
+    client = AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=transport))
+    producer = await asyncio.to_thread(client.get_stream(stream.name).create_producer)
+
+    async def resume_producer() -> None:
+        transport.release.set()
+        async with client:
+            await producer.flush()
+
+    with closing(asyncio.new_event_loop()) as loop:
+        await asyncio.to_thread(loop.run_until_complete, producer.__aenter__())
+        await asyncio.to_thread(loop.run_until_complete, transport.cancel_append(producer))
+        assert await read_text(stream) == ""
+        with pytest.raises(TailwaterError, match="producer_cancelled"):
+            await asyncio.to_thread(loop.run_until_complete, resume_producer())
+    assert await read_text(stream) == ""
+
+
 async def test_continue_after_cancelled_append_is_acknowledged(
     handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
 ) -> None:
@@ -98,7 +184,7 @@ async def test_close_as_cancelled_after_exclusion(
     with pytest.raises(asyncio.CancelledError):
         async with stream.create_producer() as producer:
             await transport.cancel_append(producer)
-            await read_text(other_stream)
+            await other_stream.fence_appends()
             transport.release.set()
             raise asyncio.CancelledError
     page = await other_stream.read_text_page()

@@ -3,12 +3,14 @@
 A node may store such an attempt at any later time, so each read completes the stream's pending barriers
 first. All clients of the process share them, because an application may replace its client after a failure.
 
-A producer whose call was cancelled has a pending barrier too, until its values are acknowledged.
+A producer whose call was cancelled has a pending barrier too, until its values are acknowledged. That
+producer may still be in use, so a read first waits for the values.
 """
 
 import asyncio
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -23,6 +25,21 @@ from ._transport import Request
 
 BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
 POLL_INTERVAL_SECONDS = 0.05
+# A read waits this long for the cancelled values of a producer that is not in use, and then excludes them.
+UNUSED_PRODUCER_TIMEOUT_SECONDS = 1.0
+
+
+@dataclass(eq=False)
+class Cancellation:
+    """The progress of a producer with a cancelled call. Reads of any thread poll it."""
+
+    loop: asyncio.AbstractEventLoop
+    is_in_use: Callable[[], bool]
+    append_count: int
+    """The number of appends at the last cancellation."""
+    acknowledged_count: int
+    is_stopped: bool = False
+    """Whether the producer has failed, or a read or `fence_appends` has decided to exclude its values."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,6 +57,7 @@ class PendingBarrier:
     """Identifies the failed producer's client."""
     earliest_time: float
     """The `time.monotonic` before which only a read or another producer sends the barrier."""
+    cancellation: Cancellation | None
 
 
 barriers_by_name: dict[str, frozenset[PendingBarrier]] = {}
@@ -74,12 +92,21 @@ async def send_barrier(connection: Connection, name: str, incarnation: Incarnati
 
 
 def register_barrier(
-    connection: Connection, incarnation: Incarnation | None, delay_seconds: float = 0
+    connection: Connection,
+    incarnation: Incarnation | None,
+    delay_seconds: float = 0,
+    cancellation: Cancellation | None = None,
 ) -> PendingBarrier:
     cluster, stored_name = connection.cluster, get_stored_name(connection.name)
     start_time = time.monotonic() + delay_seconds
     barrier = PendingBarrier(
-        stored_name, incarnation, connection.token, cluster.cluster_id, cluster.routes, start_time
+        stored_name,
+        incarnation,
+        connection.token,
+        cluster.cluster_id,
+        cluster.routes,
+        start_time,
+        cancellation,
     )
     with barriers_lock:
         barriers_by_name[stored_name] = get_barriers(stored_name) | {barrier}
@@ -94,20 +121,21 @@ def bind_barrier(
         if not is_pending(barrier):
             return None
         # Other threads must find one of the two at any time.
-        bound_barrier = register_barrier(connection, incarnation)
+        bound_barrier = register_barrier(connection, incarnation, cancellation=barrier.cancellation)
         remove_barrier(barrier)
         return bound_barrier
 
 
-async def exclude_unbound_producers(name: str, own_barrier: PendingBarrier | None = None) -> None:
-    """Removes the barriers without an incarnation, except for the caller's."""
+async def stop_cancelled_producers(name: str) -> None:
+    """Excludes the unbound ones. A read no longer waits for the others, but sends their barriers."""
     # The caller may have just cancelled a task, whose producer registers its barrier in the next iteration.
     await asyncio.sleep(0)
-    if get_barriers(stored_name := get_stored_name(name)):
-        with barriers_lock:
-            for barrier in get_barriers(stored_name):
-                if not barrier.incarnation and barrier is not own_barrier:
-                    remove_barrier(barrier)
+    with barriers_lock:
+        for barrier in get_barriers(get_stored_name(name)):
+            if barrier.cancellation:
+                barrier.cancellation.is_stopped = True
+            if not barrier.incarnation:
+                remove_barrier(barrier)
 
 
 def start_barrier(connection: Connection, barrier: PendingBarrier) -> None:
@@ -132,13 +160,25 @@ async def send_final_barriers(cluster: Cluster, timeout_seconds: float) -> None:
         await asyncio.wait_for(asyncio.gather(*requests, return_exceptions=True), timeout_seconds)
 
 
-async def complete_barriers(
-    connection: Connection, name: str, own_barrier: PendingBarrier | None = None
-) -> None:
-    """Returns when no other failed or cancelled producer of this process can append to the stream `name`."""
-    await exclude_unbound_producers(name, own_barrier)
-    for barrier in get_barriers(get_stored_name(name)):
-        if not barrier.incarnation or not await is_same_cluster(barrier, connection):
+async def complete_barriers(connection: Connection, name: str, is_binding: bool = False) -> None:
+    """Returns when no failed producer or cancelled call of this process can append to the stream `name`.
+
+    With `is_binding`, it skips unbound producers, whose bindings would otherwise wait for each other.
+    """
+    # The caller may have just cancelled a task, whose producer registers its barrier in the next iteration.
+    await asyncio.sleep(0)
+    stored_name = get_stored_name(name)
+    for barrier in get_barriers(stored_name):
+        if barrier.cancellation and (
+            await is_same_cluster(barrier, connection) if barrier.incarnation else not is_binding
+        ):
+            await wait_for_cancelled_values(barrier.cancellation, connection, name)
+    with barriers_lock:
+        for barrier in get_barriers(stored_name):
+            if not barrier.incarnation and is_required(barrier):
+                remove_barrier(barrier)
+    for barrier in get_barriers(stored_name):
+        if not (barrier.incarnation and is_required(barrier) and await is_same_cluster(barrier, connection)):
             continue
         await send_pending_barrier(barrier, connection)
         # The producer's token must not go to endpoints that its client does not have.
@@ -156,6 +196,25 @@ async def complete_prefix_barriers(connection: Connection, prefix: str) -> None:
         stored_names = [name for name in barriers_by_name if name.startswith(prefix)]
     for stored_name in stored_names:
         await complete_barriers(connection, get_addressable_name(stored_name))
+
+
+def is_required(barrier: PendingBarrier) -> bool:
+    return not barrier.cancellation or barrier.cancellation.is_stopped
+
+
+async def wait_for_cancelled_values(cancellation: Cancellation, connection: Connection, name: str) -> None:
+    """Returns when the values are acknowledged, or `cancellation.is_stopped` is set."""
+    # Later cancellations must not prolong the wait.
+    append_count, state = cancellation.append_count, connection.create_retry_state()
+    while cancellation.acknowledged_count < append_count and not cancellation.is_stopped:
+        is_overdue = time.monotonic() - state.start_time > min(UNUSED_PRODUCER_TIMEOUT_SECONDS, state.timeout)
+        if not cancellation.loop.is_running() or (is_overdue and not cancellation.is_in_use()):
+            cancellation.is_stopped = True
+        elif is_overdue and state.exceeds_timeout():
+            detail = f"a cancelled append to stream {name!r} is unacknowledged; fence_appends excludes it"
+            raise RetryTimeoutError("retry_timeout", detail)
+        else:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 async def is_same_cluster(barrier: PendingBarrier, connection: Connection) -> bool:

@@ -15,9 +15,9 @@ import httpx
 from ._barriers import (
     complete_barriers,
     complete_prefix_barriers,
-    exclude_unbound_producers,
     send_barrier,
     send_final_barriers,
+    stop_cancelled_producers,
 )
 from ._batcher import Batcher
 from ._cluster import Cluster
@@ -204,7 +204,7 @@ class AsyncStream:
         Call it before you read a stream in order to continue the work of another process. Producers that are
         still running repeat their appends, and do not fail. The token must allow writing.
         """
-        await exclude_unbound_producers(self.name)
+        await stop_cancelled_producers(self.name)
         incarnation = await fetch_incarnation(self._connection, self.name)
         return await send_barrier(self._connection, self.name, incarnation)
 

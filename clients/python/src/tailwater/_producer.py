@@ -6,7 +6,7 @@ permanent.
 
 The cancellation of a call interrupts no request, but its caller may next read the stream and append the
 missing values. Until the values so far are acknowledged, the producer therefore has a pending barrier, which
-such a read sends, and fails at any barrier instead of adopting its index.
+such a read waits for or sends, and fails at any barrier instead of adopting its index.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from types import TracebackType
 from typing import Generic, Self, TypeVar
 
 from ._barriers import (
+    Cancellation,
     bind_barrier,
     complete_barriers,
     get_barriers,
@@ -115,8 +116,8 @@ class AsyncProducer(Generic[T]):
         self._appends: deque[Append] = deque()
         self._started_count = 0
         self._acknowledged_count = 0
-        # The number of appends at the last cancellation of a call.
-        self._cancelled_count = 0
+        # Of the last cancelled call.
+        self._cancellation: Cancellation | None = None
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
@@ -247,15 +248,12 @@ class AsyncProducer(Generic[T]):
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
-        # No successor continues a stream that is being closed, so later reads need not exclude the values.
-        if (barrier := self._head.cancellation_barrier) and remove_barrier(barrier) and not self._is_bound:
-            self._head.cancellation_barrier = None
         # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
         task = asyncio.create_task(self._close_after_block(error))
         closing_tasks = self._head.connection.cluster.closing_tasks
         closing_tasks.add(task)
         task.add_done_callback(closing_tasks.discard)
-        await asyncio.shield(task)
+        await self._wait_as_caller(asyncio.shield(task))
 
     async def _close_after_block(self, error: BaseException | None) -> None:
         reason: CloseReason = "completed"
@@ -329,7 +327,7 @@ class AsyncProducer(Generic[T]):
     async def _select_incarnation(self) -> None:
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
-        await complete_barriers(connection, connection.name, self._head.cancellation_barrier)
+        await complete_barriers(connection, connection.name, is_binding=True)
         self._set_incarnation(incarnation)
         if barrier := self._head.cancellation_barrier:
             self._head.cancellation_barrier = bind_barrier(barrier, connection, incarnation)
@@ -386,12 +384,24 @@ class AsyncProducer(Generic[T]):
             await operation
         except asyncio.CancelledError:
             if self._appends and not self._error:
-                head = self._head
-                self._cancelled_count = self._acknowledged_count + len(self._appends)
-                head.cancellation_barrier = head.cancellation_barrier or register_barrier(
-                    head.connection, parse_incarnation(head.headers)
-                )
+                self._record_cancellation()
             raise
+
+    def _record_cancellation(self) -> None:
+        head, append_count = self._head, self._acknowledged_count + len(self._appends)
+        if self._cancellation and head.cancellation_barrier:
+            self._cancellation.append_count = append_count
+            return
+        self._cancellation = Cancellation(
+            asyncio.get_running_loop(), self._is_in_use, append_count, self._acknowledged_count
+        )
+        head.cancellation_barrier = register_barrier(
+            head.connection, parse_incarnation(head.headers), cancellation=self._cancellation
+        )
+
+    def _is_in_use(self) -> bool:
+        """Whether a `with` block is open, or a call waits for an acknowledgement."""
+        return self._renewer is not None or any(not future.cancelled() for _, future in self._waiters)
 
     def _start_appends(self) -> None:
         while self._started_count < len(self._appends) and self._can_send() and not self._error:
@@ -418,9 +428,11 @@ class AsyncProducer(Generic[T]):
             self._acknowledged_count += 1
             self._started_count -= 1
         self._head.acknowledged_count = self._acknowledged_count
-        if (barrier := self._head.cancellation_barrier) and self._acknowledged_count >= self._cancelled_count:
-            remove_barrier(barrier)
-            self._head.cancellation_barrier = None
+        if (barrier := self._head.cancellation_barrier) and self._cancellation:
+            self._cancellation.acknowledged_count = self._acknowledged_count
+            if self._acknowledged_count >= self._cancellation.append_count:
+                remove_barrier(barrier)
+                self._head.cancellation_barrier = None
         if appends:
             if (error := appends[0].error) and not self._error:
                 self._apply_error(appends[0], error)
@@ -437,9 +449,7 @@ class AsyncProducer(Generic[T]):
             self._batcher.send_append(append)
         else:
             is_excluded = isinstance(error, ResponseError) and error.code == "stale_barrier_index"
-            self._record_failure(
-                build_cancellation_error() if is_excluded and self._cancelled_count else error
-            )
+            self._record_failure(build_cancellation_error() if is_excluded and self._cancellation else error)
             # If the first unacknowledged append can never be stored, neither can its successors.
             append.exclude_attempts()
 
@@ -448,6 +458,8 @@ class AsyncProducer(Generic[T]):
         self._stop_renewals()
         for append in self._appends:
             append.is_abandoned = True
+        if self._cancellation:
+            self._cancellation.is_stopped = True
         if barrier := self._head.cancellation_barrier:
             start_barrier(self._head.connection, barrier)
         self._wake_waiters()
