@@ -128,15 +128,6 @@ export class Producer<T> {
     return this.close();
   }
 
-  /**
-   * Claims the epoch of an explicit identity now, instead of with the first value.
-   * @internal
-   */
-  async claimEpoch(): Promise<void> {
-    await this.#sequence.checkEpoch?.();
-    this.#sequence.checkEpoch = undefined;
-  }
-
   /** Claims the epoch. In one that another producer uses, a node would acknowledge new bytes as duplicates. */
   async #checkEpoch(): Promise<void> {
     const headers = await this.#sendEmptyRequest({
@@ -169,7 +160,7 @@ export class Producer<T> {
     this.#sequence.endValues();
     await this.#sequence.waitForAcknowledgements();
     if (!this.#sequence.hasValues())
-      await this.claimEpoch().catch((error) => {
+      await this.#sequence.checkEpoch?.().catch((error) => {
         // The closure reports its own refusals, and its token need not allow a keep-alive.
         if (!(error instanceof ResponseError)) throw error;
       });

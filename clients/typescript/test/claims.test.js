@@ -10,6 +10,7 @@ import { createMemoryChat } from "./memory-chat.js";
 import { createGate, startCluster, TEST_OPTIONS } from "./support.js";
 
 const question = { id: "question", role: "user", parts: [{ type: "text", text: "Pay" }] };
+const usageChunk = { type: "data-usage", data: 1, transient: true };
 const buildRequest = (output) => ({
   messages: [
     question,
@@ -31,9 +32,33 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     const claims = await Promise.all(requests.map((request) => claim("equal/", request)));
     const producers = claims.flatMap(({ producer }) => producer ?? []);
     assert.equal(producers.length, 1);
-    await producers[0].pipeFrom([{ type: "finish" }]);
+    await producers[0].pipeFrom(buildText("Paid"));
     const lateClaim = await claim("equal/", requests[0]);
     assert.deepEqual([lateClaim.producer, countStreams([...claims, lateClaim])], [undefined, 1]);
+  });
+
+  await context.test(
+    "one request wins at nodes that ignore request IDs, and after lost answers",
+    async () => {
+      const lostAnswerIds = new Set();
+      const sendToOlderNode = async (url, request) => {
+        const { "Stream-Request-Id": requestId, ...headers } = request.headers;
+        const response = await fetch(url, { ...request, headers });
+        if (!requestId || lostAnswerIds.has(requestId)) return response;
+        lostAnswerIds.add(requestId);
+        return new Response(null, { status: 504 });
+      };
+      const clients = [0, 1, 2].map(() => new Client({ endpoints, fetch: sendToOlderNode }));
+      const claims = await Promise.all(
+        clients.map((client) => claimResponse(client, "older/", buildRequest(1))),
+      );
+      assert.deepEqual([claims.filter(({ producer }) => producer).length, countStreams(claims)], [1, 1]);
+    },
+  );
+
+  await context.test("a claim has a writer timeout by default", async () => {
+    const { stream } = await claim("default/", buildRequest(1));
+    assert.equal((await stream.getMetadata()).writerTimeoutSeconds, 60);
   });
 
   await context.test("questions, regenerations and other outputs get their own", async () => {
@@ -73,6 +98,9 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
       (producer) => producer.close("failed"),
       (producer) => producer.close("cancelled"),
       (producer) => producer.pipeFrom([{ type: "error", errorText: "429" }, { type: "finish" }]),
+      (producer) => producer.pipeFrom([...buildText("Pa"), { type: "finish", finishReason: "error" }]),
+      (producer) => producer.pipeFrom([{ type: "error", errorText: "429" }, ...Array(9).fill(usageChunk)]),
+      (producer) => producer.pipeFrom([{ type: "start" }, usageChunk, { type: "finish" }]),
       (producer) => producer.close(),
     ])
       await endResponse((await claim("failed/", buildRequest(1))).producer);

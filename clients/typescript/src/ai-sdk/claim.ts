@@ -2,15 +2,18 @@
 
 import type { UIMessageChunk } from "ai";
 import type { Client } from "../client.js";
-import { TailwaterError } from "../errors.js";
+import { hasErrorCode, TailwaterError } from "../errors.js";
 import type { Producer } from "../producer.js";
 import type { CreateOptions, Stream } from "../stream.js";
 import { buildHeader, type ChatRequest } from "./header.js";
 
-/** An `error` chunk can be followed by those that end its step and its message. */
-const LAST_CHUNK_COUNT = 4;
-/** The stream is closed, or another request writes it. */
-const TAKEN_CODES = ["configuration_mismatch", "stream_closed", "epoch_in_use"];
+/** Without a writer timeout, the claim of a route that has crashed would block its step forever. */
+const DEFAULT_WRITER_TIMEOUT_SECONDS = 60;
+/** The attribute with the random ID of the request that writes the stream. */
+const CLAIM_ATTRIBUTE = "tailwaterClaim";
+/** Another patch came first, which may be an earlier attempt of this claim. */
+const CONFLICT_CODES = ["stale_metadata_version", "outcome_unknown"];
+const CONTENTLESS_CHUNK_TYPES = ["start", "start-step", "finish-step", "finish", "message-metadata"];
 
 export interface ClaimedResponse {
   stream: Stream;
@@ -32,17 +35,47 @@ async function computeDigest(value: unknown): Promise<string> {
   return Array.from(new Uint8Array(digest, 0, 16), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+/** Uses a conditional patch, because nodes ignore the claim of an epoch below cluster version 7. */
+async function tryClaimStream(stream: Stream): Promise<boolean> {
+  const claimId = crypto.randomUUID();
+  for (;;) {
+    const entry = await stream.getEntry();
+    if (!entry || entry.closeReason) return false;
+    const storedId = entry.attributes[CLAIM_ATTRIBUTE];
+    if (storedId !== undefined) return storedId === claimId;
+    try {
+      await stream.updateMetadata({ attributes: { [CLAIM_ATTRIBUTE]: claimId } }, { ifUnchanged: entry });
+      return true;
+    } catch (error) {
+      if (!(error instanceof TailwaterError && CONFLICT_CODES.includes(error.code))) throw error;
+    }
+  }
+}
+
+function isFailureChunk(chunk: UIMessageChunk): boolean {
+  return chunk.type === "finish" ? chunk.finishReason === "error" : ["error", "abort"].includes(chunk.type);
+}
+
+function isContentChunk(chunk: UIMessageChunk): boolean {
+  return !CONTENTLESS_CHUNK_TYPES.includes(chunk.type) && !("transient" in chunk && chunk.transient);
+}
+
+/** A response that has ended without content has failed too. It leaves the message equal for every retry. */
 async function hasFailed(stream: Stream): Promise<boolean> {
-  const { data, closeReason = "completed" } = await stream.readMessagePage<UIMessageChunk>({
-    tailMessages: LAST_CHUNK_COUNT,
-  });
-  return closeReason !== "completed" || data.some(({ type }) => type === "error" || type === "abort");
+  let hasContent = false;
+  for await (const { data, closeReason } of stream.readMessages<UIMessageChunk>({ live: false })) {
+    if (data.some(isFailureChunk)) return true;
+    hasContent ||= data.some(isContentChunk);
+    if (closeReason) return closeReason !== "completed" || !hasContent;
+  }
+  return false;
 }
 
 /**
  * Creates the stream of the response to `request`, with a name that starts with `prefix`. Requests that continue an equal
  * assistant message get the same stream, and only the first gets a `producer`, unless its response has failed or was
  * cancelled. Any other request gets a new stream. The token must allow reading and writing.
+ * `writerTimeoutSeconds` defaults to 60.
  */
 export async function claimResponse(
   client: Client,
@@ -52,18 +85,16 @@ export async function claimResponse(
 ): Promise<ClaimedResponse> {
   const header = buildHeader(request);
   const key = header.data ? await computeDigest(header) : crypto.randomUUID();
+  const { writerTimeoutSeconds = DEFAULT_WRITER_TIMEOUT_SECONDS } = options;
   for (let attemptIndex = 0; ; attemptIndex++) {
     const stream = client.getStream(`${prefix}${key}-${attemptIndex}`);
     try {
-      await stream.create({ ...options, contentType: "application/json" });
-      if (!header.data) return { stream, producer: stream.createMessageProducer() };
-      const producer = stream.createMessageProducer<UIMessageChunk>({
-        identity: { id: "response", epoch: 0 },
-      });
-      await producer.claimEpoch();
-      return { stream, producer };
+      await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
+      if (!header.data || (await tryClaimStream(stream)))
+        return { stream, producer: stream.createMessageProducer() };
     } catch (error) {
-      if (!(error instanceof TailwaterError && TAKEN_CODES.includes(error.code))) throw error;
+      // The stream is closed, or another request has created it with other options.
+      if (!hasErrorCode(error, "configuration_mismatch")) throw error;
     }
     if (!(await hasFailed(stream))) return { stream };
   }

@@ -1,0 +1,16 @@
+# With `claimResponse`, the retry of a step got its failed response
+
+**Found by** an independent tester (a model), with the AI SDK's `streamText` and a mock model.
+
+**How it showed.** Every retry replayed a response that had ended with `finishReason: "error"`, or that had data chunks after its `error` chunk. If the route threw after its claim,
+a retry waited for the writer timeout, and without that option forever.
+
+**Cause.** The function looked only for an `error` or `abort` among the last four chunks. A refused claim of the epoch also renewed the writer timeout.
+
+**Fix.** It reads the whole response, and also counts that finish reason, and an end without content, as failures. The claim is now a [patch](claimed-response-mixes-answers.md), which
+a repeated request does not send. The writer timeout defaults to 60 s. The manual's route converts the messages, which can throw, before it claims.
+
+**Cost.** A repeated request downloads the response so far. After a crash of the route, a retry still waits for the writer timeout. Until then the route may only be slow, and an earlier
+takeover could run an approved tool twice.
+
+**Tests.** `a step runs again after a failure, a cancellation or an error` and `a claim has a writer timeout by default` in `claims.test.js`.
