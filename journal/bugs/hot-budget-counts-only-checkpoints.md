@@ -7,7 +7,7 @@
 **Cause.** Bytes counted toward `storage.hot_budget` only once a checkpoint had them.
 
 **Fix** (b9b21beb). Each worker adds its applied stream bytes to a counter once in a tick, and each checkpoint subtracts those that it has saved. A node that is over its budget only with them requests a
-checkpoint, so that uploads and metrics follow.
+checkpoint, so that uploads and metrics follow. That alone was [too late](small-hot-budget-refuses-appends.md).
 
 **Cost.** One more sum for each applied entry. Bytes in memory count uncompressed, so just below the budget a refusal can end with the next checkpoint. The appends of one tick, and those that are not yet applied, can still exceed the budget.
 

@@ -39,13 +39,14 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Returns whether the bytes that wait for upload have reached `budget_bytes`. If that is due to those in memory, it
-    /// requests their checkpoint, which uploads and metrics depend on.
+    /// Returns whether the bytes that wait for upload have reached `budget_bytes`. Uploads and metrics see only saved
+    /// bytes, so it requests a checkpoint once those in memory take a quarter of the budget, or exhaust it.
     pub fn check_hot_budget(&self, budget_bytes: u64) -> bool {
-        let pending_bytes = self.checkpoints.pending_stream_bytes.load(Ordering::Relaxed);
+        let pending_bytes =
+            self.checkpoints.pending_stream_bytes.load(Ordering::Relaxed).max(0).cast_unsigned();
         let saved_bytes = self.store.get_stats().untiered_bytes;
-        let is_exhausted = saved_bytes + pending_bytes.max(0).cast_unsigned() >= budget_bytes;
-        if is_exhausted && saved_bytes < budget_bytes {
+        let is_exhausted = saved_bytes + pending_bytes >= budget_bytes;
+        if (is_exhausted || pending_bytes >= budget_bytes / 4) && saved_bytes < budget_bytes {
             self.checkpoints.request_now();
         }
         is_exhausted

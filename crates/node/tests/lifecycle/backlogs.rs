@@ -67,6 +67,7 @@ fn count_bytes_before_their_checkpoint_against_the_hot_budget() {
         launcher.flush_interval = Duration::from_secs(3600);
         let (_machines, processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..1).await;
+        launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([1, 2, 3]));
         let (router, mut append_count) = (processes[0].wait_for_router().await, 0);
         let error = loop {
             match router.submit_write(build_name(0), build_append(vec![b'x'; APPEND_BYTES])).await {
@@ -78,5 +79,22 @@ fn count_bytes_before_their_checkpoint_against_the_hot_budget() {
         assert_eq!(error, RouteError::Unavailable(UnavailableCause::HotBudgetExhausted));
         // A node notices within a tick of 20 ms.
         assert!((16..=18).contains(&append_count), "{append_count} appends were accepted");
+    });
+}
+
+#[test]
+fn accept_appends_that_exceed_the_hot_budget_between_regular_checkpoints() {
+    const APPEND_BYTES: usize = 64 << 10;
+    run_test(async |mut launcher| {
+        launcher.hot_budget_bytes = 64 * APPEND_BYTES as u64;
+        launcher.flush_interval = Duration::from_secs(60);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        for index in 0..300 {
+            let result = router.submit_write(build_name(0), build_append(vec![b'x'; APPEND_BYTES])).await;
+            assert!(result.is_ok(), "append {index} got {result:?}");
+            sleep(Duration::from_millis(5)).await;
+        }
     });
 }
