@@ -16,7 +16,7 @@ conditional headers and [health checks](bugs/readiness-checks-exhaust-memory.md)
 3. **One deadline** around the whole request, a second after those of its steps. Long-polls and administrative requests have none.
 4. **A connection begins 256 requests in a turn,** as many as the turn polls. A refusal holds no permit, and 16 KiB of HPACK can be 1,300 requests.
 5. **Unused request slots are reserved** or released. Each connection could keep 1,024 for 15 s.
-6. **A complete response that waits for its window** has no permit. It is charged its slot in a backlog of its own, and is reset at once above 88% of the memory budget.
+6. **A complete response that waits for its window** has no permit. It is charged its slot in a backlog of its own, and above 88% of the memory budget is reset at once if that backlog is half full.
 7. **A first page** that waits while its read searches for a boundary is reserved, or cut to 2 KiB.
 
 | Alternative, only reasoned about | Why not |
@@ -64,7 +64,8 @@ input. Half of the flood test's requests were never read, and it failed in 3 of 
 
 An append takes one reservation, as before, and adds the lengths of its headers. A batch also updates its subject's share, and has one more timer. The main job was not timed with this change alone.
 
-With 256 MiB for each worker, one worker holds about 3,000 waiting batches, 2,800 creations or deletions, 900 to 1,400 lookups and 300 listings. Further ones get 503 at once.
+With 256 MiB for each worker, one worker holds about 3,000 waiting batches, 2,800 creations or deletions, 900 to 1,400 lookups and 1,300 listings ([300 were too few](bugs/permits-refuse-ordinary-bursts.md)). Further ones get 503 at once.
+Beyond a connection's 16th incomplete body, batches and writes count as bulk, of which about 1,500 fit.
 
 ## Open
 

@@ -26,6 +26,8 @@ use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 pub const OUTPUT_LIMIT_BYTES: usize = 64 << 10;
 /// Charged for a complete response that waits for its client, which has no permit: its slot, and those that it keeps.
 const COMPLETE_RESPONSE_BYTES: usize = 768;
+/// The part of their budget that responses without a window may fill while memory is low.
+const LOW_MEMORY_BLOCKED_PERCENT: usize = 50;
 
 /// A connection's output during one turn.
 pub struct Responder<'a> {
@@ -50,6 +52,12 @@ pub struct Responder<'a> {
 }
 
 impl Responder<'_> {
+    /// Returns whether a complete response may wait for a window. While memory is low, it must not cause an eviction,
+    /// because an evicted response holds its slot until its connection's next turn.
+    fn can_hold_response(&self) -> bool {
+        !self.is_memory_low || self.blocked_responses.get_used_percent() < LOW_MEMORY_BLOCKED_PERCENT
+    }
+
     pub fn has_capacity(&self) -> bool {
         self.unsent_bytes + self.output.len() - self.excluded_bytes < self.output_limit_bytes
     }
@@ -404,8 +412,7 @@ impl OutgoingBody {
                 None => {
                     let window_bytes = responder.session.request_send_window(key);
                     match self.body {
-                        // An evicted response holds its slot until its connection's next turn.
-                        ResponseBody::Complete(_) if window_bytes == 0 && responder.is_memory_low => {
+                        ResponseBody::Complete(_) if window_bytes == 0 && !responder.can_hold_response() => {
                             return Err(Aborted);
                         }
                         ResponseBody::Complete(_) => {}

@@ -198,14 +198,53 @@ fn begin_few_requests_of_each_connection_in_one_turn() {
     });
 }
 
+/// Runs `test` with the budgets of a worker that has 256 MiB.
+fn run_with_smallest_worker(test: impl AsyncFnOnce(TestServer)) {
+    run_test_with_config(GatewayConfig { max_buffered_body_bytes: 16 << 20, ..Default::default() }, test);
+}
+
 #[test]
-fn keep_no_response_without_a_window_while_the_process_is_nearly_out_of_memory() {
-    run_test(async |server| {
-        server.gateway.get_metrics().budgets.set_restricted(true);
-        let mut sender = connect_with_window(&server, 0).await;
-        let request = http::Request::get("http://test/").body(()).unwrap();
-        let read_body =
-            async { sender.send_request(request, true)?.0.await?.into_body().data().await.unwrap() };
+fn admit_a_burst_of_listings_or_health_checks_from_one_client() {
+    const REQUEST_COUNT: usize = 1000;
+    // The first health check of a connection needs no permit.
+    for (target, expected_kib) in
+        [("GET /v1/inspect/s", 8 * REQUEST_COUNT), ("GET /readyz?wait", 3 * (REQUEST_COUNT - 1))]
+    {
+        run_with_smallest_worker(async |server| {
+            server.ignore_requests();
+            pause();
+            let _socket = send_input(&server, &encode_requests(REQUEST_COUNT, target, &[], "")).await;
+            sleep(Duration::from_millis(50)).await;
+            let request_bytes = server.gateway.get_metrics().budgets.get_request_bytes();
+            assert_eq!(request_bytes, expected_kib << 10, "{target}");
+        });
+    }
+}
+
+#[test]
+fn reset_only_the_blocked_responses_beyond_half_of_their_budget_while_memory_is_low() {
+    run_with_smallest_worker(async |server| {
+        let metrics = server.gateway.get_metrics();
+        metrics.budgets.set_restricted(true);
+        let mut open_responses = Vec::new();
+        let mut open_blocked_responses = async |count: usize| {
+            let mut sender = connect_with_window(&server, 0).await.ready().await.unwrap();
+            for _ in 0..count {
+                let request = http::Request::get("http://test/").body(()).unwrap();
+                sender = sender.ready().await.unwrap();
+                open_responses.push(sender.send_request(request, true).unwrap().0.await);
+            }
+            metrics.budgets.get_backlog_bytes()
+        };
+        assert!(open_blocked_responses(1).await > 0, "the first response was reset");
+        let mut backlog_bytes = 0;
+        for _ in 0..20 {
+            backlog_bytes = open_blocked_responses(1000).await;
+        }
+        assert!(backlog_bytes.abs_diff(8 << 20) < 64 << 10, "backlog_bytes is {backlog_bytes}");
+        assert_eq!(metrics.evicted_clients.get_value(), 0);
+        let response = open_responses.pop().unwrap();
+        let read_body = async { response?.into_body().data().await.unwrap() };
         let result =
             tokio::time::timeout(Duration::from_secs(20), read_body).await.expect("the response waits");
         assert_eq!(result.unwrap_err().reason(), Some(h2::Reason::INTERNAL_ERROR));
