@@ -24,7 +24,7 @@ sys.path.append(str(Path(__file__).parents[1]))
 from launcher import run_dev_cluster
 
 MIB = 1 << 20
-MEMORY_BUDGET_MIB = 256
+MEMORY_BUDGET_MIB = 512
 SETTINGS = [
     "tiering.flush_interval=1s",
     "tiering.hot_retention=0s",
@@ -33,7 +33,7 @@ SETTINGS = [
     "tiering.gc_grace=0s",
     "streams.erasure_deadline=60s",
     f"node.memory_budget={MEMORY_BUDGET_MIB}MiB",
-    "node.threads=1",
+    "node.threads=2",
 ]
 FAULTS = {
     "error_rate": 0.05,
