@@ -235,6 +235,11 @@ impl FeedWorkload {
             retry_until_ok(async || self.check_partition(&client, consumer).await).await;
         }
         retry_until_ok(async || check_temporary_feed(&client).await).await;
+        // An interrupted creation can take effect after its deletion, and a recovery can undo that deletion. The client's
+        // stream then blocks the recovery's gap, so that delay is real.
+        if has_epoch {
+            retry_until_ok(async || delete_contested_feed(&client).await).await;
+        }
         retry_until_ok(async || check_delays(cluster)).await;
         for consumer in self.consumers.iter().filter(|_| has_short_retention(cluster)) {
             retry_until_ok(async || check_trimming(&client, &consumer.name).await).await;
@@ -414,10 +419,15 @@ async fn race_for_destination(client: Client) {
         verify!(CHECK, set.feeds.iter().all(|feed| feed.id != CONTESTED_FEED_ID), "a refused feed exists");
         count_path("feed refused for a client's stream");
     }
-    let delete_feed =
-        async || send_request(&client, async |router| router.delete_feed(CONTESTED_FEED_ID).await).await;
-    while !matches!(delete_feed().await, Some(Ok(()) | Err(FeedError::NotFound))) {
+    while delete_contested_feed(&client).await.is_err() {
         sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn delete_contested_feed(client: &Client) -> Result<(), String> {
+    match send_request(client, async |router| router.delete_feed(CONTESTED_FEED_ID).await).await {
+        Some(Ok(()) | Err(FeedError::NotFound)) => Ok(()),
+        result => Err(format!("the deletion of the contested feed gives {result:?}")),
     }
 }
 
