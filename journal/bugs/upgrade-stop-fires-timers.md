@@ -6,8 +6,8 @@
 
 **Cause.** Release 0.1 stored wall-clock deadlines and no [service time](../service-clock.md). The first leader started the service clock at the present wall time, after the stop.
 
-**Fix.** The first start saves the newest modification time of the WAL's files, before recovery writes to them. A leader starts the first clock of a group with streams at that time. Only the leader
-uses it, and its entries carry the result, so the nodes need not agree on it. The group's own state would not do: after a clean stop, it can hold no recent time at all.
+**Fix.** The first start saves the newest modification time of the WAL's files, before recovery writes to them. A leader starts the first clock of a group with streams at that time
+[of a quorum](earlier-stop-delays-timers.md). Its entries carry the result, so the nodes need not agree on it. The group's own state would not do: after a clean stop, it can hold no recent time at all.
 
 **Cost.** One small file. The idle time between the last write and the stop is not counted either, up to 30 days. A copy that resets the modification times counts the stop up to that copy.
 

@@ -128,7 +128,7 @@ pub struct NodeCondition {
     pub is_memory_low: bool,
     /// The node's `streams.retention`, which heartbeats report.
     pub retention_ms: u64,
-    /// When release 0.1 last wrote to the node's directory. The first service clock of its groups starts at this time.
+    /// When release 0.1 last wrote to the node's directory. Heartbeats report it, for a group's first service clock.
     pub legacy_stop_time: Option<tailwater_types::UnixMillis>,
     /// Identifies the node's oldest unfinished read of a hot file, which may serve a request, an upload or a snapshot.
     pub oldest_hot_read_id: Option<u64>,

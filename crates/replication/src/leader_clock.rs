@@ -347,12 +347,22 @@ impl Group {
         }
         let is_empty = self.is_empty(context);
         if is_empty || time.spread_ms <= MAX_CLOCK_SPREAD_MS {
-            let stop_time = context.condition.legacy_stop_time.filter(|_| !is_empty).unwrap_or(time.earliest);
+            let stop_time =
+                self.find_legacy_stop_time(context).filter(|_| !is_empty).unwrap_or(time.earliest);
             let start_time =
                 stop_time.clamp(time.earliest.saturating_sub(MAX_UPGRADE_DOWNTIME_MS), time.earliest);
             self.leader.clock.service =
                 Some(ServiceClock::start(start_time, self.replica.get_log().get_membership(), context));
         }
+    }
+
+    /// Returns until when a quorum of the voters ran release 0.1, or this node's stop time if too few have reported one.
+    fn find_legacy_stop_time(&self, context: &Context) -> Option<UnixMillis> {
+        let own_time = context.condition.legacy_stop_time;
+        let get_stop_time = |node| {
+            if node == context.config.node_id { own_time } else { context.health.find_legacy_stop_time(node) }
+        };
+        get_quorum_value(self.replica.get_log().get_membership(), get_stop_time).or(own_time)
     }
 
     /// Returns whether the group has no stream, and no unapplied command that could create one.

@@ -205,6 +205,8 @@ pub struct Heartbeat {
     pub retention_ms: u64,
     /// Identifies the sender's executable.
     pub binary_id: u32,
+    /// When release 0.1 last wrote to the sender's directory.
+    pub legacy_stop_time: Option<UnixMillis>,
 }
 
 /// Identifies one attempt of a request among those of its node.

@@ -71,6 +71,7 @@ impl Context {
             needs_clock: false,
             retention_ms: self.condition.retention_ms,
             binary_id: self.config.binary_id,
+            legacy_stop_time: self.condition.legacy_stop_time,
         }
     }
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{CommitDelay, Fitness, GroupId, Heartbeat, LeaderCapacity, NodeId, RunId};
+use tailwater_types::{CommitDelay, Fitness, GroupId, Heartbeat, LeaderCapacity, NodeId, RunId, UnixMillis};
 
 use self::disk::DiskSpeed;
 use self::heartbeats::HeartbeatSchedule;
@@ -162,6 +162,10 @@ impl FailureDetector {
 
     pub(crate) fn find_binary_id(&self, node: NodeId) -> Option<u32> {
         self.find_live_heartbeat(node).map(|heartbeat| heartbeat.binary_id)
+    }
+
+    pub(crate) fn find_legacy_stop_time(&self, node: NodeId) -> Option<UnixMillis> {
+        self.peers.get(&node)?.heartbeat?.0.legacy_stop_time
     }
 
     /// Returns whether messages pass to and from `node`.

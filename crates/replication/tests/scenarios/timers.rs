@@ -992,3 +992,24 @@ fn start_first_service_clock_at_the_stop_of_release_0_1() {
         assert!(lag_ms.abs_diff(expected_lag_ms) < 3_000, "lag_ms is {lag_ms}; expected {expected_lag_ms}");
     }
 }
+
+#[test]
+fn start_first_service_clock_at_the_stop_of_a_quorum() {
+    const QUORUM_DOWNTIME_MS: u64 = 60_000;
+    // Each node in turn has stopped first, and another one last.
+    for first_index in 0..NODES.len() {
+        let mut cluster = TestCluster::create();
+        let header = tailwater_streams::GroupHeader { stream_count: 1, ..Default::default() };
+        cluster.restart_from_header(&header);
+        let mut downtimes_ms = [600_000, QUORUM_DOWNTIME_MS, 10_000];
+        downtimes_ms.rotate_right(first_index);
+        for (id, downtime_ms) in NODES.into_iter().zip(downtimes_ms) {
+            let legacy_stop_time = Some(cluster.get_wall_time() - downtime_ms);
+            cluster[id].shard.set_condition(NodeCondition { legacy_stop_time, ..Default::default() });
+        }
+        let leader = cluster.wait_for_leader(&NODES);
+        let time = cluster[leader].shard.read_group_time(GROUP).unwrap();
+        let lag_ms = cluster.get_wall_time() - time.service.unwrap();
+        assert!(lag_ms.abs_diff(QUORUM_DOWNTIME_MS) < 3_000, "lag_ms is {lag_ms} with {downtimes_ms:?}");
+    }
+}
