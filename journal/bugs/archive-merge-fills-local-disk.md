@@ -23,4 +23,4 @@ smaller merges add up.
 
 This repeats [the same mistake of segments' merges](merges-fill-local-disk.md).
 
-**Test.** [`archive_merge_fills_local_disk.py`](../../tests/known-bugs/slow/archive_merge_fills_local_disk.py) is expected to fail.
+**Test.** [`archive_merge_fills_local_disk.py`](../../tests/known-bugs/slow/archive_merge_fills_local_disk.py) is expected to fail. The bug showed in its one run at 58bd5afe: the free space fell from 158 to 1 MiB, and all 60 deletions got 503.

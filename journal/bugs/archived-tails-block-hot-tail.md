@@ -16,4 +16,4 @@
 
 **Elsewhere (not run).** The refresh after a link reset or a `PATCH` of the expiry, and TTL renewals, use the same queue. The [search for a leader](leader-search-waits-for-bucket.md) and the [admission of reads](archive-lookups-starve-hot-reads.md) have the same assumption.
 
-**Test.** [`archived_tails_block_hot_tail.py`](../../tests/known-bugs/slow/archived_tails_block_hot_tail.py) is expected to fail.
+**Test.** [`archived_tails_block_hot_tail.py`](../../tests/known-bugs/slow/archived_tails_block_hot_tail.py) is expected to fail. It passed in its first run, at f07b3f41 beside three other tests, for an unknown reason. The tail was silent for 79 s in one run each at 61ca79ea, 17ad85da and 4966cee3.

@@ -16,4 +16,4 @@
 
 **Elsewhere.** It needs 16 replicas to exceed the free space, so few groups or a few large ones. Deltas share `delta_budget_bytes` in the same way: 24 deltas with about 140 MB took 673 MB of transfers.
 
-**Test.** [`concurrent_snapshots_never_fit.py`](../../tests/known-bugs/slow/concurrent_snapshots_never_fit.py) is expected to fail.
+**Test.** [`concurrent_snapshots_never_fit.py`](../../tests/known-bugs/slow/concurrent_snapshots_never_fit.py) is expected to fail. The bug showed in its one run at 58bd5afe: the node received 1,657 MiB, and installed nothing.

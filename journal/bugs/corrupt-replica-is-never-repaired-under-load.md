@@ -16,4 +16,4 @@
 
 **Elsewhere.** The rebuild of a diverged replica takes the same path, and no upload ends it. So does every snapshot whose source is a follower.
 
-**Test.** [`corrupt_replica_is_never_repaired_under_load.py`](../../tests/known-bugs/slow/corrupt_replica_is_never_repaired_under_load.py) is expected to fail.
+**Test.** [`corrupt_replica_is_never_repaired_under_load.py`](../../tests/known-bugs/slow/corrupt_replica_is_never_repaired_under_load.py) is expected to fail. The bug showed in its one run at 4966cee3: the replica was corrupt after 102 s.

@@ -18,4 +18,4 @@ requested. With 1.5 s and 480 objects, 1,140 DELETEs went to 400 keys (one run).
 
 **Elsewhere (not tested).** A bulk deletion that takes over 30 s; one key that always fails, such as a locked object; the archive's `collection.rs`, with up to 512 tables per call.
 
-**Test.** [`delete_queue_exceeds_its_timeout.py`](../../tests/known-bugs/slow/delete_queue_exceeds_its_timeout.py) is expected to fail.
+**Test.** [`delete_queue_exceeds_its_timeout.py`](../../tests/known-bugs/slow/delete_queue_exceeds_its_timeout.py) is expected to fail. The bug showed in its one run at f07b3f41: 80 of 380 objects remained, and 640 DELETEs went to 300 keys.

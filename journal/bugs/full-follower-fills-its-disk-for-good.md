@@ -16,4 +16,4 @@
 
 **Elsewhere.** Each further leader adds its own log memory.
 
-**Test.** [`full_follower_fills_its_disk_for_good.py`](../../tests/known-bugs/slow/full_follower_fills_its_disk_for_good.py) is expected to fail.
+**Test.** [`full_follower_fills_its_disk_for_good.py`](../../tests/known-bugs/slow/full_follower_fills_its_disk_for_good.py) is expected to fail. It passed in one run at 4966cee3. In both runs at 58bd5afe, the node was still behind after 80 s, with 92 and 5 MiB free. It covers the crash, not the hot budget.

@@ -18,3 +18,6 @@ must still detect every loss. That was not tried, because a missed loss could le
 
 **Tests.** `deliver_pings_and_pongs_ahead_of_earlier_relayed_messages` in `crates/node` fails without the fix. `tests/known-bugs/large_appends_delay_relayed_path.py`
 is expected to fail.
+
+At 58bd5afe it passed in three runs, with 1.4 to 1.8 s against its limit of 2 s. Release 0.3 took 3.1 s in two alternating runs. The likely reason is 2833e672, whose
+leader grants large writes in turn, but that was not bisected. Relayed messages are still numbered, so a small append still waits.

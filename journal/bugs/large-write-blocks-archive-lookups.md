@@ -21,4 +21,4 @@ a local row needs a lookup.
 **Elsewhere (by reading).** The budget is per shard, so the worker's other groups are affected, and so are reads of absent names
 and requests for cached archived streams. Small writes to many different archived names have no partial limit at all.
 
-**Test.** [`large_write_blocks_archive_lookups.py`](../../tests/known-bugs/slow/large_write_blocks_archive_lookups.py) is expected to fail.
+**Test.** [`large_write_blocks_archive_lookups.py`](../../tests/known-bugs/slow/large_write_blocks_archive_lookups.py) is expected to fail. The bug showed in its one run at f07b3f41: 82 of 85 creations were refused.

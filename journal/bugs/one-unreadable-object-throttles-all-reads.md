@@ -20,4 +20,4 @@ Each refusal doubles the gap between all GETs (`throttle.rs`), and each damaged 
 
 **Elsewhere (not tested).** Archive lookups share that throttle, so creations and appends may fail too. Likewise `SlowDownWrite` from one erasure set, and GCS's 429 for one object.
 
-**Test.** [`one_unreadable_object_throttles_all_reads.py`](../../tests/known-bugs/slow/one_unreadable_object_throttles_all_reads.py) is expected to fail.
+**Test.** [`one_unreadable_object_throttles_all_reads.py`](../../tests/known-bugs/slow/one_unreadable_object_throttles_all_reads.py) is expected to fail. The bug showed in its one run at 4966cee3: 338 of 1,500 reads of intact streams failed. It uses the proxy.

@@ -19,4 +19,4 @@ The check that counts all members and the coordinator (`crates/node/src/health/m
 
 **Elsewhere.** The same verdict ends a node's tails, and makes it check whether its permit is outdated (`ownership/service/permit.rs`).
 
-**Test.** [`partitioned_nodes_stay_ready.py`](../../tests/known-bugs/slow/partitioned_nodes_stay_ready.py) is expected to fail.
+**Test.** [`partitioned_nodes_stay_ready.py`](../../tests/known-bugs/slow/partitioned_nodes_stay_ready.py) is expected to fail. The bug showed in its one run at 4966cee3: all three nodes stayed ready, and 49 of 60 appends failed.

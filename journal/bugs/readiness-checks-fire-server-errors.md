@@ -16,4 +16,4 @@
 
 **Elsewhere** (not run): every state that is unready for over five minutes, such as a disk's replacement or a long catch-up, and the readiness probe in `tailwater.yaml`. The rule could use `tailwater_refusals_total`.
 
-**Test.** [`readiness_checks_fire_server_errors.py`](../../tests/known-bugs/slow/readiness_checks_fire_server_errors.py) is expected to fail.
+**Test.** [`readiness_checks_fire_server_errors.py`](../../tests/known-bugs/slow/readiness_checks_fire_server_errors.py) is expected to fail. The bug showed in its one run at f07b3f41: the critical alert was pending.

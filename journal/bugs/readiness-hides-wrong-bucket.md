@@ -14,4 +14,4 @@
 
 **Workaround.** Read the log of a node that does not join. Do not run `cluster init` on it.
 
-**Test.** [`readiness_hides_wrong_bucket.py`](../../tests/known-bugs/slow/readiness_hides_wrong_bucket.py) is expected to fail.
+**Test.** [`readiness_hides_wrong_bucket.py`](../../tests/known-bugs/slow/readiness_hides_wrong_bucket.py) is expected to fail. The bug showed in its one run at f07b3f41: the answer was the same.

@@ -19,4 +19,4 @@ outdated (`journal/placement.md` § What tests found). The manual omits it, and 
 
 **Elsewhere.** None seen.
 
-**Test.** [`rebooted_node_unready_without_coordinator.py`](../../tests/known-bugs/slow/rebooted_node_unready_without_coordinator.py) is expected to fail.
+**Test.** [`rebooted_node_unready_without_coordinator.py`](../../tests/known-bugs/slow/rebooted_node_unready_without_coordinator.py) is expected to fail. The bug showed in its one run at 4966cee3: the answer was the same.

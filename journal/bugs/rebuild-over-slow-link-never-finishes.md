@@ -16,4 +16,4 @@
 
 **Elsewhere.** By calculation, any path below about 7 Mbit/s, or 13 Mbit/s with pages of large fragments. Packet loss can bring one TCP connection that low. Deltas and moves use the same code.
 
-**Test.** [`rebuild_over_slow_link_never_finishes.py`](../../tests/known-bugs/slow/rebuild_over_slow_link_never_finishes.py) is expected to fail.
+**Test.** [`rebuild_over_slow_link_never_finishes.py`](../../tests/known-bugs/slow/rebuild_over_slow_link_never_finishes.py) is expected to fail. The bug showed in its one run at f07b3f41: 12 snapshots were installed after 129 s.

@@ -20,4 +20,4 @@ the checkpoint with the applied state, or request a new one.
 
 **Elsewhere.** `crates/tiering/src/read/archive.rs` judges a missing archive table in the same way, which would refuse appends too. Confirmations and one merge also reported deleted objects as missing.
 
-**Test.** [`returning_leader_refuses_cold_reads.py`](../../tests/known-bugs/slow/returning_leader_refuses_cold_reads.py) is expected to fail.
+**Test.** [`returning_leader_refuses_cold_reads.py`](../../tests/known-bugs/slow/returning_leader_refuses_cold_reads.py) is expected to fail. The bug showed in its one run at 4966cee3: reads failed after 3 of 3 reconnections.

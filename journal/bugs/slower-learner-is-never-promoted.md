@@ -16,4 +16,4 @@
 
 **Elsewhere.** A learner in a farther zone, or one with long cycles. `MAX_TRANSFER_LAG` in `crates/replication/src/successor.rs` is also a count of entries.
 
-**Test.** [`slower_learner_is_never_promoted.py`](../../tests/known-bugs/slow/slower_learner_is_never_promoted.py) is expected to fail.
+**Test.** [`slower_learner_is_never_promoted.py`](../../tests/known-bugs/slow/slower_learner_is_never_promoted.py) is expected to fail. The bug showed in its one run at 4966cee3: the group stayed under-replicated for 61 s.

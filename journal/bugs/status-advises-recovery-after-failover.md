@@ -19,4 +19,4 @@ their reports, but keeps only the errors.
 
 **Elsewhere.** The advice to run `trust-disk` uses the same list of unreachable nodes.
 
-**Test.** [`status_advises_recovery_after_failover.py`](../../tests/known-bugs/slow/status_advises_recovery_after_failover.py) is expected to fail.
+**Test.** [`status_advises_recovery_after_failover.py`](../../tests/known-bugs/slow/status_advises_recovery_after_failover.py) is expected to fail. The bug showed in its one run at 4966cee3: the advice appeared in 4 of 6 rounds.

@@ -18,4 +18,4 @@
 
 **Workaround.** The [alerts](../../docs/monitoring.md) and their [runbooks](../../docs/runbooks.md) cover a dead node, the store and the hot budget.
 
-**Test.** [`status_omits_remedies.py`](../../tests/known-bugs/slow/status_omits_remedies.py) is expected to fail.
+**Test.** [`status_omits_remedies.py`](../../tests/known-bugs/slow/status_omits_remedies.py) is expected to fail. The bug showed in its one run at f07b3f41: `remedies` was empty beside a dead node and a store outage. It does not cover the other observations.

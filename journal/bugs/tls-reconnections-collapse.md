@@ -23,4 +23,4 @@
 
 **Elsewhere.** The token queue had this mistake until 2cbd8c84.
 
-**Test.** [`tls_reconnections_collapse.py`](../../tests/known-bugs/slow/tls_reconnections_collapse.py) is expected to fail.
+**Test.** [`tls_reconnections_collapse.py`](../../tests/known-bugs/slow/tls_reconnections_collapse.py) is expected to fail. The bug showed in its one run at 58bd5afe: 967 of 6,000 readers were connected after 60 s.

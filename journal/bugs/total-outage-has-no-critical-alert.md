@@ -18,4 +18,4 @@
 
 **Workaround.** Add a critical rule on `max(up{job="tailwater"}) == 0`. That was not tested.
 
-**Test.** [`total_outage_has_no_critical_alert.py`](../../tests/known-bugs/slow/total_outage_has_no_critical_alert.py) is expected to fail.
+**Test.** [`total_outage_has_no_critical_alert.py`](../../tests/known-bugs/slow/total_outage_has_no_critical_alert.py) is expected to fail. The bug showed in its one run at f07b3f41: only a warning remained.

@@ -18,4 +18,4 @@
 
 **Workaround.** Free a tenth of the size of `rows/`, plus 35 MB, before the upgrade. The manual now says so.
 
-**Test.** [`upgrade_needs_more_free_space.py`](../../tests/known-bugs/slow/upgrade_needs_more_free_space.py) is expected to fail.
+**Test.** [`upgrade_needs_more_free_space.py`](../../tests/known-bugs/slow/upgrade_needs_more_free_space.py) is expected to fail. The bug showed in one run at 61ca79ea, and in one of three at 58bd5afe. In the other two, `rows/` went from 627 to 576 MB, and from 595 to 610 MB. No commit is known to explain that: the only change of the row store adds parity.

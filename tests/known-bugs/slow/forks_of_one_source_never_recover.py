@@ -51,8 +51,7 @@ async def run_clients(cluster):
     read = await asyncio.to_thread(send_request, "GET", cluster.get_stream_url(1, "template/0"))
     return bool(pending), (
         f"{len(pending)} of {CLIENT_COUNT} forks are missing {time.monotonic() - end_time:.0f} s after the "
-        "outage; "
-        f"a read of the source got {read.status}"
+        f"outage; a read of the source got {read.status}"
     )
 
 
