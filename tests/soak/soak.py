@@ -99,9 +99,9 @@ def print_sample(label: str, cluster: dict[str, Any]) -> None:
 
 
 def list_excess_keys(cluster: dict[str, Any], run_count: int) -> list[str]:
-    """Returns all keys but the catalog, a probe, a heartbeat, and a record for each run, node and group."""
+    """Returns all keys but one catalog, probe, heartbeat, version, and record of each run, node and group."""
     keys: list[str] = json.loads(send_request(cluster["object_store"]["url"] + "/_keys"))
-    pattern = re.compile(r"/(cluster\.json$|probe$|owners/|positions/\d+/|references/\d+/)")
+    pattern = re.compile(r"/(cluster\.json$|probe$|cluster-versions/|owners/|positions/\d+/|references/\d+/)")
     expected_keys = {match[1]: key for key in keys if (match := pattern.search(key))}
     run_keys = [key for key in keys if "/runs/" in key][:run_count]
     return sorted(set(keys) - {*expected_keys.values(), *run_keys})
