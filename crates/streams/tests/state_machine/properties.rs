@@ -262,15 +262,15 @@ fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f6
 /// Each replica checkpoints, evicts rows, restarts and computes its checksum at other times, also around the activation.
 #[test]
 fn compute_equal_checksums_on_every_replica() {
-    for seed in 0..SEED_COUNT {
+    let versions = [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4];
+    for (seed, version) in (0..SEED_COUNT).flat_map(|seed| versions.map(|version| (seed, version))) {
         let mut replicas = create_replicas();
         let mut random = StdRng::seed_from_u64(!seed);
         let mut generator = Generator::new(seed, replicas[0].0.time, None);
         let activation_index = random.random_range(1..ENTRY_COUNT / 2);
         for index in 1..=ENTRY_COUNT {
             if index == activation_index {
-                let versions = [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4];
-                let command = Command::ActivateVersion(versions[seed as usize % 2]);
+                let command = Command::ActivateVersion(version);
                 generator.log.push(LogRecord { time: generator.time, command });
             }
             let record =
@@ -283,14 +283,14 @@ fn compute_equal_checksums_on_every_replica() {
                     checksums.insert(replica.machines.compute_state_checksum(GROUP));
                 }
             }
-            assert!(checksums.len() <= 1, "seed {seed}, index {index}: {record:?}");
+            assert!(checksums.len() <= 1, "seed {seed}, {version:?}, index {index}: {record:?}");
             assert!(checksums.iter().all(|checksum| checksum.is_some() == (index >= activation_index)));
         }
         let mut follower = Replica::new(3000);
         follower.replay_records(&generator.log);
         let [checksum, expected_checksum] =
             [&mut follower, &mut replicas[0].0].map(|replica| replica.machines.compute_state_checksum(GROUP));
-        assert_eq!(checksum, expected_checksum, "seed {seed}");
+        assert_eq!(checksum, expected_checksum, "seed {seed}, {version:?}");
     }
 }
 
