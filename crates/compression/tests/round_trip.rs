@@ -40,7 +40,7 @@ fn build_messages(stream_number: u64, sequence: u64, data: Bytes) -> [Message; 4
         commit_index: index,
         replicated_index: index,
         round: 1,
-        entries: [Entry { term: Term(2), payload: Payload::Command(record.encode()) }].into(),
+        entries: [Entry { term: Term(2), payload: Payload::from_command(record.encode()) }].into(),
     };
     let request = Box::new(Request::Write(command));
     let event = TailEvent::Appended { offset: StreamOffset(100 * sequence), data, close_reason: None };

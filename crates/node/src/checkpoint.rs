@@ -67,6 +67,9 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
     let wal_replay_from = shared.wal.queue.get_next_sequence();
     node.workers.call_all(WorkerRequest::BeginCheckpoint).await;
     let captures = capture_groups(node).await;
+    if let Some((capture, _)) = captures.iter().find(|(capture, _)| capture.has_corrupt_entry) {
+        return Err(NodeError::CorruptEntry(capture.group));
+    }
     let wall_time = node.get_wall_time();
     if captures.is_empty() && !is_forced && !shared.store.is_maintenance_due(wall_time) {
         return Ok(0);

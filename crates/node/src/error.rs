@@ -5,7 +5,7 @@ use std::io;
 use tailwater_placement::{DescriptorError, MemberChangeError};
 use tailwater_replica_store::StoreError;
 use tailwater_replication::FormatError;
-use tailwater_types::{ClusterId, ClusterVersion, NodeId, VersionRange};
+use tailwater_types::{ClusterId, ClusterVersion, GroupId, NodeId, VersionRange};
 
 /// Why a node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +65,9 @@ pub enum NodeError {
     /// A checkpoint has found changed bytes in memory. The disk is intact.
     #[error(transparent)]
     Memory(StoreError),
+    /// A log entry differs from its checksum. The disk is intact.
+    #[error("a log entry of group {0} has changed in memory; check this machine's RAM")]
+    CorruptEntry(GroupId),
     /// A disk operation failed. After a failed write or fsync the content of the disk is unknown.
     #[error("cannot {operation}: {cause}")]
     Disk {

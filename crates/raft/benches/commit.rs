@@ -84,7 +84,9 @@ impl Benchmark {
         }
         while *applied_index < replica.get_commit_index() {
             *applied_index += 1;
-            if let Payload::Command(command) = &replica.get_log().get_entry(*applied_index).unwrap().payload {
+            if let Payload::Command(command, _) =
+                &replica.get_log().get_entry(*applied_index).unwrap().payload
+            {
                 self.applied_bytes += command.len();
             }
         }

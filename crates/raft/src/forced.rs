@@ -55,7 +55,7 @@ impl Replica {
         let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
         self.append_payload(Payload::Membership(Box::new(membership)));
         for command in commands {
-            self.append_payload(Payload::Command(command.clone()));
+            self.append_payload(Payload::from_command(command.clone()));
         }
     }
 

@@ -174,7 +174,7 @@ impl Replica {
 
     /// Appends a command and returns its index, if [`Replica::accepts_proposals`].
     pub fn propose_command(&mut self, command: Bytes) -> Option<LogIndex> {
-        self.accepts_proposals().then(|| self.append_payload(Payload::Command(command)))
+        self.accepts_proposals().then(|| self.append_payload(Payload::from_command(command)))
     }
 
     /// Starts a read on the leader and returns `(round, index)`. The read is linearizable once
@@ -229,6 +229,11 @@ impl Replica {
                     && (is_blocked || !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up))
                 {
                     (entry_count, is_held_back) = (0, true);
+                }
+                // Only a catch-up sends entries that have waited in memory.
+                if is_catch_up && log.has_corrupt_entry(index, entry_count) {
+                    environment.report_corrupt_entry();
+                    entry_count = 0;
                 }
                 if entry_count == 0 && !must_send {
                     break;

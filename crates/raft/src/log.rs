@@ -14,7 +14,7 @@ const RETAINED_CAPACITY: usize = 64;
 /// Returns the memory that `entry` takes in a log.
 pub fn get_entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
-        Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len(),
+        Payload::Command(command, _) => ENTRY_OVERHEAD_BYTES + command.len(),
         Payload::Empty | Payload::Membership(_) | Payload::Generations(_) => ENTRY_OVERHEAD_BYTES,
     }
 }
@@ -91,6 +91,12 @@ impl Log {
         self.entries.range(start..start + entry_count)
     }
 
+    /// Returns whether any of `entry_count` retained entries after `index` differs from its checksum.
+    #[inline]
+    pub fn has_corrupt_entry(&self, index: LogIndex, entry_count: usize) -> bool {
+        self.iter_after(index, entry_count).any(|entry| entry.payload.is_corrupt())
+    }
+
     /// Starts loading the memory that the next entry will occupy into the CPU cache.
     #[inline]
     pub fn prefetch_next_slot(&self) {
@@ -130,7 +136,7 @@ impl Log {
             Payload::Generations(generations) => {
                 self.generations.push_version(index, (**generations).clone())
             }
-            Payload::Command(_) | Payload::Empty => {}
+            Payload::Command(..) | Payload::Empty => {}
         }
         self.byte_count += get_entry_bytes(&entry);
         self.entries.push_back(entry);
@@ -156,7 +162,7 @@ impl Log {
             match entry.payload {
                 Payload::Membership(_) => self.memberships.compact_through(self.base.index),
                 Payload::Generations(_) => self.generations.compact_through(self.base.index),
-                Payload::Command(_) | Payload::Empty => {}
+                Payload::Command(..) | Payload::Empty => {}
             }
         }
         if self.entries.capacity() > RETAINED_CAPACITY.max(self.entries.len() * 8) {

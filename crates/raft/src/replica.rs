@@ -24,6 +24,12 @@ pub trait Environment {
         self.send(destination, append.into_message());
     }
 
+    /// Reports that entries were not sent, because one differs from its checksum. Only [`Replica::replicate_entries`]
+    /// calls this.
+    fn report_corrupt_entry(&mut self) {
+        panic!("a log entry has changed in memory");
+    }
+
     /// Returns whether the failure detector trusts this replica's leader. If so, pre-votes are refused.
     fn is_leader_alive(&self) -> bool;
 

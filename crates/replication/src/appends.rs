@@ -15,6 +15,7 @@ struct AppendEnvironment<'a, 'b, O> {
     outbox: &'a mut O,
     /// The destination and the last index of each small append of uncommitted entries.
     samples: &'a mut SmallVec<[(NodeId, LogIndex); 4]>,
+    is_corrupt: &'a mut bool,
 }
 
 impl<O: Outbox> Environment for AppendEnvironment<'_, '_, O> {
@@ -31,6 +32,10 @@ impl<O: Outbox> Environment for AppendEnvironment<'_, '_, O> {
             self.samples.push((destination, previous.index + entries.len() as u64));
         }
         self.outbox.send_append(destination, self.group, append);
+    }
+
+    fn report_corrupt_entry(&mut self) {
+        *self.is_corrupt = true;
     }
 
     fn is_leader_alive(&self) -> bool {
@@ -50,10 +55,14 @@ impl Group {
     /// Returns true if entries remain that the send limit has held back.
     #[inline]
     pub(crate) fn send_appends(&mut self, context: &mut Context, outbox: &mut impl Outbox) -> bool {
-        let (group, mut samples) = (self.id, SmallVec::new());
+        let (group, mut samples, mut is_corrupt) = (self.id, SmallVec::new(), false);
         let is_held_back = self.call_replica(context, |replica, inner| {
-            replica.replicate_entries(&mut AppendEnvironment { inner, group, outbox, samples: &mut samples })
+            let (samples, is_corrupt) = (&mut samples, &mut is_corrupt);
+            replica.replicate_entries(&mut AppendEnvironment { inner, group, outbox, samples, is_corrupt })
         });
+        if is_corrupt {
+            self.report_corrupt_entry(context);
+        }
         // Only these appends, and only to a voter, show how fast its node is for live traffic.
         for &(node, index) in &samples {
             let is_typical = || is_voter(self.replica.get_log().get_membership(), node);

@@ -2,7 +2,8 @@
 
 use std::ops::Deref;
 
-use tailwater_streams::{Applied, LogRecord, RowMiss};
+use tailwater_streams::{Applied, LogRecord, PREFETCH_BATCH_LENGTH, RowMiss};
+use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{LogIndex, LogPosition, Payload};
 
 use crate::activation::decode_supported_record;
@@ -29,6 +30,8 @@ const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
 pub(crate) struct ApplyProgress {
     /// Invariant: `log.base.index <= applied_index <= commit_index`.
     applied_index: LogIndex,
+    /// The number of entries after `applied_index` whose checksums are verified.
+    verified_entry_count: u16,
     /// The commit index in the last append from a leader.
     leader_commit_index: LogIndex,
     /// Whether the replica has lacked committed entries after every append of this run. `None` before the first.
@@ -54,7 +57,7 @@ impl ApplyProgress {
 
     /// Notes that the state machine is being replaced by one at `applied_index`.
     pub(crate) fn note_replacement(&mut self, applied_index: LogIndex) {
-        self.applied_index = applied_index;
+        (self.applied_index, self.verified_entry_count) = (applied_index, 0);
     }
 
     pub(crate) fn end_deferral(&mut self) {
@@ -140,7 +143,15 @@ impl Group {
                 context.memory.pause_apply();
                 return false;
             }
-            let batch_end_index = end_index.min(self.state_check.get_requested_index());
+            if self.apply.verified_entry_count == 0 {
+                let Some(entry_count) = self.verify_next_entries(end_index, context) else {
+                    self.report_corrupt_entry(context);
+                    return false;
+                };
+                self.apply.verified_entry_count = entry_count;
+            }
+            let verified_index = self.apply.applied_index + u64::from(self.apply.verified_entry_count);
+            let batch_end_index = end_index.min(verified_index).min(self.state_check.get_requested_index());
             if !self.replay_appends(batch_end_index, context) && self.apply_next_entry(context).is_err() {
                 self.prefetch_later_entries(context);
                 return false;
@@ -148,6 +159,27 @@ impl Group {
             self.report_due_checksum(context);
         }
         self.apply.applied_index < self.replica.get_commit_index() && !self.apply.has_undecodable_entry
+    }
+
+    /// Verifies at least one unapplied entry, and none after `end_index`. Returns their number, or `None` if one has
+    /// changed in memory. A proposal is verified instead of its entry, because that is the copy that is applied.
+    #[inline]
+    fn verify_next_entries(&self, end_index: LogIndex, context: &mut Context) -> Option<u16> {
+        let (log, applied_index) = (self.replica.get_log(), self.apply.applied_index);
+        let mut entry_count = PREFETCH_BATCH_LENGTH.min((end_index - applied_index) as usize);
+        if let Some(proposal) = self.leader.proposals.get_first() {
+            if proposal.index == applied_index + 1 {
+                let entry = log.get_entry(proposal.index).expect("unapplied entries are retained");
+                return context.proposals.verify_proposal(proposal, &entry.payload).then_some(1);
+            }
+            entry_count = entry_count.min((proposal.index - applied_index - 1) as usize);
+        }
+        for entry in log.iter_from(applied_index + 1).take(entry_count) {
+            if let Payload::Command(encoded_record, _) = &entry.payload {
+                prefetch_value(&encoded_record[..]);
+            }
+        }
+        (!log.has_corrupt_entry(applied_index, entry_count)).then_some(entry_count as u16)
     }
 
     /// Applies a batch of appends through `end_index`, if nobody waits for their results. Returns whether it applied any.
@@ -161,7 +193,7 @@ impl Group {
         let encoded_records =
             entries.take((end_index - self.apply.applied_index) as usize).map_while(|entry| {
                 match &entry.payload {
-                    Payload::Command(encoded_record) => Some(&encoded_record[..]),
+                    Payload::Command(encoded_record, _) => Some(&encoded_record[..]),
                     _ => None,
                 }
             });
@@ -173,6 +205,7 @@ impl Group {
     fn note_applied_entries(&mut self, entry_count: u64, context: &mut Context) {
         if entry_count > 0 {
             self.apply.applied_index += entry_count;
+            self.apply.verified_entry_count -= entry_count as u16;
             assert!(
                 self.apply.applied_index <= self.replica.get_commit_index(),
                 "group {}: applied_index {} exceeds commit_index {}",
@@ -200,7 +233,8 @@ impl Group {
                 return;
             }
             self.apply.prefetched_index = index;
-            if let Some(Payload::Command(encoded_record)) = log.get_entry(index).map(|entry| &entry.payload)
+            if let Some(Payload::Command(encoded_record, _)) =
+                log.get_entry(index).map(|entry| &entry.payload)
                 && encoded_record.len() <= MAX_PREFETCH_ENTRY_BYTES
                 && let Ok(record) = LogRecord::decode(encoded_record)
             {
@@ -212,7 +246,7 @@ impl Group {
     fn apply_next_entry(&mut self, context: &mut Context) -> Result<(), RowMiss> {
         let index = self.apply.applied_index + 1;
         let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
-        if let Payload::Command(encoded_record) = &entry.payload {
+        if let Payload::Command(encoded_record, _) = &entry.payload {
             let position = LogPosition { term: entry.term, index };
             if self.leader.proposals.get_first().is_some_and(|proposal| proposal.index == index) {
                 self.apply_first_proposal(position, context)?;

@@ -34,6 +34,8 @@ pub struct GroupCapture {
     pub wal_sequence: u64,
     /// What happens to the rows and fragments.
     pub action: CheckpointAction,
+    /// Whether a log entry has changed in memory. The owner must then save nothing, and restart from the WAL.
+    pub has_corrupt_entry: bool,
 }
 
 /// What a shard needs to know about a staged snapshot.
@@ -82,11 +84,12 @@ pub(crate) struct CheckpointState {
     previous_index: LogIndex,
     replacement: Option<Box<Replacement>>,
     is_changed: bool,
+    has_corrupt_entry: bool,
 }
 
 impl CheckpointState {
     pub(crate) fn new(index: LogIndex) -> Self {
-        Self { index, previous_index: index, replacement: None, is_changed: false }
+        Self { index, previous_index: index, replacement: None, is_changed: false, has_corrupt_entry: false }
     }
 
     /// Returns the applied index in the last finished checkpoint.
@@ -109,6 +112,14 @@ impl Group {
     /// Returns whether the replica ignores all input until a checkpoint replaces its state on disk.
     pub(crate) fn is_frozen(&self) -> bool {
         self.checkpoint.replacement.is_some()
+    }
+
+    /// Starts a checkpoint whose capture has [`GroupCapture::has_corrupt_entry`].
+    #[cold]
+    pub(crate) fn report_corrupt_entry(&mut self, context: &mut Context) {
+        self.checkpoint.has_corrupt_entry = true;
+        self.checkpoint.is_changed = true;
+        context.request_checkpoint();
     }
 
     pub(crate) fn begin_removal(&mut self, context: &mut Context) {
@@ -173,7 +184,12 @@ impl Shard {
             divergence_index: group.state_check.get_divergence_index(),
         }
         .encode();
-        GroupCapture { group: id, raft_state, applied_index: group.get_applied_index(), wal_sequence, action }
+        // The unapplied entries in `raft_state` replace their copies in the WAL.
+        let (log, applied_index) = (group.replica.get_log(), group.get_applied_index());
+        let unapplied_count = (log.get_last().index - applied_index) as usize;
+        let has_corrupt_entry =
+            group.checkpoint.has_corrupt_entry || log.has_corrupt_entry(applied_index, unapplied_count);
+        GroupCapture { group: id, raft_state, applied_index, wal_sequence, action, has_corrupt_entry }
     }
 
     /// Reports that everything captured is durable and visible to row loads and stored reads.

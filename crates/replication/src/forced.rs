@@ -49,7 +49,7 @@ pub struct UncommittedPage {
 }
 
 fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
-    let Payload::Command(record) = &entry.payload else { return None };
+    let Payload::Command(record, _) = &entry.payload else { return None };
     LogRecord::decode(record).ok()?.get_stream_command().cloned()
 }
 

@@ -308,7 +308,7 @@ impl Group {
         let log = self.replica.get_log();
         let unapplied_time =
             (self.get_applied_index() + 1).iter_through(log.get_last().index).rev().find_map(|index| {
-                let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
+                let Payload::Command(record, _) = &log.get_entry(index)?.payload else { return None };
                 Some(LogRecord::decode(record).ok()?.time)
             });
         self.leader.clock.entry_wall_time =
@@ -375,7 +375,7 @@ impl Group {
         let mut unapplied_entries = (self.get_applied_index() + 1)
             .iter_through(log.get_last().index)
             .filter_map(|index| log.get_entry(index));
-        unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(_)))
+        unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(..)))
     }
 
     /// Decides whether the time since the previous check counts. Runs with each of the leader's heartbeats.

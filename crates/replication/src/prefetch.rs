@@ -63,7 +63,7 @@ impl Shard {
             self.groups.get(*ids.get(index + distance)?)?.replica.find_first_unsaved_entry()
         };
         find_entry(4).inspect(|entry| prefetch_value(*entry));
-        if let Some(Entry { payload: Payload::Command(record), .. }) = find_entry(2) {
+        if let Some(Entry { payload: Payload::Command(record, _), .. }) = find_entry(2) {
             prefetch_value(&record[..]);
         }
     }

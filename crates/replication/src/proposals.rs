@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup};
 use tailwater_streams::{Command, GroupTime, LogRecord};
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
-    Bytes, ClusterVersion, ForkStep, LatencyHistogram, LogIndex, Operation, StreamCommand, StreamName,
-    VersionRange,
+    Bytes, ClusterVersion, ForkStep, LatencyHistogram, LogIndex, Operation, Payload, StreamCommand,
+    StreamName, VersionRange,
 };
 
 use crate::Shard;
@@ -50,6 +51,21 @@ impl Proposed {
         match self {
             Self::Write(_, write) => Some(&write.command),
             Self::Maintenance { record, .. } => record.get_stream_command(),
+        }
+    }
+
+    /// Replaces the content of `buffer` with the entry's command.
+    #[inline]
+    fn encode_record(&self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        match self {
+            Self::Write(time, ProposedWrite { command, lookup: Some(lookup), .. }) => {
+                let write = (command.clone(), ArchiveLookup::clone(lookup));
+                LogRecord { time: *time, command: Command::StreamAfterLookup(Box::new(write)) }
+                    .encode_into(buffer);
+            }
+            Self::Write(time, write) => LogRecord::encode_write_into(*time, &write.command, buffer),
+            Self::Maintenance { record, .. } => record.encode_into(buffer),
         }
     }
 
@@ -195,6 +211,13 @@ impl ProposalContext {
         self.totals
     }
 
+    /// Returns whether `proposal` still encodes to the command that the checksum in `payload` covers.
+    #[inline]
+    pub(crate) fn verify_proposal(&mut self, proposal: &Proposal, payload: &Payload) -> bool {
+        proposal.content.encode_record(&mut self.encode_buffer);
+        matches!(payload, Payload::Command(_, checksum) if *checksum == compute_checksum(&self.encode_buffer))
+    }
+
     /// Records and returns the time from a write's proposal to its application at `now`.
     #[inline]
     pub(crate) fn record_commit(
@@ -315,16 +338,7 @@ impl ProposalPermit<'_> {
     #[inline]
     fn append_proposal(&mut self, content: Proposed, context: &mut Context) -> LogIndex {
         let buffer = &mut context.proposals.encode_buffer;
-        buffer.clear();
-        match &content {
-            Proposed::Write(time, ProposedWrite { command, lookup: Some(lookup), .. }) => {
-                let write = (command.clone(), ArchiveLookup::clone(lookup));
-                LogRecord { time: *time, command: Command::StreamAfterLookup(Box::new(write)) }
-                    .encode_into(buffer);
-            }
-            Proposed::Write(time, write) => LogRecord::encode_write_into(*time, &write.command, buffer),
-            Proposed::Maintenance { record, .. } => record.encode_into(buffer),
-        }
+        content.encode_record(buffer);
         let (group, byte_count) = (&mut *self.group, buffer.len() + size_of::<Proposal>());
         let index = group.replica.propose_command(Bytes::copy_from_slice(buffer));
         let index = index.expect("a permit exists only while the replica accepts proposals");

@@ -42,7 +42,7 @@ fn convert_members(members: Members) -> Generations {
 impl From<Entry> for tailwater_types::Entry {
     fn from(Entry { term, payload }: Entry) -> Self {
         let payload = match payload {
-            Payload::Command(command) => tailwater_types::Payload::Command(command),
+            Payload::Command(command) => tailwater_types::Payload::from_command(command),
             Payload::Empty => tailwater_types::Payload::Empty,
             Payload::Membership(membership) => tailwater_types::Payload::Membership(membership),
             Payload::Generations(members) => {

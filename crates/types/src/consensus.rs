@@ -3,9 +3,10 @@
 use std::collections::vec_deque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::codec::compute_checksum;
 use crate::{GroupId, LogIndex, NodeId, RunId, Term};
 
 /// The index of the entry that last verified a replica; zero for a group's initial voters.
@@ -69,14 +70,44 @@ impl Generations {
 /// The content of a log entry.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
-    /// An encoded state machine command.
-    Command(Bytes),
+    /// An encoded state machine command, and its CRC32C. The CRC exists only in memory: decoding computes it.
+    #[serde(serialize_with = "serialize_command", deserialize_with = "deserialize_command")]
+    Command(Bytes, u32),
     /// Starts a term.
     Empty,
     /// Changes the membership.
     Membership(Box<Membership>),
     /// Starts or confirms generations.
     Generations(Box<Generations>),
+}
+
+impl Payload {
+    /// Returns a [`Payload::Command`] with the checksum of `command`.
+    #[inline]
+    pub fn from_command(command: Bytes) -> Self {
+        let checksum = compute_checksum(&command);
+        Self::Command(command, checksum)
+    }
+
+    /// Returns whether this is a command that differs from its checksum.
+    #[inline]
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Self::Command(command, checksum) if compute_checksum(command) != *checksum)
+    }
+}
+
+fn serialize_command<S: Serializer>(
+    command: &Bytes,
+    _checksum: &u32,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    command.serialize(serializer)
+}
+
+fn deserialize_command<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(Bytes, u32), D::Error> {
+    let command = Bytes::deserialize(deserializer)?;
+    let checksum = compute_checksum(&command);
+    Ok((command, checksum))
 }
 
 /// A log entry. Its index follows from its position in a log or message.
@@ -317,7 +348,7 @@ mod tests {
     #[test]
     fn encode_borrowed_append_like_its_message() {
         let payloads =
-            [Payload::Command(vec![7; 300].into()), Payload::Empty, Payload::Membership(Box::default())];
+            [Payload::from_command(vec![7; 300].into()), Payload::Empty, Payload::Membership(Box::default())];
         let log: VecDeque<_> =
             payloads.into_iter().map(|payload| Entry { term: Term(200), payload }).collect();
         for entry_count in 0..=log.len() {

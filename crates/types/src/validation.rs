@@ -58,7 +58,7 @@ fn is_raft_message_valid(message: &RaftMessage) -> bool {
                 let terms = entries.iter().map(|entry| entry.term);
                 let has_voter = |entry: &Entry| match &entry.payload {
                     Payload::Membership(membership) => !membership.voters.is_empty(),
-                    Payload::Command(_) | Payload::Empty | Payload::Generations(_) => true,
+                    Payload::Command(..) | Payload::Empty | Payload::Generations(_) => true,
                 };
                 is_counter(previous.index.0)
                     && [previous.term].into_iter().chain(terms).chain([message.term]).is_sorted()

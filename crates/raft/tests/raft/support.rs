@@ -71,7 +71,7 @@ pub fn lose_power(cluster: &mut Cluster) {
 pub fn list_commands(cluster: &Cluster, id: NodeId) -> Vec<&str> {
     let log = cluster.get_replica(id).get_log();
     let commands = log.iter_from(log.get_base().index + 1).filter_map(|entry| match &entry.payload {
-        Payload::Command(command) => Some(std::str::from_utf8(command).unwrap()),
+        Payload::Command(command, _) => Some(std::str::from_utf8(command).unwrap()),
         _ => None,
     });
     commands.collect()

@@ -11,6 +11,7 @@ mod load_limits;
 mod malformed_input;
 mod many_nodes;
 mod memory;
+mod memory_faults;
 mod packet_loss;
 mod parking;
 mod proposal_permits;

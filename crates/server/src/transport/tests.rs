@@ -491,7 +491,7 @@ fn build_keyed_message(key_index: usize, byte_count: usize) -> Message {
             Message::Push { workers: WorkerSet(1), group, stream_id: StreamId(1), event }
         }
         _ => {
-            let entries = VecDeque::from([Entry { term: Term(1), payload: Payload::Command(data) }]);
+            let entries = VecDeque::from([Entry { term: Term(1), payload: Payload::from_command(data) }]);
             let append = BorrowedAppend {
                 term: Term(1),
                 previous: LogPosition::default(),

@@ -36,7 +36,7 @@ impl Invariant for Memory {
             && let RaftBody::Append { entries, .. } = &message.body
         {
             for entry in entries {
-                if let Payload::Command(command) = &entry.payload
+                if let Payload::Command(command, _) = &entry.payload
                     && command.len() > self.max_feed_batch_bytes.max(get_max_entry_bytes(cluster))
                     && is_feed_command(command)
                 {
