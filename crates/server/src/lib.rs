@@ -36,6 +36,7 @@ mod resume;
 mod scheduling;
 mod settings;
 mod startup_http;
+mod stop_signals;
 mod top;
 mod transport;
 mod trust_disk;

@@ -169,6 +169,7 @@ async fn serve_until_stopped(
     release_free_memory: ReleaseFreeMemory,
 ) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    crate::stop_signals::register_handlers()?;
     let credentials = Credentials::load(&settings.security)?;
     let client_listener = bind_listener("http.listen", settings.http_listen)?;
     let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::{
-    NO_UPLOAD_SETTINGS, RecordedStream, append_to_streams, assert_streams_read_back, create_stream_per_group,
-    get_config_path, run_tailwater, start_cluster,
+    NO_UPLOAD_SETTINGS, RecordedStream, append_to_streams, assert_bytes_equal, assert_streams_read_back,
+    create_stream_per_group, get_config_path, run_tailwater, start_cluster,
 };
 
 /// Returns a cluster in which node 0 has checkpointed streams that are in no object.
@@ -56,12 +56,12 @@ fn wait_for_repair_restart(cluster: &TestCluster) {
     assert_eq!(earlier_log.matches("process: serving").count(), 1, "the node served from corrupt rows");
 }
 
-/// Waits until node 0 returns `stream`. It may execute itself again meanwhile, which resets its connections.
-pub fn wait_until_readable(cluster: &TestCluster, stream: &RecordedStream) {
-    let url = cluster.get_stream_url(0, &stream.name);
-    wait_until("node 0 returns the stream", || {
-        send_request("GET", &url, &[], &[]).is_ok_and(|response| response.status == 200)
-    });
+/// Returns whether node 0 answers a read of `stream` with 200, whose body must then be the whole stream. The node may
+/// execute itself again meanwhile, which resets its connections.
+pub fn is_readable(stream: &RecordedStream) -> bool {
+    let url = stream.get_url(0);
+    let response = send_request("GET", url, &[], &[]).ok().filter(|response| response.status == 200);
+    response.inspect(|response| assert_bytes_equal(&response.body, stream.get_content(), url)).is_some()
 }
 
 /// Corrupts all files at `path` on node 0, and expects it to repair itself. Returns its log.
@@ -138,6 +138,6 @@ fn repair_one_inverted_bit_in_each_table_of_only_replica() {
     }
     cluster.restart_node(0);
     wait_until("a table is repaired", || cluster.read_node_log(0).contains("restored a damaged page"));
-    wait_until_readable(&cluster, &streams[0]);
+    wait_until("node 0 returns the stream", || is_readable(&streams[0]));
     assert_streams_read_back(&streams, &[0]);
 }

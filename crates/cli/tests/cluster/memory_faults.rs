@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use memchr::memmem;
-use tailwater_testkit::{ClusterOptions, TestCluster};
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
-use crate::disk_faults::wait_until_readable;
-use crate::support::{RecordedStream, assert_streams_read_back, generate_bytes, start_cluster};
+use crate::disk_faults::is_readable;
+use crate::support::{RecordedStream, assert_streams_read_back, generate_bytes, send_once, start_cluster};
 
 const RESTART_MESSAGE: &str = "restarting to replay the WAL";
 const SCAN_BYTES: usize = 1 << 20;
@@ -41,6 +41,14 @@ fn corrupt_pattern(cluster: &TestCluster, pattern: &[u8]) {
     }
 }
 
+fn append_and_corrupt_bytes(cluster: &TestCluster, stream: &mut RecordedStream, seed: u64) {
+    let data = generate_bytes(seed, 3000);
+    stream.append_bytes(0, &data);
+    cluster.pause_node(0);
+    corrupt_pattern(cluster, &data[2000..2032]);
+    cluster.resume_node(0);
+}
+
 /// The only replica has no peer to copy from.
 #[test]
 fn replay_wal_after_applied_bytes_have_changed_in_memory() {
@@ -49,16 +57,41 @@ fn replay_wal_after_applied_bytes_have_changed_in_memory() {
     let mut streams = [RecordedStream::create(&cluster, 0, "chat")];
     // A checkpoint can save an append before its bit is inverted.
     for seed in 0..20 {
-        let data = generate_bytes(seed, 3000);
-        streams[0].append_bytes(0, &data);
-        cluster.pause_node(0);
-        corrupt_pattern(&cluster, &data[2000..2032]);
-        cluster.resume_node(0);
-        wait_until_readable(&cluster, &streams[0]);
+        append_and_corrupt_bytes(&cluster, &mut streams[0], seed);
+        wait_until("node 0 returns the stream", || is_readable(&streams[0]));
         assert_streams_read_back(&streams, &[0]);
         if cluster.read_node_log(0).contains(RESTART_MESSAGE) {
             return;
         }
     }
     panic!("the node has not restarted");
+}
+
+#[test]
+fn exit_after_memory_fault_during_shutdown() {
+    let options = ClusterOptions { node_count: 1, group_count: 1, ..ClusterOptions::default() };
+    let mut cluster = start_cluster(options.with_setting("http.shutdown_delay", "1h"));
+    // As the test's child, the process accepts `terminate_node` even after its exit.
+    cluster.kill_node(0);
+    cluster.restart_node(0);
+    let mut streams = [RecordedStream::create(&cluster, 0, "chat")];
+    let url = format!("{}/readyz", cluster.get_node_url(0));
+    wait_until("the node is ready", || send_once("GET", &url, &[], &[]).status == 200);
+    cluster.send_sigterm(0);
+    wait_until("the shutdown begins", || cluster.read_node_log(0).contains("before shutting down"));
+    let is_stopping = || {
+        let log = cluster.read_node_log(0);
+        assert!(!log.contains(RESTART_MESSAGE), "the node has cancelled its shutdown");
+        log.contains("stopping as requested")
+    };
+    // A checkpoint can save an append before its bit is inverted.
+    let has_stopped = (0..20).any(|seed| {
+        append_and_corrupt_bytes(&cluster, &mut streams[0], seed);
+        wait_until("the node stops or returns the stream", || is_stopping() || is_readable(&streams[0]));
+        is_stopping()
+    });
+    assert!(has_stopped, "the node has found no memory fault");
+    cluster.terminate_node(0);
+    cluster.restart_node(0);
+    assert_streams_read_back(&streams, &[0]);
 }

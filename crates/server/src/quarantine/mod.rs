@@ -36,20 +36,26 @@ fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
     })
 }
 
-/// Replaces this process if `error` reports corruption that a restart may repair. Otherwise returns the error.
+/// Replaces this process if `error` reports corruption that a restart may repair, and no signal has asked it to stop.
+/// Otherwise returns the error.
 pub(crate) fn restart_after_corruption(error: anyhow::Error, disk: &LocalDisk) -> anyhow::Error {
-    if error.chain().any(|cause| matches!(cause.downcast_ref(), Some(NodeError::Memory(_)))) {
-        tracing::error!("restarting to replay the WAL: {error:#}");
-        let Err(cause) = restart_process();
-        return error.context(format!("cannot restart for repair: {cause}"));
-    }
-    if !is_caused_by_corruption(&error) {
+    let is_memory_fault = (error.chain())
+        .any(|cause| matches!(cause.downcast_ref(), Some(NodeError::Memory(_) | NodeError::CorruptEntry(_))));
+    let repair = if is_memory_fault {
+        "replay the WAL"
+    } else if is_caused_by_corruption(&error) {
+        if let Err(cause) = disk.replace_file(CORRUPTION_FILE, format!("{error:#}\n").as_bytes()) {
+            return error.context(format!("cannot restart for repair: {cause}"));
+        }
+        "repair the rows, or to restore the replicas from their peers"
+    } else {
         return error;
+    };
+    if crate::stop_signals::restore_default_handlers() {
+        return error.context(format!("stopping as requested; start the node again to {repair}"));
     }
-    tracing::error!("restarting to repair the rows, or to restore the replicas from their peers: {error:#}");
-    let Err(cause) = disk
-        .replace_file(CORRUPTION_FILE, format!("{error:#}\n").as_bytes())
-        .and_then(|()| restart_process());
+    tracing::error!("restarting to {repair}: {error:#}");
+    let Err(cause) = restart_process();
     error.context(format!("cannot restart for repair: {cause}"))
 }
 
