@@ -32,5 +32,11 @@ BENCHMARK_PROGRAM=BUILD/tailwater BENCHMARK_GENERATOR=OLD_BUILD/tailwater script
 
 No run had a violation. Below saturation, the fixes cost 2-6% more CPU time. All ranges overlap, apart from the CPU time at 2,000 appends/s.
 
-**The saturated rate may have fallen by more than 10%.** Release 0.3's own runs differ by a third, so three runs cannot show it. More runs of that scenario are the next step.
+The saturated rate seemed to have fallen by 13%, but release 0.3's own runs differ by a third. Seven more pairs on another such machine, with 205de340, show no difference. The host disturbed the sixth pair.
+
+| Build | Thousands of stored appends/s | Median |
+|---|---|---|
+| 61ca79ea | 164, 158, 157, 196, 175, 112, 206 | 164 |
+| 205de340 | 154, 152, 190, 190, 175, 156, 166 | 166 |
+
 TLS, tokens, large appends and the peak were not timed.

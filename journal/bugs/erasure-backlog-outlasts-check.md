@@ -8,3 +8,6 @@ objects a second. The rewrites continue for about 133 s after the last write, an
 With a longer limit, the same run passes every check, including its restore. The restored cluster also uploads objects for about 200 s; I did not examine why. There is no directed scenario.
 
 Swarm seed 12025324 at 3726fb31 looks alike: its node still uploads several objects a second when the check ends. It was not run with a longer limit.
+
+**Another seed.** Of the 20,000 swarm seeds from 51000000 at eca25166, only 51018289 failed. After a recovery from copies, one group's erasure was overdue for 200 s, and that group was still committing entries
+when the check for convergence ended. The clients' history had no violation. Whether it has this cause was not examined.

@@ -17,3 +17,5 @@ With the share, three of three runs had no failed read and no reset. They took 3
 **What remains.** Small appends to that leader's other groups took up to 1.7-4.0 s in those runs, while its link was saturated. Pushes below 8 KiB are bounded only by the rate of appends.
 
 **Tests.** `bound_the_pages_of_all_nodes_together` and `push_only_the_end_of_a_large_append_to_many_nodes` in `crates/replication/tests/scenarios/many_nodes.rs`.
+
+**What remains.** In a later run of the tester's case at 58bd5afe, beside other load, one response to the 354 readers was aborted and repeated, without a link reset. The cause was not examined.
