@@ -42,6 +42,7 @@ mod impairment;
 mod inspection;
 mod jobs;
 mod joined;
+mod kept_log;
 mod latency_stats;
 #[cfg(test)]
 mod layering;

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tailwater_types::{GroupId, Trust};
+use tailwater_types::GroupId;
 
 use crate::control::GroupEpochMap;
 use crate::local_node::LocalNode;
-use crate::recovery_plan::Reports;
 use crate::worker_request::WorkerRequest;
 
 #[derive(Default)]
@@ -111,75 +110,6 @@ impl RecoveryFences {
                 self.record_epoch(epoch);
                 self.node.workers.send_to_owner(group, WorkerRequest::FenceReplica { group, epoch });
             }
-        }
-    }
-}
-
-/// Marks the fenced replicas as outdated whose log may conflict with what their group's later epoch has served.
-///
-/// That epoch has kept uncertain entries only beside a majority. If the replicas of another majority all end in their
-/// current term, and in the same one, the survivor's log has ended in that term too, so all are one leader's.
-pub(crate) fn mark_conflicting_replicas(reports: &mut Reports, group_epochs: &GroupEpochMap) {
-    for (group, &epoch) in group_epochs {
-        let replicas = reports.values_mut().filter_map(|replicas| replicas.get_mut(group));
-        let replicas: Vec<_> = replicas.filter(|replica| replica.epoch < epoch).collect();
-        let last_term = replicas.iter().map(|replica| replica.last.term).max().unwrap_or_default();
-        for replica in replicas.into_iter().filter(|replica| replica.saved_trust == Trust::Lost) {
-            replica.evidence.is_outdated |=
-                replica.last.term != last_term || replica.evidence.term != last_term;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tailwater_raft::{LogEvidence, find_kept_index_beside_suspects};
-    use tailwater_replication::ReplicaReport;
-    use tailwater_types::{LogIndex, LogPosition, Membership, NodeId, Term};
-
-    use super::*;
-
-    /// Returns a fenced replica in `term` whose log has entries of term 1 through `last_index`.
-    fn build_report(term: u64, last_index: u64) -> ReplicaReport {
-        let last = LogPosition { term: Term(1), index: LogIndex(last_index) };
-        ReplicaReport {
-            group: GroupId(0),
-            epoch: 0,
-            last,
-            evidence: LogEvidence {
-                term: Term(term),
-                commit_index: LogIndex(1),
-                term_ends: [last][..].into(),
-                last_counted: Some(last),
-                trust: Trust::Lost,
-                is_outdated: false,
-            },
-            saved_trust: Trust::Lost,
-            uncommitted: Default::default(),
-            membership: Membership { voters: [1, 2, 3].map(NodeId)[..].into(), ..Membership::default() },
-            is_available: false,
-            is_corrupt: false,
-            first_uncommitted_segment: None,
-        }
-    }
-
-    /// If node 2 has elected node 3 in term 2, that survivor may have kept and served another entry at index 2.
-    #[test]
-    fn keep_entry_of_one_fenced_replica_only_without_later_term() {
-        for (term, group_epoch, expected_index) in [(1, 1, 2), (2, 1, 1), (2, 0, 2)] {
-            let replicas = [(1, build_report(1, 2)), (2, build_report(term, 1))];
-            let membership = replicas[0].1.membership.clone();
-            let mut reports: Reports =
-                replicas.map(|(id, report)| (NodeId(id), [(GroupId(0), report)].into())).into();
-            mark_conflicting_replicas(&mut reports, &[(GroupId(0), group_epoch)].into());
-            let logs: Vec<_> = reports
-                .iter()
-                .map(|(node, replicas)| (*node, replicas[&GroupId(0)].evidence.clone()))
-                .collect();
-            assert_eq!(
-                find_kept_index_beside_suspects(&membership, &logs, |_| false),
-                Some(LogIndex(expected_index))
-            );
         }
     }
 }

@@ -10,7 +10,9 @@ use tailwater_raft::{
     is_voter,
 };
 use tailwater_replication::{OperationCounts, ReplicaReport};
-use tailwater_types::{ClusterId, GroupId, LogIndex, LogPosition, NodeId, Trust};
+use tailwater_types::{ClusterId, GroupId, LogIndex, LogPosition, Membership, NodeId, Trust};
+
+use crate::kept_log::KeptLogs;
 
 /// The replicas of each reachable node.
 pub(crate) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
@@ -65,9 +67,9 @@ impl GroupRecovery {
         };
         let replicas = reports.keys().filter_map(|node| Some((*node, find_replica(node)?)));
         let logs: Vec<_> = (replicas.filter(|(_, replica)| replica.epoch == best.epoch))
-            .map(|(node, replica)| (node, LogEvidence { is_outdated: true, ..replica.evidence.clone() }))
+            .map(|(node, replica)| (node, replica.evidence.clone()))
             .collect();
-        find_kept_index_beside_suspects(&best.membership, &logs, |_| false) < Some(kept_index)
+        find_kept_index_of_outdated_logs(&best.membership, logs) < Some(kept_index)
     }
 
     /// Returns the survivor, and each other replica whose log may not be a prefix of the survivor's.
@@ -94,6 +96,7 @@ impl RecoveryPlan {
         cluster_id: ClusterId,
         map: &ClusterMap,
         reports: &Reports,
+        kept_logs: &[KeptLogs],
         own_node: NodeId,
         is_superseded: bool,
     ) -> Self {
@@ -101,7 +104,7 @@ impl RecoveryPlan {
             map.iter_members().map(|(node, _)| node).filter(|node| !reports.contains_key(node)).collect();
         let groups: Vec<_> = (map.iter_groups())
             .map(|(group, placement)| {
-                plan_group(map, group, &placement.voters, reports, own_node, is_superseded)
+                plan_group(map, group, &placement.voters, reports, kept_logs, own_node, is_superseded)
             })
             .filter(|planned| is_superseded || !planned.has_quorum)
             .collect();
@@ -135,6 +138,17 @@ impl RecoveryPlan {
     }
 }
 
+/// Returns the last index that is kept if each suspected replica in `logs` is outdated. `None` keeps the whole log.
+fn find_kept_index_of_outdated_logs(
+    membership: &Membership,
+    mut logs: Vec<(NodeId, LogEvidence)>,
+) -> Option<LogIndex> {
+    for (_, log) in &mut logs {
+        log.is_outdated = true;
+    }
+    find_kept_index_beside_suspects(membership, &logs, |_| false)
+}
+
 /// Returns the most complete replica. A corrupt one is passed over if a quorum of others has every committed entry.
 fn choose_survivor<'a>(
     replicas: impl Iterator<Item = (NodeId, &'a ReplicaReport)> + Clone,
@@ -164,6 +178,7 @@ fn plan_group(
     group: GroupId,
     placed_voters: &[NodeId],
     reports: &Reports,
+    kept_logs: &[KeptLogs],
     own_node: NodeId,
     is_superseded: bool,
 ) -> GroupRecovery {
@@ -208,7 +223,13 @@ fn plan_group(
     let can_elect_with_empty_disks =
         can_elect_unanimously(membership, |node| get_saved_trust(node).or(Some(Trust::Lost)));
     let keeps_whole_log = has_quorum || (is_superseded && can_elect_with_empty_disks);
-    let committed_index = kept_index.filter(|_| !keeps_whole_log);
+    // An earlier recovery may have served its own entries. Only an irreplaceable entry may conflict with those.
+    let shared_index = (kept_logs.iter().filter_map(|kept_logs| kept_logs.get(&group)))
+        .filter_map(|kept_log| kept_log.find_shared_index(&best.evidence, logs.iter().map(|(_, log)| log)))
+        .min();
+    let max_kept_index = (shared_index.filter(|_| !has_quorum))
+        .and_then(|index| Some(index.max(find_kept_index_of_outdated_logs(membership, logs)?)));
+    let committed_index = kept_index.filter(|_| !keeps_whole_log).into_iter().chain(max_kept_index).min();
     let unconfirmed = OperationCounts::default();
     let mut planned = GroupRecovery {
         group,

@@ -27,6 +27,7 @@ impl BucketCensus {
                 let is_permanent = is_below(&[
                     "claims",
                     "cluster-versions",
+                    "kept-logs",
                     "lost-tables",
                     "recoveries",
                     "runs",

@@ -1,10 +1,11 @@
 //! `cluster recover`: starts a new epoch in groups that have permanently lost their quorum or their latest state.
 //!
-//! The steps are: reserve an epoch in the bucket, save the unconfirmed operations there, force one
-//! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
+//! The steps are: reserve an epoch in the bucket, save the kept logs and the unconfirmed operations there, force
+//! one survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
 //! plans from whatever an interrupted one has left. The placement coordinator then adds voters again.
 
 mod fences;
+mod kept_logs;
 mod ownership_probe;
 mod record;
 mod replica_check;
@@ -30,10 +31,10 @@ pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_take
 use crate::cluster::ClusterView;
 use crate::control::{ControlRequest, RecoveryRequest};
 use crate::directory_check::DirectoryCheck;
+use crate::kept_log::KeptLogs;
 use crate::local_node::LocalNode;
 use crate::manifest_check::ManifestCheck;
 use crate::ownership::{BucketOwnership, ServingPermit};
-use crate::recovery_fences::mark_conflicting_replicas;
 use crate::recovery_plan::{GroupRecovery, RecoveryPlan, Reports};
 use crate::repair::DiskMonitor;
 use crate::store_binding::StoreBinding;
@@ -68,7 +69,7 @@ pub enum RecoveryError {
     #[error("node {0} did not return its log of group {1} unchanged; run the recovery again")]
     LogUnavailable(NodeId, GroupId),
     /// The bucket cannot be read or written. Retry.
-    #[error("cannot use `recoveries/` or `unconfirmed/` in the object store: {0}")]
+    #[error("cannot use `recoveries/`, `kept-logs/` or `unconfirmed/` in the object store: {0}")]
     ObjectStore(String),
     /// The missing voters, or the cluster that these disks were copied from, still run. Nothing was done.
     #[error(
@@ -179,11 +180,11 @@ impl ForcedRecovery {
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let mut plan = self.compute_plan(&self.exchange_reports(0, &[]).await?);
+        let mut plan = self.fetch_plan().await?.0;
         if self.ownership.get_bucket_ownership().is_none() && !self.includes_metadata_group(&plan) {
             // The first coordinator after a start may find the cluster superseded, which changes the plan.
             self.ownership.wait_for_ownership().await;
-            plan = self.compute_plan(&self.exchange_reports(0, &[]).await?);
+            plan = self.fetch_plan().await?.0;
         }
         // Nodes may have joined while this one was down. If one of them ran, it would send the later map.
         let nodes = retry_with_limit(|| self.recovery_records.list_published_nodes()).await?;
@@ -225,21 +226,28 @@ impl ForcedRecovery {
         }
     }
 
-    /// Returns the plan without its `missing_objects`.
-    fn compute_plan(&self, reports: &Reports) -> RecoveryPlan {
+    /// Returns the current plan without its `missing_objects`, and its input.
+    async fn fetch_plan(&self) -> Result<(RecoveryPlan, Reports), RecoveryError> {
+        let reports = self.exchange_reports(0, &[]).await?;
+        let kept_logs = self.recovery_records.load_kept_logs().await?;
+        Ok((self.compute_plan(&reports, &kept_logs), reports))
+    }
+
+    /// Returns the plan without its `missing_objects`. `kept_logs` affects neither `plan_id` nor the survivors.
+    fn compute_plan(&self, reports: &Reports, kept_logs: &[KeptLogs]) -> RecoveryPlan {
         RecoveryPlan::compute(
             self.cluster.descriptor.cluster_id,
             &self.cluster.get_map(),
             reports,
+            kept_logs,
             self.node.config.node_id,
             self.is_superseded(),
         )
     }
 
-    /// Returns the current plan without its `missing_objects`, if `plan_id` confirms it, and its input.
+    /// Like [`Self::fetch_plan`], if `plan_id` confirms the plan.
     async fn confirm_plan(&self, plan_id: &str) -> Result<(RecoveryPlan, Reports), RecoveryError> {
-        let reports = self.exchange_reports(0, &[]).await?;
-        let plan = self.compute_plan(&reports);
+        let (plan, reports) = self.fetch_plan().await?;
         if !plan_id.starts_with(&plan.plan_id) {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
         }
@@ -288,6 +296,7 @@ impl ForcedRecovery {
                 record.parent_epochs.entry(*group).or_default().insert(record.last_epoch, parent_epoch);
             }
             self.recovery_records.reserve_epoch(&mut record).await?;
+            self.recovery_records.save_kept_logs(record.last_epoch, &plan.groups, &reports).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
         }
         // Recovering the other groups lets a superseded cluster serve. These must be fenced by then, even if the
@@ -462,7 +471,6 @@ impl ForcedRecovery {
                 }
             }
         }
-        mark_conflicting_replicas(&mut reports, &self.ownership.fences.get_group_epochs());
         Ok(reports)
     }
 
@@ -530,4 +538,5 @@ fn count_unrecorded_groups(record: &RecoveryRecord, reports: &Reports) -> usize 
 #[cfg(test)]
 pub(crate) fn trace_layouts(tracer: &mut tailwater_layouts::LayoutTracer) {
     tracer.trace_type::<RecoveryRecord>("recovery record");
+    tracer.trace_type::<KeptLogs>("kept logs");
 }

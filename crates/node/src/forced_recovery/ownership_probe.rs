@@ -28,7 +28,8 @@ impl ForcedRecovery {
         let earlier_heartbeats = self.list_heartbeats().await?;
         if let Err(error) = self.probe_running_cluster(plan).await {
             // A coordinator that these nodes have elected meanwhile also answers the probe.
-            let is_changed = self.compute_plan(&self.exchange_reports(0, &[]).await?).plan_id != plan.plan_id;
+            let is_changed =
+                self.compute_plan(&self.exchange_reports(0, &[]).await?, &[]).plan_id != plan.plan_id;
             let is_own_answer = is_changed && self.ownership.get_uncontested_heartbeat().is_some();
             return Err(if is_own_answer { RecoveryError::PlanChanged(plan_id.into()) } else { error });
         }

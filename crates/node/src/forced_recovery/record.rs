@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
-use tailwater_tiering::{GroupEpochs, ObjectStore};
+use tailwater_tiering::{GroupEpochs, ObjectStore, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
 use tokio::time::timeout;
 
@@ -174,6 +174,25 @@ impl RecoveryRecords {
         is_refused.await?.then_some(()).ok_or_else(|| {
             RecoveryError::from_store("it ignores If-None-Match, so two recoveries could use one epoch")
         })
+    }
+
+    /// Creates the object at `path`, with retries. An existing one must have the same `content`.
+    pub(super) async fn create_object_if_absent(
+        &self,
+        path: &Path,
+        content: PutPayload,
+    ) -> Result<(), RecoveryError> {
+        let store = &self.node.environment.object_store;
+        retry_with_limit(|| {
+            call_store(async {
+                match store.put_opts(path, content.clone(), PutMode::Create.into()).await {
+                    // S3 also answers 409 beside a concurrent PUT, which can still fail.
+                    Err(object_store::Error::AlreadyExists { .. }) => store.head(path).await.map(drop),
+                    result => result.map(drop),
+                }
+            })
+        })
+        .await
     }
 
     async fn create_record(&self, record: &RecoveryRecord) -> object_store::Result<()> {

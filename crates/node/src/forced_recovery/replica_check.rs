@@ -47,7 +47,7 @@ impl ForcedRecovery {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                return require_intact_survivors(&self.compute_plan(&reports), &reports);
+                return require_intact_survivors(&self.compute_plan(&reports, &[]), &reports);
             }
             sleep(POLL_INTERVAL).await;
         }

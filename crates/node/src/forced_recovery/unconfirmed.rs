@@ -8,8 +8,8 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode};
 use serde_json::json;
 use tailwater_replication::UncommittedPage;
 use tailwater_storage::FileFormat;
@@ -211,22 +211,7 @@ impl ForcedRecovery {
                 let LogPosition { term, index } = page.end;
                 let name = format!("{:010}-{:016x}-{:016x}-{:016x}", group.0, after_index.0, index.0, term.0);
                 let path = self.recovery_records.build_unconfirmed_prefix().join(name);
-                let store = &self.node.environment.object_store;
-                retry_with_limit(|| {
-                    call_store(async {
-                        match store
-                            .put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into())
-                            .await
-                        {
-                            // S3 also answers 409 beside a concurrent PUT, which can still fail.
-                            Err(object_store::Error::AlreadyExists { .. }) => {
-                                store.head(&path).await.map(drop)
-                            }
-                            result => result.map(drop),
-                        }
-                    })
-                })
-                .await?;
+                self.recovery_records.create_object_if_absent(&path, FORMAT.encode(&lines).into()).await?;
             }
             if page.end.index >= last.index || page.end.index <= after_index {
                 return Ok(page.end);

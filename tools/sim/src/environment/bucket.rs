@@ -120,10 +120,9 @@ impl StoreObserver for RequestChecker {
         // Concurrent recoveries compete for the next version of their record, and save the same entries.
         // Successors compete for the claim of a clean stop.
         let is_conditional_record = options.mode == object_store::PutMode::Create
-            && path
-                .parts()
-                .nth(1)
-                .is_some_and(|part| ["claims", "recoveries", "unconfirmed"].contains(&part.as_ref()));
+            && path.parts().nth(1).is_some_and(|part| {
+                ["claims", "kept-logs", "recoveries", "unconfirmed"].contains(&part.as_ref())
+            });
         let bytes = Bytes::from(payload.clone());
         let is_repair = self.bucket.lock_state().repairable_objects.get(path) == Some(&bytes);
         // Each command of the operator replaces it.

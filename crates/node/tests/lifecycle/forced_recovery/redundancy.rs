@@ -5,11 +5,15 @@ use std::time::Duration;
 use tailwater_node::RecoveryError;
 use tailwater_raft::get_epoch;
 use tailwater_types::{LogIndex, NodeId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{GROUP_COUNT, STREAM_COUNT, lose_majority, recover_groups, try_recovery, wait_until_replicated};
+use super::{
+    GROUP_COUNT, STREAM_COUNT, get_stream_info, lose_majority, recover_groups, try_recovery,
+    wait_until_replicated,
+};
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::disk_faults::corrupt_hot_files;
+use crate::ownership::undetected::{append_text, find_leader_index};
 use crate::{check_streams, create_streams};
 
 /// Longer than a checkpoint interval.
@@ -105,4 +109,96 @@ fn start_no_epoch_that_earlier_setting_accepts() {
         sleep(SETTLE_DURATION).await;
         assert!(survivor.node.has_unaccepted_recovery().await.unwrap());
     });
+}
+
+fn list_node_ids(processes: &[Process]) -> Vec<u32> {
+    processes.iter().map(|process| process.node.get_config().node_id.0).collect()
+}
+
+#[test]
+fn keep_acknowledged_append_in_second_recovery_beside_voter_that_missed_election() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_untiered_cluster(&mut launcher).await;
+        let lagging_id = list_node_ids(&processes)[find_leader_index(&processes).await];
+        processes.remove(lagging_id as usize - 1);
+        sleep(Duration::from_secs(5)).await;
+        let (ids, leader_index) = (list_node_ids(&processes), find_leader_index(&processes).await);
+        let end = append_text(&processes[leader_index], "last").await.unwrap();
+        drop(processes);
+
+        launcher.switch_to_new_network();
+        for ids in [&[ids[leader_index]][..], &[ids[1 - leader_index], lagging_id]] {
+            let start_node = |&id| launcher.start_node(id, &machines[id as usize - 1]).unwrap();
+            processes = ids.iter().map(start_node).collect();
+            sleep(Duration::from_secs(5)).await;
+            recover_groups(&processes[0]).await;
+            if ids.contains(&lagging_id) {
+                let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
+                assert_eq!(tail_offset, end.offset, "an acknowledged append is cut");
+            }
+            drop(processes);
+        }
+    });
+}
+
+/// Two leaders each write an append that no other voter receives, because the third needs a snapshot.
+#[test]
+fn cut_append_in_second_recovery_that_conflicts_with_first() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_untiered_cluster(&mut launcher).await;
+        let leader_index = find_leader_index(&processes).await;
+        processes.rotate_left(leader_index);
+        let [old_id, new_id, lagging_id] = list_node_ids(&processes)[..] else { unreachable!() };
+        let get_machine = |id: u32| &machines[id as usize - 1];
+        processes.pop();
+        let text = "x".repeat(500_000).leak();
+        for _ in 0..40 {
+            append_text(&processes[0], text).await.unwrap();
+        }
+        sleep(3 * SETTLE_DURATION).await;
+        let length = get_stream_info(&processes[0], 0).await.tail_offset.0;
+        let old_leader = processes.remove(find_leader_index(&processes).await);
+        assert_eq!(old_leader.node.get_config().node_id.0, old_id);
+        launcher.add_faults(|faults| {
+            faults.drops_snapshots = true;
+            faults.cut_links.insert((old_id, new_id));
+        });
+        timeout(Duration::from_millis(50), append_text(&old_leader, "old")).await.ok();
+        drop(old_leader);
+        let lagging_node = launcher.start_node(lagging_id, get_machine(lagging_id)).unwrap();
+        sleep(Duration::from_secs(4)).await;
+        timeout(Duration::from_secs(1), append_text(&processes[0], "newer")).await.ok();
+        drop(processes);
+
+        let copy = get_machine(old_id).copy_files();
+        for (id, machine, expected_length) in
+            [(old_id, &copy, length + 3), (new_id, get_machine(new_id), length)]
+        {
+            let survivor = launcher.start_node(id, machine).unwrap();
+            sleep(Duration::from_secs(6)).await;
+            try_recovery(&lagging_node).await.unwrap();
+            assert_eq!(get_stream_info(&survivor, 0).await.tail_offset.0, expected_length, "node {id}");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a group stays on one disk; is_corrupt: true")]
+fn replicate_groups_of_corrupt_sole_survivor() {
+    for is_corrupt in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = create_untiered_cluster(&mut launcher).await;
+            drop(processes);
+            if is_corrupt {
+                corrupt_hot_files(&machines[0]);
+            }
+            let processes =
+                launcher.start_nodes(&[machines[0].copy_files(), Machine::default(), Machine::default()]);
+            sleep(Duration::from_secs(5)).await;
+            recover_groups(&processes[0]).await;
+            sleep(3 * SETTLE_DURATION).await;
+            let group_count = processes[0].node.get_cluster_status().await.groups_under_replicated;
+            assert_eq!(group_count, 0, "a group stays on one disk; is_corrupt: {is_corrupt}");
+        });
+    }
 }

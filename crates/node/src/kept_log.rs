@@ -1,0 +1,101 @@
+//! The entries that a forced recovery has kept, and may have served.
+//!
+//! If its survivor fails before another replica has copied it, the next recovery starts from the fenced replicas,
+//! which may have other entries at those indexes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailwater_raft::{LogEvidence, get_epoch};
+use tailwater_types::{GroupId, LogIndex, LogPosition};
+
+/// The log of each group of one recovery.
+pub(crate) type KeptLogs = BTreeMap<GroupId, KeptLog>;
+
+/// The part of a survivor's log that its recovery keeps.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct KeptLog {
+    /// The last kept entry of each term, from the survivor's commit index on.
+    term_ends: Vec<LogPosition>,
+}
+
+impl KeptLog {
+    /// `kept_index` is the plan's `committed_index`.
+    pub(crate) fn new(survivor: &LogEvidence, kept_index: Option<LogIndex>) -> Self {
+        let last_index = kept_index.unwrap_or(LogIndex::MAX).max(survivor.commit_index);
+        let term_count = survivor.term_ends.partition_point(|end| end.index < last_index) + 1;
+        let term_ends = survivor.term_ends.iter().take(term_count);
+        Self {
+            term_ends: term_ends
+                .map(|end| LogPosition { index: end.index.min(last_index), ..*end })
+                .collect(),
+        }
+    }
+
+    /// Returns the index after which the log of `survivor` may conflict with this one.
+    ///
+    /// Returns `None` if it continues this log, or if one of `logs` has committed an entry that this log lacks. That
+    /// entry either follows this log, or shows that the group has continued without it, as after a drill.
+    pub(crate) fn find_shared_index<'a>(
+        &self,
+        survivor: &LogEvidence,
+        mut logs: impl Iterator<Item = &'a LogEvidence>,
+    ) -> Option<LogIndex> {
+        let (first, last) = (self.term_ends.first()?, self.term_ends.last()?);
+        let find_shared_end = |entry: &LogPosition| {
+            self.term_ends.iter().find(|end| end.term == entry.term).map(|end| end.index.min(entry.index))
+        };
+        let has_other_commit = logs.any(|log| {
+            let commit = LogPosition { term: log.term_ends[0].term, index: log.commit_index };
+            commit.term >= first.term && find_shared_end(&commit) != Some(commit.index)
+        });
+        let shared_index = survivor.term_ends.iter().filter_map(find_shared_end).max().unwrap_or_default();
+        let has_same_epoch = get_epoch(last.term) == get_epoch(survivor.term_ends.last()?.term);
+        (has_same_epoch && !has_other_commit && shared_index < last.index).then_some(shared_index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{Term, Trust};
+
+    use super::*;
+
+    /// `term_ends` has terms and indexes.
+    fn build_evidence(commit_index: u64, term_ends: &[(u64, u64)]) -> LogEvidence {
+        let build_position = |&(term, index)| LogPosition { term: Term(term), index: LogIndex(index) };
+        LogEvidence {
+            term: Term(9),
+            commit_index: LogIndex(commit_index),
+            term_ends: term_ends.iter().map(build_position).collect(),
+            last_counted: None,
+            trust: Trust::Lost,
+            is_outdated: false,
+        }
+    }
+
+    #[test]
+    fn find_shared_index_only_of_log_that_may_conflict() {
+        let kept_log = KeptLog::new(&build_evidence(3, &[(2, 5), (4, 9), (6, 10)]), Some(LogIndex(7)));
+        for (commit_index, term_ends, expected_index) in [
+            (3, &[(2, 5), (4, 7), (5, 9)][..], None),
+            (3, &[(2, 5), (4, 6), (5, 9)], Some(6)),
+            (3, &[(2, 8)], Some(5)),
+            (1, &[(1, 4)], Some(0)),
+            // The group has committed other entries.
+            (6, &[(2, 8)], None),
+            (6, &[(3, 8)], None),
+        ] {
+            let log = build_evidence(commit_index, term_ends);
+            let shared_index = kept_log.find_shared_index(&log, [&log].into_iter());
+            assert_eq!(shared_index, expected_index.map(LogIndex), "{log:?}");
+        }
+    }
+
+    #[test]
+    fn ignore_log_of_later_epoch() {
+        let kept_log = KeptLog::new(&build_evidence(7, &[(1 << 32, 8)]), None);
+        let log = build_evidence(3, &[(2, 5)]);
+        assert_eq!(kept_log.find_shared_index(&log, [&log].into_iter()), None);
+    }
+}
