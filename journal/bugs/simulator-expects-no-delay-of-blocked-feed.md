@@ -9,3 +9,6 @@ The deletion found no feed, and the registration took effect afterwards, as a re
 partition. So the reported delay was correct.
 
 **Fix.** After a forced recovery, the workload deletes that feed again before it checks the delays. The seeds, the limits and the check are unchanged.
+
+Each retry of the blocked delivery also adds a log entry, so the replicas' applied indexes need not agree in any sample. The same seed later failed that check, which runs earlier.
+The scenario now deletes the feed before it too.

@@ -143,9 +143,20 @@ impl Cluster {
     /// A sole voter that `planned` reports as outdated may lose data only if its node has had another disk.
     /// The plan of a superseded cluster also has groups with a quorum, which must lose nothing.
     pub fn is_survivor_on_old_disk(&self, planned: &GroupRecovery) -> bool {
+        let [voter] = planned.missing_voters[..] else { return false };
+        // A replica that the sole voter's later disk has begun to fill can be more complete than the old disk.
+        let has_sole_voter_in_log = |sample: &Sample| {
+            let status = sample.groups.iter().find(|status| status.group == planned.group);
+            status.is_some_and(|status| {
+                status.membership.voters[..] == [voter] && status.membership.outgoing_voters.is_empty()
+            })
+        };
+        let survivors =
+            self.list_serving_processes().into_iter().filter(|process| process.node_id == planned.survivor);
+        let mut samples = survivors.filter_map(|process| process.get_sample());
         !planned.has_quorum
-            && planned.missing_voters == [planned.survivor]
-            && self.find_machine(planned.survivor).is_some_and(|machine| machine.may_lack_data())
+            && (voter == planned.survivor || samples.any(|sample| has_sole_voter_in_log(&sample)))
+            && self.find_machine(voter).is_some_and(|machine| machine.may_lack_data())
     }
 
     /// Tells the model of each stream which epochs may have closed it.

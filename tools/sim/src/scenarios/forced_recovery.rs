@@ -293,6 +293,9 @@ async fn run_recovery(survivor_copy: SurvivorCopy, has_feeds: bool) {
     cluster.end_faults().await;
     // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
     run_operator(&cluster, &[]).await;
+    if has_feeds {
+        FeedWorkload::remove_blocked_feed(&cluster).await;
+    }
     cluster.verify_recovery().await;
     verify_streams(&cluster, &history).await;
     if let Some(workload) = feed_workload {

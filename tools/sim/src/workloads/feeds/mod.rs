@@ -222,6 +222,13 @@ impl FeedWorkload {
         self.acknowledged_changes.borrow_mut().extend(changed_id.map(build_change));
     }
 
+    /// An interrupted creation can take effect after its deletion, and a recovery can undo that deletion. The client's
+    /// stream then blocks the recovery's gap, so the feed has a real delay, and each retry adds a log entry.
+    pub async fn remove_blocked_feed(cluster: &Rc<Cluster>) {
+        let client = Client::new(cluster).remove_timeout();
+        retry_until_ok(async || delete_contested_feed(&client).await).await;
+    }
+
     /// Runs after the faults. Waits until the events agree with the streams.
     pub async fn verify_events(&self, cluster: &Rc<Cluster>) {
         let client = Client::new(cluster).remove_timeout();
@@ -235,10 +242,8 @@ impl FeedWorkload {
             retry_until_ok(async || self.check_partition(&client, consumer).await).await;
         }
         retry_until_ok(async || check_temporary_feed(&client).await).await;
-        // An interrupted creation can take effect after its deletion, and a recovery can undo that deletion. The client's
-        // stream then blocks the recovery's gap, so that delay is real.
         if has_epoch {
-            retry_until_ok(async || delete_contested_feed(&client).await).await;
+            Self::remove_blocked_feed(cluster).await;
         }
         retry_until_ok(async || check_delays(cluster)).await;
         for consumer in self.consumers.iter().filter(|_| has_short_retention(cluster)) {
