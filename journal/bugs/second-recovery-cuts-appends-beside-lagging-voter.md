@@ -8,7 +8,7 @@ on their latest directories, cut the last append of each group that had moved fr
 **Cause.** A fenced replica counted as outdated if its term differed from the highest last term, because the first survivor might then have served other entries.
 Every replica that has missed an election has an earlier term, so no current majority remained.
 
-**Fix** (HASH). Each recovery [saves what it keeps](../copy-before-erasure.md#what-a-second-recovery-keeps), and a later one cuts only entries that conflict with that. The guess from terms is deleted.
+**Fix** (b9d0febe). Each recovery [saves what it keeps](../copy-before-erasure.md#what-a-second-recovery-keeps), and a later one cuts only entries that conflict with that. The guess from terms is deleted.
 
 **Cost.** One small object for each recovery, which each plan reads.
 

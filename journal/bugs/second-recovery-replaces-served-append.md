@@ -7,7 +7,7 @@ and clients read its append. Its disk failed before the lagging voter had a snap
 
 **Cause.** The originals of a recovery from copies were exempt from the check for conflicts, because that recovery may have been a drill. One copied directory sufficed.
 
-**Fix** (HASH). The check now [compares logs](../copy-before-erasure.md#what-a-second-recovery-keeps), and has no exemption for copies. The originals of a drill keep a conflicting entry
+**Fix** (b9d0febe). The check now [compares logs](../copy-before-erasure.md#what-a-second-recovery-keeps), and has no exemption for copies. The originals of a drill keep a conflicting entry
 if they have committed one that the drill lacked.
 
 **Cost.** After a drill, a lost leader can take the appends of its term's first second with it. The design's page has the conditions.
