@@ -971,7 +971,7 @@ The method is reading, unless a row names a run. Nobody else has checked that te
 
 ## After release 0.3
 
-Five independent testers (models), who wrote none of these changes, judged them from their diffs. A verdict describes the commit that it names.
+Six independent testers (models), who wrote none of these changes, judged them from their diffs. A verdict describes the commit that it names.
 
 ### Permits, tokens and listings
 
@@ -1077,10 +1077,28 @@ Five independent testers (models), who wrote none of these changes, judged them 
 | 420e05f5 | `docs/ai-sdk.md` | Only the first equal request gets a producer, and a failed step runs again | Stronger than the code: the former needs cluster version 7, and the latter misses some failures |
 | 94efd51e | `docs/producers.md`, `docs/conversations.md` | Claims and request IDs | Stronger, and the limits are stated |
 
-### Without an independent verdict
+### The last fixes
 
-| Commit | Test | Change |
-|---|---|---|
-| 94bd0f2b | The upgrade test's features | The new baseline has feeds and the row archive, so their refusal before the finalization is no longer checked. Both are now used among mixed releases too, and the feed is checked from the start |
-| 313d103f | The simulator's invariant `redundancy`, new in 2eac1ebf | It no longer requires one sole voter for each epoch, because a planned move within a zone changes it |
-| | `tests/promises/upgrade.py` | It no longer forbids archiving before the finalization, which release 0.3 does by itself. The tester of timers reported that check as outdated |
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| dc3ea520 | `claims.test.js`, equal requests | The winner writes text instead of only `finish` | As strict. A response without content now runs again, and the test of failed responses covers that |
+| dc3ea520 | `docs/ai-sdk.md` | A step that ends without content also runs again | An intended exception to "runs once". The page does not say that an application must keep `tailwaterClaim` |
+| b30fa7f9 | `test_close_as_cancelled_after_exclusion` | `fence_appends` excludes the value instead of a read | As strict. A read now waits for a producer in a `with` block, and a new test requires that |
+| b30fa7f9 | `docs/producers.md` | A read waits for cancelled values, and sends the barrier after 1 s | Equal for the data. A read can now fail at its retry timeout, which this paragraph does not say |
+| fc662622 | `count_bytes_before_their_checkpoint_against_the_hot_budget` | Checkpoints hang | As strict. The bounds are unchanged, and the bytes stay in memory, which the test's name requires |
+| 6cf0baff | `keep_no_response_without_a_window_while_the_process_is_nearly_out_of_memory` is replaced | Blocked responses may fill half of their budget while memory is low | Weaker by design: 8 MiB for the smallest worker instead of nothing. The old rule reset ordinary clients' pages. The new test checks that bound to 64 KiB, the reset and the absence of evictions |
+| eeaaffe2 | `layouts.txt` | `Heartbeat` has another field | As strict. It is an `Option` at the end of an extensible value. An upgrade from 0.3 with rollbacks and faults passed |
+| 952cd375, 9cb9bca5, 10f606f3 | | Only new tests and assertions | Stricter |
+| 9d6ef853 | The simulator's feeds | After a forced recovery, the contested feed is deleted again before the check of delays | As strict without a recovery. Slightly weaker with one: a wrong delay of that feed, or its wrong return, is no longer seen. The old form was wrong, because that feed can exist and be blocked. Other feeds' delays are still checked |
+| 5fb321fb | The soak | Two workers and 512 MiB | The workload is that of release 0.3 again, but its limit on peak memory is twice the 256 MiB of that release. A node now refuses two workers with 256 MiB. That did not force the assertion up: it could keep its own limit of 256 MiB |
+| fd4eba51 | The soak's remaining objects | One key in `cluster-versions/` is expected | As strict. That record is permanent, and a second one still fails |
+| 94bd0f2b | The harness's upgrade | The refusal of feeds and of archiving before the finalization is no longer checked | Stricter for 0.3 to 0.4: both features are used among mixed releases, and the excuse `CreatedLate` is gone. The old form cannot pass with that baseline. Coverage is lost for a cluster at version 3, as after an upgrade from 0.1 or 0.2: no test now requires 409 `upgrade_not_finalized` |
+| 205de340 | `tests/promises/upgrade.py` | Archiving before the finalization is allowed | The old form is wrong with release 0.3, which archives by itself. Weaker with a `--previous-program` below version 5, where the assertion could have stayed. A test of the state machine still requires the refusal of `BeginRun` at version 4 |
+| 313d103f | The simulator's invariant `redundancy` | A sole voter may change within an epoch | Weaker than its first form, but not than release 0.3, which lacked the invariant. A planned move is legal, so that form was wrong. Nothing replaces it: only `keep_group_on_survivor_of_second_recovery` now rejects a move back to the first survivor. The check of erasures is unchanged |
+| 759faed4 | `compute_equal_checksums_on_every_replica` | Each seed runs at both versions | Stricter |
+| 301a5784 | The tests of repairs | The first 200 must have the whole stream | Stricter |
+| 2fda235d | Tests and the invariant `memory` | They follow the new field of `Payload::Command` | As strict |
+| b9d0febe | The simulator's bucket rules, the census, `layouts.txt` | They allow `kept-logs/` | As strict. It is a permanent, conditionally created record, like those in `recoveries/` |
+| b9d0febe | `replicate_groups_of_corrupt_sole_survivor` | New, and expected to fail | It records an open bug. Its control must pass, because the expected message names the corrupt case |
+| 96cf9f6c | The simulator's `is_survivor_on_old_disk` | The excuse for lost appends also applies if another node survives, whose log has the outdated node as the sole voter | Weaker, but narrow: the group must still lack a quorum, and that voter must have had another disk. Only a sole voter's lost disk held those appends, so the old form was wrong. The failing seed was not rerun for this verdict |
+| 96cf9f6c | The simulator's `forced-recovery` | The contested feed is deleted before the replicas are compared | Slightly weaker, as 9d6ef853. The comparison is unchanged. No check now shows that a blocked feed's retries add log entries without end |

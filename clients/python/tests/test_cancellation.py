@@ -189,3 +189,21 @@ async def test_close_as_cancelled_after_exclusion(
             raise asyncio.CancelledError
     page = await other_stream.read_text_page()
     assert (page.data, page.close_reason) == ("", "cancelled")
+
+
+@pytest.mark.xfail(reason="see journal/bugs/read-misses-indirect-cancellation.md")
+async def test_settle_append_whose_task_group_is_cancelled(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    stream, other_stream = handles
+
+    async def append_in_task_group() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(stream.create_producer().append("cancelled"))
+
+    task = asyncio.create_task(append_in_task_group())
+    await transport.arrival.wait()
+    task.cancel()
+    text = await read_text(other_stream)
+    transport.release.set()
+    assert await read_text(other_stream) == text

@@ -56,6 +56,14 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     },
   );
 
+  await context.test("a running response stays claimed without its attributes", async () => {
+    const { stream, producer } = await claim("cleared/", buildRequest(1));
+    await producer.append({ type: "start" });
+    await stream.updateMetadata({ attributes: null });
+    assert.equal((await claim("cleared/", buildRequest(1))).producer, undefined);
+    await producer.close();
+  });
+
   await context.test("a claim has a writer timeout by default", async () => {
     const { stream } = await claim("default/", buildRequest(1));
     assert.equal((await stream.getMetadata()).writerTimeoutSeconds, 60);

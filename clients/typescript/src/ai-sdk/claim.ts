@@ -43,6 +43,8 @@ async function tryClaimStream(stream: Stream): Promise<boolean> {
     if (!entry || entry.closeReason) return false;
     const storedId = entry.attributes[CLAIM_ATTRIBUTE];
     if (storedId !== undefined) return storedId === claimId;
+    // The application has removed the attribute of a running response.
+    if (entry.nextOffset !== entry.startOffset) return false;
     try {
       await stream.updateMetadata({ attributes: { [CLAIM_ATTRIBUTE]: claimId } }, { ifUnchanged: entry });
       return true;
