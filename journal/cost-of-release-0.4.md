@@ -39,4 +39,15 @@ The saturated rate seemed to have fallen by 13%, but release 0.3's own runs diff
 | 61ca79ea | 164, 158, 157, 196, 175, 112, 206 | 164 |
 | 205de340 | 154, 152, 190, 190, 175, 156, 166 | 166 |
 
-TLS, tokens, large appends and the peak were not timed.
+## With checksums of log entries
+
+2fda235d adds two CRCs for each entry and replica. Four pairs of 61ca79ea and 2c0ca986 ran on a third machine. Its CPUs waited 12-73 s for the host in each run of 37 s, so the latencies say little.
+
+| Scenario | Figure | 61ca79ea | 2c0ca986 |
+|---|---|---|---|
+| `routed-100000` | CPU time for each append (µs) | 43.1, 42.3, 42.8, 42.5 | 45.9, 46.1, 45.7, 44.1 |
+| | p99 (ms) | 12.2, 13.8, 18.9, 12.9 | 14.7, 18.4, 12.1, 18.0 |
+| `tls-60000` | CPU time for each append (µs) | 69.9, 68.9, 70.3, 68.9 | 67.4, 72.0, 69.4, 71.9 |
+| | p99 (ms) | 16.5, 29.1, 17.0, 15.2 | 389, 17.8, 12.3, 19.3 |
+
+Routed appends take 7% more CPU time than in release 0.3. The run with 389 ms had the longest wait for the host, but release 0.3 stayed at 29 ms with nearly as much. Large appends and the peak were not timed.
