@@ -589,3 +589,30 @@ fn apply_claim_that_is_accepted_after_coordinator_crashes() {
         assert_eq!(ownership, Some(Ownership::Owner), "the accepted claim is lost");
     });
 }
+
+#[test]
+fn delete_orphans_after_ambiguous_first_heartbeat_of_new_coordinator() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let orphans = copy_objects(&launcher, 0).await;
+        erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        // No later progress of an upload asks for another heartbeat.
+        sleep(Duration::from_secs(6)).await;
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        processes.remove(coordinator as usize - 1);
+        *store.state.lock() = StoreState { ambiguous_put_count: usize::MAX, ..StoreState::default() };
+        wait_until(async || {
+            store.state.lock().puts.iter().any(|(path, _)| path.as_ref().contains("/owners/"))
+        })
+        .await;
+        store.state.lock().ambiguous_put_count = 0;
+
+        sleep(Duration::from_secs(1)).await;
+        for (path, bytes) in orphans {
+            launcher.object_store.put(&path, bytes.into()).await.unwrap();
+        }
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), 0, "deletions are suspended");
+    });
+}

@@ -166,10 +166,15 @@ impl Arbiter {
         Some(remaining_time.min(OWNERSHIP_PROBE_DURATION)).filter(|time| !time.is_zero())
     }
 
+    /// Returns whether `listing` has a heartbeat of this term.
+    pub fn has_own_heartbeat(&self, listing: &OwnerListing) -> bool {
+        listing.heartbeats.iter().any(|heartbeat| heartbeat.session_id == self.session_id)
+    }
+
     /// Returns whether `listing` has a heartbeat of this term and no foreign one. Any other copy then finds that
     /// heartbeat after writing its own.
     pub fn is_only_writer(&self, heartbeat_chain: &HeartbeatChain, listing: &OwnerListing) -> bool {
-        listing.heartbeats.iter().any(|heartbeat| heartbeat.session_id == self.session_id)
+        self.has_own_heartbeat(listing)
             && listing.heartbeats.iter().all(|heartbeat| heartbeat_chain.contains_heartbeat(heartbeat))
     }
 

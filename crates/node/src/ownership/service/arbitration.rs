@@ -65,7 +65,7 @@ struct Arbitration<'a> {
     /// The last heartbeat that any coordinator has known to be in the bucket. It is committed with the heartbeat chain, because
     /// a node that was down, or has a new disk, has not saved it.
     stored_heartbeat: Option<OwnerHeartbeat>,
-    /// When the PUT of this term's first heartbeat had succeeded.
+    /// When a heartbeat of this term was first known to be in the bucket.
     first_heartbeat_time: Option<Instant>,
     /// See [`CheckResult::allows_deletion`].
     allows_deletion: bool,
@@ -217,6 +217,10 @@ impl Arbitration<'_> {
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
         self.update_claim(&heartbeat_chain);
+        // A PUT that has failed may have taken effect, and is then not repeated.
+        if self.arbiter.has_own_heartbeat(&listing) {
+            self.first_heartbeat_time.get_or_insert_with(Instant::now);
+        }
         let answer_timeout = OWNERSHIP_PROBE_DURATION + get_answer_delay(listing_duration);
         self.allows_deletion |=
             self.first_heartbeat_time.is_some_and(|time| listing_time >= time + answer_timeout);
