@@ -23,6 +23,8 @@ impl ClusterVersion {
     pub const STORED_WRITER_TIMEOUT: Self = Self(6);
     /// The commands, rules of apply and formats of release 0.4. `docs/upgrades.md` lists them.
     pub const RELEASE_0_4: Self = Self(7);
+    /// The later additions of release 0.4, which its first builds lack. `docs/upgrades.md` lists them.
+    pub const RELEASE_0_4_FINAL: Self = Self(8);
 }
 
 impl Default for ClusterVersion {
@@ -49,7 +51,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// The range of this build.
     pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4 };
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4_FINAL };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {
