@@ -1,6 +1,4 @@
-# One mass reconnection makes a TLS node unreachable for as long as clients retry
-
-**Status: open.** No fix has been tried.
+# One mass reconnection made a TLS node unreachable for as long as clients retried
 
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
@@ -19,8 +17,17 @@
 
 **Frequency.** 2 of 2. Control (spread over 30 s): 0 of 2.
 
-**Cause.** `crates/server/src/worker_thread.rs` queues every accepted socket for handshake turns, without a deadline. Each step rejoins the same FIFO queue (`crates/gateway/src/scheduler.rs`), so a started handshake waits behind all new ones. The node also signs for clients that have closed. Their sockets fill the connection limit (here, of 20,000 descriptors), which then refuses everybody.
+**Cause.** Every accepted socket waited for handshake turns, without a deadline. Each step rejoined the same FIFO queue, so a started handshake waited behind all new ones. The node also signed for clients that had closed. Their sockets filled the connection limit (here, of 20,000 descriptors), which then refused everybody.
 
 **Elsewhere.** The token queue had this mistake until 2cbd8c84.
 
-**Test.** [`tls_reconnections_collapse.py`](../../tests/known-bugs/slow/tls_reconnections_collapse.py) is expected to fail. The bug showed in its one run at 58bd5afe: 967 of 6,000 readers were connected after 60 s.
+**Fix.** After its `ClientHello`, a handshake waits for a lock, which it holds for the key exchange and the signature. The scheduler's queue thus has at most one new handshake, and started ones
+finish at once. A client that closes leaves the lock's queue. While the oldest has waited for over 0.5 s, the newest goes first, because the oldest is the nearest to its timeout.
+
+The first version had no effect: 385 readers were connected after 60 s. A task took and released the free lock within one poll, so the backlog stayed in the scheduler's queue. Its unit test had no scheduler, and passed.
+
+**Result.** All 6,000 readers were connected after 15 s, and every `/readyz` was answered.
+
+**Cost.** In a burst of over 0.5 s, early clients are served last. Each handshake takes one more poll.
+
+**Tests.** `finish_started_handshakes_before_new_ones` and `complete_a_burst_that_outlasts_the_timeouts_of_its_clients` in `crates/gateway` fail without the lock and without the reversed order.

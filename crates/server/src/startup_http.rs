@@ -28,7 +28,7 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn serve_startup_connection(socket: TcpStream, server: Arc<Server>) {
     let Some(config) = &server.credentials.http_tls else { return serve_one_request(socket, server).await };
-    if let Some(stream) = accept_tls_client(config, socket).await {
+    if let Some(stream) = accept_tls_client(config, socket, async {}).await {
         serve_one_request(stream, server).await;
     }
 }

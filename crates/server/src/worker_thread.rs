@@ -232,8 +232,9 @@ async fn serve_clients(
             (Ok(stream), Some(config)) => {
                 let gateway = gateway.clone();
                 spawn_local(async move {
+                    let turn = gateway.acquire_handshake_turn();
                     if let Some(stream) =
-                        Box::pin(gateway.run_handshake(accept_tls_client(&config, stream))).await
+                        Box::pin(gateway.run_handshake(accept_tls_client(&config, stream, turn))).await
                     {
                         gateway.serve_tls_connection(stream).await;
                     }

@@ -15,6 +15,7 @@ use tokio::task::unconstrained;
 
 use super::admission::refuse_connection;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use super::handshake_queue::HandshakeQueue;
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::load_sampler::run_sampler;
 use crate::scheduler::WorkClass;
@@ -42,6 +43,7 @@ struct GatewayState {
     buffers: RefCell<SharedBuffers>,
     /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
+    handshakes: Rc<HandshakeQueue>,
     is_draining: Cell<bool>,
     tick_count: Cell<u32>,
 }
@@ -57,6 +59,7 @@ impl Gateway {
             dispatcher: Rc::new(RequestDispatcher { service, admin }),
             buffers,
             connections: RefCell::default(),
+            handshakes: Rc::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
         }));
@@ -101,6 +104,11 @@ impl Gateway {
     /// Runs the TLS handshake `work` in the share of the worker's time that handshakes get.
     pub fn run_handshake<T>(&self, work: impl Future<Output = T>) -> impl Future<Output = T> {
         self.get_service().worker.scheduler.run_in_turns(WorkClass::Handshake, work)
+    }
+
+    /// Yields a guard, which the work of [`Self::run_handshake`] holds for its key exchange and its signature.
+    pub fn acquire_handshake_turn(&self) -> impl Future {
+        self.0.handshakes.acquire_turn()
     }
 
     /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.

@@ -9,6 +9,7 @@ mod connection;
 mod exchange;
 mod exchange_table;
 mod gateway;
+mod handshake_queue;
 mod response_head;
 mod unverified;
 mod upload;
