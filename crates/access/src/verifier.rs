@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Denial, Grant, KeySet};
+use crate::{Action, Denial, Grant, KeySet};
 
 /// An estimate of the table slot and the allocations of one cached token, beyond its text.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
@@ -81,6 +81,17 @@ impl TokenVerifier {
             let needs_public_key = self.keys.keys.read().needs_public_key(token);
             (!needs_public_key).then(|| self.verify_signature(token, now_ms))
         })
+    }
+
+    /// Returns the grant of `token` if it may read `name`. Otherwise the cache is unchanged, so the time of a later
+    /// request does not reveal this call.
+    pub fn verify_reader(&mut self, token: &[u8], name: &str, now_ms: u64) -> Option<Rc<Grant>> {
+        let cached_grant = self.find_grant(token, now_ms);
+        let is_cached = cached_grant.is_some();
+        let verify_signature = || check_expiry(Rc::new(self.keys.keys.read().verify_token(token)?), now_ms);
+        let grant = cached_grant.unwrap_or_else(verify_signature).ok()?;
+        grant.authorize_action(name, Action::Read).ok()?;
+        Some(if is_cached { grant } else { self.insert_entry(CacheEntry { grant, token: token.into() }) })
     }
 
     /// Iterates over the grants of the cached tokens.

@@ -49,6 +49,8 @@ pub struct ClientBudgets {
     pub(crate) unverified_writes: Budget,
     /// The same for reads. Most become tails, so its capacity follows theirs.
     pub(crate) unverified_reads: Budget,
+    /// In `unverified_reads`: tails, which wait longest.
+    pub(crate) unverified_tails: Budget,
     /// The state of batches, and their small bodies.
     pub(crate) batches: Budget,
     /// Changes other than appends, with their small bodies.
@@ -91,6 +93,7 @@ impl ClientBudgets {
         let (requests, responses) = (create_root(175), create_root(125));
         let uploads = create_child(&requests, 100);
         let bulk_uploads = create_child(&uploads, 75);
+        let unverified_reads = Budget::new(download_bytes);
         Self {
             tails: Budget::new(tail_bytes),
             tail_connections: Budget::new(config.get_max_tail_connection_count()),
@@ -100,7 +103,7 @@ impl ClientBudgets {
             queued_reads: create_child(&requests, 25),
             refusals: create_child(&requests, 50),
             unverified_writes: create_child(&requests, 25),
-            unverified_reads: Budget::new(download_bytes),
+            unverified_tails: unverified_reads.create_child(download_bytes / 8 * 7),
             batches: create_root(150),
             other_writes: create_root(75),
             lookups: create_root(25),
@@ -116,6 +119,7 @@ impl ClientBudgets {
             blocked_responses: create_root(100),
             downloads: Budget::new(download_bytes),
             is_restricted: AtomicBool::new(false),
+            unverified_reads,
             requests,
             uploads,
             bulk_uploads,
@@ -133,6 +137,7 @@ impl ClientBudgets {
                 &self.spare_upload_credit,
                 &self.refusals,
                 &self.unverified_reads,
+                &self.unverified_tails,
                 &self.other_writes,
                 &self.lookups,
                 &self.listings,

@@ -30,6 +30,9 @@ pub struct GatewayConfig {
     /// How long a new token waits for its connection's earlier ones, and then for other connections. A client whose own
     /// timeout expires first gets no `Retry-After`, and returns at once. The Python client's is 2 s.
     pub token_queue_timeout: Duration,
+    /// How long the new token of an SSE read or a long-poll waits in all. Only a waiting reader can go first when its
+    /// stream gets an append, so this exceeds the clients' first timeouts.
+    pub tail_token_queue_timeout: Duration,
     /// Most open connections on this worker. Further ones get only health checks, metrics and 503.
     pub max_connection_count: usize,
     /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
@@ -68,6 +71,7 @@ impl Default for GatewayConfig {
             client_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(300),
             token_queue_timeout: Duration::from_millis(900),
+            tail_token_queue_timeout: Duration::from_secs(15),
             max_connection_count: 100_000,
             max_tail_count: 200_000,
             max_buffered_body_bytes: 128 << 20,

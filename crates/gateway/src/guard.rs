@@ -137,6 +137,11 @@ impl AccessGuard {
         Ok(verifier.borrow_mut().verify_token(token, read_unix_time_ms())?)
     }
 
+    /// Completes an [`Authentication::Deferred`] if `token` may read `name`, and has no effect otherwise.
+    pub(crate) fn verify_reader(&self, token: &[u8], name: &str) -> Option<Rc<Grant>> {
+        self.verifier.as_ref()?.borrow_mut().verify_reader(token, name, read_unix_time_ms())
+    }
+
     /// Returns the names of the subjects with a cached token whose hash `is_requested`.
     pub(crate) fn find_subject_names(&self, is_requested: impl Fn(u64) -> bool) -> FxHashMap<u64, String> {
         let (mut names, verifier) = (FxHashMap::default(), self.verifier.as_ref().map(RefCell::borrow));

@@ -45,6 +45,8 @@ pub enum WorkClass {
     CatchUp,
     /// TLS handshakes.
     Handshake,
+    /// The watches of the tails whose token waits, whose time is estimated.
+    Watch,
     /// The verification of new tokens with a public key.
     Signature,
     /// Large bodies, long replays and compression.
@@ -52,12 +54,13 @@ pub enum WorkClass {
 }
 
 impl WorkClass {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Append,
         Self::Delivery,
         Self::Read,
         Self::CatchUp,
         Self::Handshake,
+        Self::Watch,
         Self::Signature,
         Self::Bulk,
     ];
@@ -66,7 +69,7 @@ impl WorkClass {
         match self {
             Self::Append => 4,
             Self::Handshake => 3,
-            Self::Delivery | Self::Read | Self::CatchUp => 2,
+            Self::Delivery | Self::Read | Self::CatchUp | Self::Watch => 2,
             Self::Signature | Self::Bulk => 1,
         }
     }
@@ -217,9 +220,11 @@ impl Scheduler {
                 IDLE_BULK_FACTOR * slice_time
             }
             // A cycle can be long for the sake of batching, which must not starve reads and the readers that connect.
-            WorkClass::Read | WorkClass::CatchUp | WorkClass::Handshake | WorkClass::Signature => {
-                (other_time / 4).clamp(slice_time, MAX_SLICE_TIME)
-            }
+            WorkClass::Read
+            | WorkClass::CatchUp
+            | WorkClass::Handshake
+            | WorkClass::Watch
+            | WorkClass::Signature => (other_time / 4).clamp(slice_time, MAX_SLICE_TIME),
             WorkClass::Delivery | WorkClass::Bulk => slice_time,
         }
     }

@@ -16,7 +16,9 @@ use crate::futures::{JoinFuture, ReadFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
 use crate::tails::StreamKey;
-use crate::{ClientClass, RequestTiming, RouteError, RouterConfig, RouterStats, Tail, TailPolicy};
+use crate::{
+    ClientClass, RequestTiming, RouteError, RouterConfig, RouterStats, Tail, TailPolicy, WatchOutcome,
+};
 
 /// A reference to one worker's router.
 ///
@@ -219,6 +221,21 @@ impl RouterHandle {
     ) -> impl Future<Output = Result<Answer, RouteError>> + Unpin + use<> {
         let slot = self.update_router(|router| router.requests.submit_query(group, query));
         ReplyFuture::new(self.clone(), slot).map(|(result, _)| result)
+    }
+
+    /// Returns whether [`Self::watch_stream`] is below its limit of unfinished reads.
+    pub fn can_watch_stream(&self) -> bool {
+        self.inspect_router(|router| router.tails.can_begin_watch())
+    }
+
+    /// Waits until `name` has bytes beyond `start`. It does not count as a use of the stream.
+    pub fn watch_stream(
+        &self,
+        name: StreamName,
+        start: ReadStart,
+    ) -> impl Future<Output = WatchOutcome> + Unpin + use<> {
+        self.update_router(|router| router.tails.begin_watch(&mut router.requests, name, start))
+            .map(|outcome| outcome.unwrap_or(WatchOutcome::Lost))
     }
 
     /// Opens a tail that sees every append acknowledged before this call, and all later ones.

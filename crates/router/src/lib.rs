@@ -39,3 +39,4 @@ pub use procedures::{
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;
 pub use tail::{Tail, TailPolicy};
+pub use tails::WatchOutcome;

@@ -19,7 +19,8 @@ use super::permit::{PermitRequest, RequestPermit, compute_head_charge};
 use super::routes::{ROUTES_PATH, parse_base_version};
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client};
 use super::timing::TraceOptions;
-use super::token_queue::Verification;
+use super::token_priority::TailPosition;
+use super::token_queue::{TokenUse, Verification};
 use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
@@ -198,8 +199,14 @@ impl RequestDispatcher {
             None => {}
             Some(Authentication::Complete(grant)) => self.authorize_request(&mut request, grant),
             Some(Authentication::Deferred(token)) => {
-                let is_read = head.method == "GET" || request.is_live_read();
-                match self.queue_token(token, client.connection_id, is_read, request.head_charge_bytes) {
+                let token_use = match &request.route {
+                    Ok(Route::Stream(StreamRequest::Read(query))) if query.mode != ReadMode::CatchUp => {
+                        TokenUse::Tail(TailPosition { name: query.name.clone(), start: query.start })
+                    }
+                    _ if head.method == "GET" || request.is_live_read() => TokenUse::Read,
+                    _ => TokenUse::Write,
+                };
+                match self.queue_token(token, client.connection_id, token_use, request.head_charge_bytes) {
                     Ok(verification) => return (request, Some(verification)),
                     Err(problem) => request.route = Err(problem),
                 }

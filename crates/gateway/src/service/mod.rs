@@ -33,6 +33,7 @@ mod routes;
 pub mod shedding;
 mod tail_reader;
 pub mod timing;
+mod token_priority;
 pub mod token_queue;
 mod ttl_renewal;
 mod write;
@@ -102,7 +103,7 @@ impl StreamService {
             }),
             tail_connections: FairBudget::new(&metrics.budgets.tail_connections),
             permits: permit::PermitBudgets::new(&metrics.budgets, config.max_tail_count),
-            token_queues: token_queue::TokenQueues::new(&metrics.budgets, config.token_queue_timeout),
+            token_queues: token_queue::TokenQueues::new(&metrics.budgets, &config),
             listing_queues: listing::ListingQueues::new(),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
             detached_purge_permits: Arc::new(tokio::sync::Semaphore::new(extended::MAX_DETACHED_PURGE_COUNT)),

@@ -78,7 +78,7 @@ impl Attachments {
         Attachment { list_id: list.id, index }
     }
 
-    fn is_superseded(&self, stream: StreamKey, attempt: Attempt) -> bool {
+    pub fn is_superseded(&self, stream: StreamKey, attempt: Attempt) -> bool {
         let last_loss = self.group_losses.get(&stream.group).max(self.endings.get(&stream));
         last_loss.is_some_and(|number| attempt.number <= *number)
     }
@@ -134,11 +134,13 @@ impl Tails {
 
     pub fn handle_subscriptions_lost(&mut self, requests: &mut Requests, node: NodeId, group: GroupId) {
         self.attachments.group_losses.insert(group, requests.get_last_attempt_number());
+        self.watches.handle_loss(node, Some(group));
         self.mark_list_lost(requests, node, group);
     }
 
     /// Replaces the subscriptions on `node`.
     pub fn handle_node_failure(&mut self, requests: &mut Requests, node: NodeId) {
+        self.watches.handle_loss(node, None);
         let node_range = (node, GroupId(0))..=(node, GroupId(u32::MAX));
         while let Some((&(_, group), _)) = self.attachments.lists.range(node_range.clone()).next() {
             self.mark_list_lost(requests, node, group);

@@ -47,7 +47,7 @@ pub(super) struct JoinQueue {
 }
 
 /// Returns `None` if the leader would reject `start`.
-fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
+pub(super) fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
     match start {
         ReadStart::Beginning => Some(info.start_offset),
         ReadStart::Tail => Some(info.tail_offset),

@@ -15,6 +15,7 @@ mod reader;
 mod refresh;
 mod refresh_queue;
 mod subscription;
+mod watch;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -31,6 +32,8 @@ use self::paged_slab::PagedSlab;
 use self::reader::Reader;
 use self::refresh_queue::RefreshQueue;
 use self::subscription::Subscription;
+pub use self::watch::WatchOutcome;
+use self::watch::{WatchRead, Watches};
 use crate::RouterConfig;
 use crate::config::Millis;
 use crate::requests::{Completion, Requests};
@@ -52,6 +55,8 @@ pub(crate) enum TailRead {
     Refresh(StreamKey),
     /// Reads the page at a position that the window lacks.
     Fetch(StreamKey, StreamOffset),
+    /// Subscribes without a reader.
+    Watch(WatchRead),
 }
 
 pub(crate) struct Tails {
@@ -70,6 +75,7 @@ pub(crate) struct Tails {
     attachments: Attachments,
     refresh_queue: RefreshQueue,
     wake_queue: WakeQueue,
+    watches: Watches,
     /// At most one timer for each subscription slot. An idle subscription without a TTL has none.
     timers: BTreeSet<(Millis, u32)>,
     /// The bytes of all windows.
@@ -99,6 +105,7 @@ impl Tails {
             attachments: Attachments::default(),
             refresh_queue: RefreshQueue::default(),
             wake_queue: WakeQueue::default(),
+            watches: Watches::default(),
             timers: BTreeSet::new(),
             window_memory: Budget::new(config.get_window_budget_bytes()).create_reservation(),
             is_draining: false,
@@ -136,6 +143,7 @@ impl Tails {
             match read {
                 TailRead::Join(batch) => self.finish_join_read(requests, batch, result),
                 TailRead::Refresh(stream) => self.finish_refresh(requests, stream, result),
+                TailRead::Watch(watch) => self.finish_watch_read(watch, result),
                 TailRead::Fetch(stream, offset) => {
                     self.finish_fetch(requests, stream, offset, result.map(|(result, _)| result));
                 }
@@ -148,6 +156,7 @@ impl Tails {
         self.refresh_queue.refill_tokens();
         self.retry_delayed_fetches(requests);
         self.run_subscription_timers(requests);
+        self.sweep_watches(requests);
         shrink_sparse_map(&mut self.subscription_slots);
         shrink_sparse_map(&mut self.join_queues);
         shrink_sparse_map(&mut self.fetches);

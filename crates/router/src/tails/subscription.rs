@@ -205,6 +205,7 @@ impl Tails {
         stream: StreamKey,
         event: TailEvent,
     ) {
+        self.watches.handle_push(stream, &event);
         match (self.find_subscription(stream), event) {
             (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {}
             (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {

@@ -12,3 +12,4 @@ mod random_faults;
 mod read_admission;
 mod routing;
 mod tails;
+mod watches;

@@ -1,0 +1,119 @@
+//! Verifies a waiting tail's token early once its stream has new bytes. See `journal/reader-admission.md`.
+//!
+//! Only a token that may read the stream gets an early answer. Any other one keeps its position in the ordinary queue and
+//! is not cached, so its sender learns nothing about the stream.
+
+use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use tailwater_access::Grant;
+use tailwater_router::{TICK_INTERVAL, WatchOutcome};
+use tailwater_types::{ClientId, ReadStart, StreamName};
+use tokio::time::{Instant, sleep};
+
+use super::StreamService;
+use super::fair_semaphore::FairSemaphore;
+use crate::scheduler::WorkClass;
+
+/// A token that is verified within this time needs no watch. The delay doubles for each lost watch.
+const WATCH_DELAY: Duration = Duration::from_millis(20);
+/// The estimated CPU time of a watch, in the router and the shard.
+const WATCH_TIME: Duration = Duration::from_micros(8);
+/// After this many valid tokens, as many invalid ones end the watches.
+const MAX_VALID_SURPLUS: u8 = 64;
+/// A stream's readers lose their priority for up to this long after one of them has been denied.
+const DENIAL_RETENTION: Duration = Duration::from_secs(10);
+
+/// Where a tail starts.
+pub(super) struct TailPosition {
+    pub name: StreamName,
+    pub start: ReadStart,
+}
+
+pub(super) struct TokenPriority {
+    /// Connections take turns.
+    watch_turn: FairSemaphore,
+    /// Streams take turns, so that a large audience does not delay the conversations.
+    verification_turn: FairSemaphore,
+    /// The recent valid tokens minus the invalid ones. At zero, no watch begins, so a flood of forged tokens causes no reads.
+    valid_surplus: Cell<u8>,
+    /// The name hashes of the streams with a denied early verification, and since when they are collected. Further
+    /// denials would take the turns of valid tokens, and the delay of those would reveal that the stream is active.
+    denied_streams: RefCell<(FxHashSet<u64>, Instant)>,
+}
+
+impl TokenPriority {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            watch_turn: FairSemaphore::new(1, timeout),
+            verification_turn: FairSemaphore::new(1, timeout),
+            valid_surplus: Cell::new(0),
+            denied_streams: RefCell::new((FxHashSet::default(), Instant::now())),
+        }
+    }
+
+    /// Counts the verification of a tail's token in the ordinary order.
+    pub fn record_verification(&self, is_valid: bool) {
+        self.valid_surplus.update(|surplus| {
+            surplus.saturating_add_signed(if is_valid { 1 } else { -1 }).min(MAX_VALID_SURPLUS)
+        });
+    }
+
+    fn has_recent_denial(&self, name_hash: u64) -> bool {
+        let (name_hashes, start_time) = &mut *self.denied_streams.borrow_mut();
+        if start_time.elapsed() >= DENIAL_RETENTION {
+            (*name_hashes, *start_time) = (FxHashSet::default(), Instant::now());
+        }
+        name_hashes.contains(&name_hash)
+    }
+}
+
+impl StreamService {
+    /// Returns the grant of `token` soon after the stream has bytes beyond `position`, if it may read them.
+    pub(super) async fn verify_token_early(
+        &self,
+        token: &[u8],
+        connection_id: ClientId,
+        position: &TailPosition,
+    ) -> Option<Rc<Grant>> {
+        self.wait_for_new_bytes(connection_id, position).await?;
+        let (priority, name_hash) = (&self.token_queues.priority, FxBuildHasher.hash_one(&position.name));
+        let _turn = priority.verification_turn.acquire_permit(ClientId(name_hash)).await?;
+        if priority.has_recent_denial(name_hash) {
+            return None;
+        }
+        let work = async { self.guard.verify_reader(token, position.name.as_str()) };
+        let grant = self.worker.scheduler.run_in_turns(WorkClass::Signature, work).await;
+        if grant.is_none() {
+            priority.denied_streams.borrow_mut().0.insert(name_hash);
+        }
+        grant
+    }
+
+    /// Returns `None` if the stream cannot be watched.
+    async fn wait_for_new_bytes(&self, connection_id: ClientId, position: &TailPosition) -> Option<()> {
+        let (priority, mut delay) = (&self.token_queues.priority, WATCH_DELAY);
+        loop {
+            sleep(delay).await;
+            delay *= 2;
+            if priority.valid_surplus.get() == 0 {
+                continue;
+            }
+            let turn = priority.watch_turn.acquire_permit(connection_id).await?;
+            while !self.router.can_watch_stream() {
+                sleep(TICK_INTERVAL).await;
+            }
+            self.worker.scheduler.charge_turn(WorkClass::Watch, WATCH_TIME).await;
+            let watch = self.router.watch_stream(position.name.clone(), position.start);
+            drop(turn);
+            match watch.await {
+                WatchOutcome::Ready => return Some(()),
+                WatchOutcome::Rejected => return None,
+                WatchOutcome::Lost => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+use std::cell::RefCell;
+
+use futures::future::join_all;
+use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, TokenIssuer};
+use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
+use tailwater_types::*;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::timeout;
+
+use super::*;
+use crate::Credentials;
+use crate::guard::Authentication;
+
+const NODE: NodeId = NodeId(1);
+const GROUP: GroupId = GroupId(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_dispatcher(config: GatewayConfig) -> Rc<RequestDispatcher> {
+    let router = RouterHandle::new(RouterConfig {
+        node_id: NODE,
+        worker: 0,
+        partitioning: 1.into(),
+        seed: 1,
+        memory_budget_bytes: 1 << 20,
+    });
+    router.set_replicas(GROUP, &[NODE]);
+    let admin = Box::new(|_| std::future::pending().boxed_local());
+    Rc::new(RequestDispatcher { service: StreamService::new(router, config), admin })
+}
+
+fn create_issuer() -> TokenIssuer {
+    TokenIssuer::parse(&TokenIssuer::generate_key()).unwrap()
+}
+
+fn sign_token(issuer: &TokenIssuer, name: &str) -> String {
+    let scope = Scope { selector: Selector::Stream(name.into()), actions: vec![Action::Read] };
+    issuer.sign_token("user", &scope, u32::MAX.into())
+}
+
+/// A gateway with the streams `active`, which has a byte, and `idle`, which has none.
+struct TestGateway {
+    dispatcher: Rc<RequestDispatcher>,
+    issuer: TokenIssuer,
+    /// The names in the reads that the leader has received.
+    read_names: Rc<RefCell<Vec<StreamName>>>,
+}
+
+impl TestGateway {
+    /// Returns after the verification of one valid token.
+    async fn start() -> Self {
+        let (issuer, mut config) = (create_issuer(), GatewayConfig::default());
+        let keys = serde_json::json!({ "keys": [issuer.build_public_key()] }).to_string();
+        config.access.keys = Some(SharedKeys::new(KeySet::parse(keys.as_bytes()).unwrap()));
+        let gateway = Self { dispatcher: create_dispatcher(config), issuer, read_names: Rc::default() };
+        spawn_local(run_leader(gateway.dispatcher.service.router.clone(), gateway.read_names.clone()));
+        spawn_local(gateway.dispatcher.service.worker.scheduler.clone().run_slices());
+        gateway.queue_tail(&sign_token(&gateway.issuer, "idle"), "idle").await.0.unwrap();
+        gateway
+    }
+
+    /// Stands for a backlog of other tails, until the result is dropped.
+    async fn block_ordinary_queue(&self) -> impl Sized {
+        self.dispatcher.service.token_queues.tails.turn.acquire_permit(ClientId(0)).await
+    }
+
+    fn queue_tail(&self, token: &str, name: &str) -> Verification {
+        let position = TailPosition { name: StreamName::parse(name).unwrap(), start: ReadStart::Beginning };
+        self.dispatcher.queue_token(token.as_bytes(), ClientId(1), TokenUse::Tail(position), 0).unwrap()
+    }
+
+    fn is_cached(&self, token: &str) -> bool {
+        let query = format!("token={token}");
+        let credentials = Credentials::collect(None, &query, std::iter::empty());
+        matches!(
+            self.dispatcher.service.guard.authenticate_request(&credentials),
+            Authentication::Complete(_)
+        )
+    }
+}
+
+async fn run_leader(router: RouterHandle, read_names: Rc<RefCell<Vec<StreamName>>>) {
+    loop {
+        let mut messages = Vec::new();
+        router.flush_output(&mut messages);
+        for (_, message) in messages {
+            let Message::Request { request_id, request, .. } = message else { continue };
+            let Request::Read(ReadRequest { name, .. }) = *request else { panic!("expected a read") };
+            let length = u64::from(name.as_str() == "active");
+            let info = StreamInfo {
+                stream_id: StreamId(1 + length),
+                content_type: "text/plain".into(),
+                start_offset: StreamOffset::ZERO,
+                tail_offset: StreamOffset(length),
+                close_reason: None,
+                expiry: Expiry::Retention,
+                writer_timeout_seconds: None,
+                lineage: Lineage::EMPTY,
+            };
+            let page = ReadPage { offset: info.tail_offset, info, data: Bytes::new() };
+            let reply = Message::Reply { worker: 0, request_id, reply: Box::new(Reply::Read(Ok(page))) };
+            router.receive_message(NODE, reply, Duration::ZERO);
+            read_names.borrow_mut().push(name);
+        }
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
+async fn run_test(test: impl AsyncFnOnce(&TestGateway)) {
+    LocalSet::new().run_until(async { test(&TestGateway::start().await).await }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_a_waiting_token_once_its_stream_has_bytes() {
+    run_test(async |gateway| {
+        let _turn = gateway.block_ordinary_queue().await;
+        let [mut idle_tail, active_tail] =
+            ["idle", "active"].map(|name| gateway.queue_tail(&sign_token(&gateway.issuer, name), name));
+        let (grant, wait_time) = active_tail.await;
+        assert!(grant.is_ok() && wait_time < SECOND / 10, "{grant:?} after {wait_time:?}");
+
+        assert!(timeout(10 * SECOND, &mut idle_tail).await.is_err());
+        let event = TailEvent::Appended { offset: StreamOffset::ZERO, data: "a".into(), close_reason: None };
+        let push = Message::Push { workers: WorkerSet(1), group: GROUP, stream_id: StreamId(1), event };
+        gateway.dispatcher.service.router.receive_message(NODE, push, Duration::ZERO);
+        timeout(SECOND / 10, idle_tail).await.unwrap().0.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn treat_an_unauthorized_token_alike_on_active_and_idle_streams() {
+    for (is_forged, backlog_time) in [(true, 5 * SECOND), (false, 5 * SECOND), (true, 20 * SECOND)] {
+        run_test(async |gateway| {
+            let turn = gateway.block_ordinary_queue().await;
+            let names = ["idle", "active"];
+            let tokens = names.map(|name| match is_forged {
+                true => sign_token(&create_issuer(), name),
+                false => sign_token(&gateway.issuer, "other"),
+            });
+            let [idle_tail, active_tail] =
+                [0, 1].map(|index| gateway.queue_tail(&tokens[index], names[index]));
+            sleep(backlog_time).await;
+            assert_eq!(gateway.read_names.borrow().len(), 2);
+            assert!(!tokens.iter().any(|token| gateway.is_cached(token)));
+            drop(turn);
+            let [idle_result, active_result] = [idle_tail.await, active_tail.await]
+                .map(|(grant, wait_time)| (grant.err().map(|problem| problem.into_parts().1), wait_time));
+            assert_eq!(idle_result, active_result);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspend_the_priority_of_a_stream_after_a_denial() {
+    run_test(async |gateway| {
+        let _turn = gateway.block_ordinary_queue().await;
+        let _forged_tail = gateway.queue_tail(&sign_token(&create_issuer(), "active"), "active");
+        for is_early in [false, true] {
+            sleep(5 * SECOND).await;
+            let tail = gateway.queue_tail(&sign_token(&gateway.issuer, "active"), "active");
+            assert_eq!(timeout(SECOND, tail).await.is_ok(), is_early);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_no_stream_during_a_flood_of_forged_tokens() {
+    run_test(async |gateway| {
+        let forged_token = sign_token(&create_issuer(), "active");
+        gateway.queue_tail(&forged_token, "active").await.0.unwrap_err();
+        let _turn = gateway.block_ordinary_queue().await;
+        gateway.queue_tail(&forged_token, "active").await.0.unwrap_err();
+        assert!(gateway.read_names.borrow().is_empty());
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_before_clients_time_out_and_bound_their_retries() {
+    let dispatcher = create_dispatcher(GatewayConfig::default());
+    let _turn = dispatcher.service.token_queues.reads.turn.acquire_permit(ClientId(0)).await;
+    let (start_time, late_refusal_count) = (Instant::now(), Cell::new(0));
+    let run_reader = async |_| {
+        while start_time.elapsed().as_secs() < 30 {
+            let (result, wait_time) =
+                dispatcher.queue_token(b"token", ClientId(1), TokenUse::Read, 0).unwrap().await;
+            assert!(wait_time < Duration::from_secs(2), "{wait_time:?}");
+            let is_late = (20..30).contains(&start_time.elapsed().as_secs());
+            late_refusal_count.update(|count| count + u32::from(is_late));
+            let seconds = result.expect_err("the turn is taken").into_parts().0.retry_delay_seconds;
+            tokio::time::sleep(Duration::from_secs(seconds.into())).await;
+        }
+    };
+    LocalSet::new().run_until(join_all((0..3000).map(run_reader))).await;
+    assert!(late_refusal_count.get() < 15 * MIN_RETRY_RATE, "{late_refusal_count:?} refusals in 10 s");
+}

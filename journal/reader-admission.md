@@ -1,0 +1,1 @@
+# Admitting reconnecting readers
