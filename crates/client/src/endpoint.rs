@@ -26,6 +26,8 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 /// complete before an election, and that begins after 700 ms of silence. See `journal/tail-on-small-machines.md`.
 const MIN_LEADER_PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A younger live read can still be waiting for a leader that a cut-off node does not reach.
+const LIVE_OPENING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Endpoint {
@@ -34,7 +36,41 @@ pub(crate) struct Endpoint {
     pub batch_queue: BatchQueue,
     health: Mutex<Health>,
     /// Tells the attempts in flight to move to another endpoint. Each of them has a receiver.
-    failover: watch::Sender<()>,
+    failover: watch::Sender<FailoverCause>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum FailoverCause {
+    /// The route map or a probe says so, or the endpoint refuses new connections.
+    #[default]
+    Unready,
+    Silent,
+}
+
+/// The registration of one attempt.
+pub(crate) struct FailoverWatch {
+    endpoint: Arc<Endpoint>,
+    causes: watch::Receiver<FailoverCause>,
+    start_time: Instant,
+}
+
+impl FailoverWatch {
+    /// Returns when the attempt should move to another endpoint.
+    ///
+    /// An unready node still serves its tails, and ends them at a rate that the others can take. An attempt that
+    /// `is_live` therefore stays for as long again as it has been open, unless the endpoint is silent.
+    pub async fn wait_for_failover(&mut self, is_live: bool) {
+        while self.causes.changed().await.is_ok() {
+            let delay = self.start_time.elapsed().saturating_sub(LIVE_OPENING_TIME);
+            if !is_live || delay.is_zero() {
+                return;
+            }
+            let silence = self.causes.wait_for(|cause| *cause == FailoverCause::Silent);
+            if timeout(delay, silence).await.is_ok() || !self.endpoint.is_available() {
+                return;
+            }
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -89,21 +125,25 @@ impl Endpoint {
         now
     }
 
-    /// Registers an attempt. The endpoint is monitored while the receiver exists, and while it is suspended.
-    pub fn watch_failover(self: &Arc<Self>, state: &Arc<ClientState>) -> watch::Receiver<()> {
+    /// Registers an attempt. The endpoint is monitored while the result exists, and while it is suspended.
+    pub fn watch_failover(self: &Arc<Self>, state: &Arc<ClientState>) -> FailoverWatch {
         let (mut health, probe_time) = (self.health.lock(), Instant::now() + SILENCE_TIMEOUT);
         health.next_probe_time = Some(health.next_probe_time.unwrap_or(probe_time).min(probe_time));
         // A task is also finished when its runtime has been dropped. The client may outlive that.
         if health.monitor.as_ref().is_none_or(JoinHandle::is_finished) {
             health.monitor = Some(tokio::spawn(self.clone().monitor_health(Arc::downgrade(state))));
         }
-        self.failover.subscribe()
+        FailoverWatch {
+            endpoint: self.clone(),
+            causes: self.failover.subscribe(),
+            start_time: Instant::now(),
+        }
     }
 
     /// Moves the attempts in flight, unless no other endpoint is available.
-    pub fn fail_over(&self, state: &ClientState) {
+    pub fn fail_over(&self, state: &ClientState, cause: FailoverCause) {
         if state.routes.has_available_endpoint() {
-            self.failover.send_replace(());
+            self.failover.send_replace(cause);
         }
     }
 
@@ -119,10 +159,10 @@ impl Endpoint {
                 }
                 health.next_probe_time <= Some(Instant::now())
             };
-            if is_due && !self.send_probe(&state).await {
+            if is_due && let Err(cause) = self.send_probe(&state).await {
                 state.routes.mark_stale();
                 state.refresh_routes();
-                self.fail_over(&state);
+                self.fail_over(&state, cause);
             }
         }
     }
@@ -167,8 +207,8 @@ impl Endpoint {
         }
     }
 
-    /// Updates `is_suspended`, and returns whether the probe has passed.
-    async fn send_probe(self: &Arc<Self>, state: &Arc<ClientState>) -> bool {
+    /// Updates `is_suspended`.
+    async fn send_probe(self: &Arc<Self>, state: &Arc<ClientState>) -> Result<(), FailoverCause> {
         let start_time = Instant::now();
         let wait_for_timeout = async {
             let round_trip = self.estimate_round_trip(state).await;
@@ -179,18 +219,60 @@ impl Endpoint {
             self.wait_for_silence(start_time, duration, is_leader).await;
             probe_timeout
         };
-        let is_ready = tokio::select! {
+        let result = tokio::select! {
             biased;
-            is_ready = self.check_readiness(state) => is_ready,
+            is_ready = self.check_readiness(state) => is_ready.then_some(()).ok_or(FailoverCause::Unready),
             probe_timeout = wait_for_timeout => {
                 // The round trip may have grown, so the next probe waits longer.
                 self.health.lock().min_response_time = Some(probe_timeout);
-                false
+                Err(FailoverCause::Silent)
             }
         };
         let mut health = self.health.lock();
-        health.is_suspended = !is_ready;
+        health.is_suspended = result.is_err();
         health.next_probe_time = Some(Instant::now() + PROBE_INTERVAL);
-        is_ready
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the seconds from the first of `causes`, which are a second apart, until the attempt moves.
+    async fn measure_failover(
+        is_live: bool,
+        age_seconds: u64,
+        causes: &[FailoverCause],
+        recovers: bool,
+    ) -> Option<u64> {
+        let endpoint = Endpoint::new("http://localhost".into());
+        let (receiver, start_time) = (endpoint.failover.subscribe(), Instant::now());
+        let mut watch = FailoverWatch { endpoint: endpoint.clone(), causes: receiver, start_time };
+        let send_causes = async {
+            sleep(Duration::from_secs(age_seconds)).await;
+            for &cause in causes {
+                endpoint.set_listed_readiness(false);
+                endpoint.failover.send_replace(cause);
+                sleep(Duration::from_secs(1)).await;
+            }
+            endpoint.set_listed_readiness(recovers);
+            sleep(Duration::from_hours(1)).await;
+        };
+        tokio::select! {
+            () = watch.wait_for_failover(is_live) => Some(start_time.elapsed().as_secs() - age_seconds),
+            () = send_causes => None,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_old_live_read_on_unready_endpoint_until_it_is_silent() {
+        use FailoverCause::{Silent, Unready};
+        assert_eq!(measure_failover(false, 60, &[Unready], false).await, Some(0));
+        assert_eq!(measure_failover(true, 1, &[Unready], false).await, Some(0));
+        assert_eq!(measure_failover(true, 60, &[Unready], false).await, Some(58));
+        assert_eq!(measure_failover(true, 60, &[Unready, Unready], true).await, None);
+        assert_eq!(measure_failover(true, 60, &[Silent], false).await, Some(0));
+        assert_eq!(measure_failover(true, 60, &[Unready, Unready, Silent], false).await, Some(2));
     }
 }

@@ -49,6 +49,7 @@ pub(crate) struct Request {
     pub stops_at_hot_budget: bool,
     /// The start of a catch-up read or a long-poll, whose body must have all bytes up to its next offset.
     pub read_start: Option<RangeStart>,
+    pub is_long_poll: bool,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
     /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
@@ -67,6 +68,7 @@ impl Request {
             is_conditional: false,
             stops_at_hot_budget: false,
             read_start: None,
+            is_long_poll: false,
             effective_attempt_count: Arc::default(),
             may_have_accepted_copy: Arc::default(),
         }

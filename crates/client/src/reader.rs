@@ -143,6 +143,7 @@ impl Reader {
         let mut request = self.stream.build_request(Method::GET);
         request.read_start = Some(self.range.start);
         request.target += &self.range.build_query();
+        request.is_long_poll = self.is_up_to_date;
         if self.is_up_to_date {
             // The node answers within `heartbeat` seconds, whatever its `http.long_poll_timeout` is.
             let seconds = self.stream.client.0.config.attempt_timeout.as_secs() / 2;

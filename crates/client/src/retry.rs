@@ -160,7 +160,7 @@ impl Client {
         let result = tokio::select! {
             biased;
             result = self.send_attempt(endpoint, request) => result?,
-            _ = failover.changed(), if can_fail_over => Err(AttemptFailure::for_failover()),
+            () = failover.wait_for_failover(request.is_long_poll), if can_fail_over => Err(AttemptFailure::for_failover()),
         };
         if result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Transport) {
             endpoint.suspend();

@@ -13,7 +13,7 @@ use tailwater_types::{PartitionDelimiter, Partitioning, StreamName};
 use tokio::time::{Instant, timeout};
 
 use crate::client::{Client, ClientState, parse_endpoint};
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, FailoverCause};
 use crate::error::ClientError;
 use crate::message::{Request, Response};
 
@@ -270,7 +270,7 @@ impl ClientState {
         }
         *self.routes.map.write() = map;
         self.routes.is_map_offered.store(true, Ordering::Relaxed);
-        unready_endpoints.iter().for_each(|endpoint| endpoint.fail_over(self));
+        unready_endpoints.iter().for_each(|endpoint| endpoint.fail_over(self, FailoverCause::Unready));
         Ok(())
     }
 }

@@ -43,13 +43,18 @@ pub(super) async fn run_response(
 ) {
     let state = &client.0;
     let mut failover = state.routes.has_alternatives().then(|| endpoint.watch_failover(state));
-    let wait_for_failover = async { failover.as_mut()?.changed().await.ok() };
+    let wait_for_failover = async {
+        match &mut failover {
+            Some(watch) => watch.wait_for_failover(true).await,
+            None => std::future::pending().await,
+        }
+    };
     let last_message = tokio::select! {
         biased;
         result = receive_lines(&client, &endpoint, &request, response_id, &sender) => {
             result.err().unwrap_or_else(|| build_failure("the response ended").into())
         }
-        Some(()) = wait_for_failover => build_failure("the endpoint is silent or not ready").into(),
+        () = wait_for_failover => build_failure("the endpoint is silent or not ready").into(),
     };
     _ = sender.send((response_id, last_message)).await;
 }
