@@ -162,6 +162,14 @@ impl Node {
         }
     }
 
+    /// Ends the tails at a rate that other nodes can take, the last one at `deadline` at the latest, and waits until few
+    /// remain. The tails go on ending after a cancellation. A node without a ready peer keeps them.
+    pub async fn hand_over_tails(&self, deadline: Instant) {
+        if let Some(running) = self.get_running() {
+            running.hand_over_tails(deadline).await;
+        }
+    }
+
     /// Prepares the exit of a node that is not serving yet. Returns false if it has begun to claim a clean stop.
     /// It should then finish its start and record a new stop, or only its freshness marker can verify its disk.
     pub fn cancel_start(&self) -> bool {

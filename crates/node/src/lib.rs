@@ -74,6 +74,7 @@ mod status;
 mod stop_record;
 mod store_access;
 mod store_binding;
+mod tail_handover;
 mod tiering_host;
 mod trust_disk;
 mod upgrade;

@@ -129,11 +129,7 @@ impl RouterHandle {
 
     /// Sets whether tails stay open.
     pub fn set_tail_policy(&self, policy: TailPolicy) {
-        self.update_router(|router| {
-            if std::mem::replace(&mut router.tail_policy, policy) != policy && policy == TailPolicy::EndNow {
-                router.tails.wake_all_readers();
-            }
-        });
+        self.update_router(|router| router.tails.set_policy(policy));
     }
 
     /// Returns the current load.

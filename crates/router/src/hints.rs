@@ -34,6 +34,13 @@ pub(crate) struct Hints {
     nodes: FxHashMap<NodeId, Rc<RouteHint>>,
 }
 
+impl Hints {
+    /// Counts the ready nodes, and this one.
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+}
+
 impl RouterHandle {
     /// Replaces the route map.
     pub fn set_route_map(&self, route_map: Arc<RouteMap>) {

@@ -38,5 +38,5 @@ pub use procedures::{
 };
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;
-pub use tail::{Tail, TailPolicy};
-pub use tails::WatchOutcome;
+pub use tail::Tail;
+pub use tails::{TailPolicy, WatchOutcome};

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tailwater_types::{Message, NodeId, Outbox, Reply};
 
+use crate::RouterConfig;
 use crate::config::Millis;
 use crate::hints::Hints;
 use crate::procedures::SavedScans;
 use crate::requests::Requests;
 use crate::tails::{StreamKey, Tails};
-use crate::{RouterConfig, TailPolicy};
 
 /// The router's clock advances by at most this much for each input. A pause of this process
 /// therefore neither makes peers look silent nor uses up the timeouts of requests.
@@ -38,7 +38,6 @@ pub struct RouterStats {
 pub(crate) struct Router {
     pub requests: Requests,
     pub tails: Tails,
-    pub tail_policy: TailPolicy,
     pub hints: Hints,
     pub saved_scans: SavedScans,
     pub feed_limits: crate::FeedLimits,
@@ -56,7 +55,6 @@ impl Router {
         Self {
             requests: Requests::new(config),
             tails: Tails::new(config),
-            tail_policy: TailPolicy::Keep,
             hints: Hints::default(),
             saved_scans: SavedScans::default(),
             feed_limits: crate::FeedLimits::default(),

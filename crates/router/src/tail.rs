@@ -8,22 +8,13 @@ use std::task::{Context, Poll};
 use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
 use crate::config::Millis;
+use crate::router::Router;
 use crate::{Chunk, RouterHandle, TailItem};
 
 /// A younger tail stays open, because the official TypeScript client stops after three short responses.
 const MIN_TAIL_DURATION: Millis = 1_200;
-
-/// Whether a node keeps its readers. See [`Tail::should_reconnect`].
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum TailPolicy {
-    /// Tails stay open.
-    #[default]
-    Keep,
-    /// A response ends when its tail next has no data: after a delivery, or at an idle reader's heartbeat.
-    EndGradually,
-    /// Like `EndGradually`, and all tails are woken.
-    EndNow,
-}
+/// A tail rotates early once this many percent more nodes are ready than when it was opened.
+const ROTATION_GROWTH_PERCENT: usize = 10;
 
 /// A reader's cursor in one incarnation of a stream. It stays open across leader changes, and fails
 /// after 20 s without a leader.
@@ -31,12 +22,15 @@ pub struct Tail {
     handle: RouterHandle,
     slot: usize,
     opened_at: Millis,
+    /// The number of ready nodes at `opened_at`.
+    ready_node_count: usize,
 }
 
 impl Tail {
     pub(crate) fn new(handle: RouterHandle, slot: usize) -> Self {
-        let opened_at = handle.inspect_router(|router| router.requests.now);
-        Self { handle, slot, opened_at }
+        let (opened_at, ready_node_count) =
+            handle.inspect_router(|router| (router.requests.now, router.hints.get_node_count()));
+        Self { handle, slot, opened_at, ready_node_count }
     }
 
     /// Prepares the CPU cache for polling `tails`, which must share a router.
@@ -84,12 +78,28 @@ impl Tail {
         self.handle.inspect_router(|router| router.tails.has_reader_failed(self.slot))
     }
 
-    /// Returns whether the reader should reconnect, so that a load balancer can choose another node.
-    pub fn should_reconnect(&self) -> bool {
+    /// Returns whether the response, which carries `tail_count` tails, must end now, so that its client chooses another
+    /// node. Only a limited number get `true` in each second. Call it whenever the response has nothing to send.
+    pub fn claim_reconnect(&self, tail_count: usize) -> bool {
         self.handle.inspect_router(|router| {
-            let is_old = router.requests.now >= self.opened_at + MIN_TAIL_DURATION;
-            router.tails.is_draining() || (router.tail_policy != TailPolicy::Keep && is_old)
+            router.tails.is_draining()
+                || (self.is_old(router) && router.tails.claim_reconnect(self.slot, tail_count))
         })
+    }
+
+    /// Like [`Self::claim_reconnect`], for a reader that may have come here because other nodes were down, and whose
+    /// stream another node leads. Call it at each heartbeat.
+    pub fn claim_rotation(&self, tail_count: usize) -> bool {
+        self.handle.inspect_router(|router| {
+            100 * router.hints.get_node_count() > (100 + ROTATION_GROWTH_PERCENT) * self.ready_node_count
+                && self.is_old(router)
+                && router.tails.get_reader_leader(self.slot) != router.requests.config.node_id
+                && router.tails.claim_rotation(tail_count)
+        })
+    }
+
+    fn is_old(&self, router: &Router) -> bool {
+        router.requests.now >= self.opened_at + MIN_TAIL_DURATION
     }
 
     /// Yields `data`, which the caller has read at `offset`, as the next chunk. The result is `None` unless `data`

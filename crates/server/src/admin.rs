@@ -128,7 +128,7 @@ pub(crate) async fn check_readiness(server: &Server) -> AdminResponse {
     let phase = *server.phase.borrow();
     let cause = match phase {
         Phase::Starting => describe_startup(server).into(),
-        Phase::Draining => "the node is shutting down".into(),
+        Phase::Draining | Phase::Stopping => "the node is shutting down".into(),
         Phase::Serving => match server.node.find_unready_cause().await {
             None => return build_text("text/plain", "ok\n".into()),
             Some(cause) => cause,

@@ -2,19 +2,20 @@
 
 use std::io::IsTerminal;
 use std::mem::ManuallyDrop;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
-use futures::future::{pending, try_join_all};
+use futures::future::{join, join3, pending, select, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_gateway::AccessConfig;
 use tailwater_node::{Node, NodeError, WalCommitter};
 use tailwater_storage::LocalDisk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
 use crate::admin_tasks::AdminTasks;
@@ -39,17 +40,22 @@ const TOKEN_CACHE_DIVISOR: usize = 64;
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limit on moving tails to other nodes, beyond `http.shutdown_delay`.
+const TAIL_HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 /// Limit on finishing a start that has begun to claim a clean stop, after SIGTERM.
 const START_COMPLETION_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whether a node process accepts stream requests.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd)]
 pub(crate) enum Phase {
     /// The node has no cluster yet, or is recovering.
     Starting,
     Serving,
+    /// Connections take no new requests, and tails move to other nodes.
     Draining,
+    /// The remaining tails end at once.
+    Stopping,
 }
 
 /// The state that all threads of the process share.
@@ -213,24 +219,16 @@ async fn serve_until_stopped(
 
     let node_task = tokio::spawn(run_node(server.clone()));
     let wait_for_signal = async {
-        let leave_load_balancers = async {
-            terminate.recv().await;
-            if server.health_checks.is_polled() {
-                let delay = server.settings.shutdown_delay;
-                tracing::info!(
-                    "failing /readyz for {delay:?} before shutting down; another signal ends the wait"
-                );
-                tokio::select! {
-                    _ = terminate.recv() => {}
-                    _ = timeout(delay, server.node.hand_over_leadership().then(|()| pending::<()>())) => {}
-                }
+        let is_urgent = tokio::select! {
+            _ = terminate.recv() => false,
+            _ = interrupt.recv() => true,
+        };
+        let wait_for_urgency = async {
+            if !is_urgent {
+                select(pin!(terminate.recv()), pin!(interrupt.recv())).await;
             }
         };
-        tokio::select! {
-            () = leave_load_balancers => {}
-            _ = interrupt.recv() => {}
-        }
-        drain_node(&server, client_acceptor.abort_handle()).await;
+        stop_node(&server, client_acceptor.abort_handle(), wait_for_urgency).await;
     };
     tokio::select! {
         result = node_task => result?.with_context(|| format!("stopped {describe_node}")),
@@ -300,8 +298,21 @@ fn run_wal_committer(mut committer: WalCommitter) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Hands over leadership, finishes open requests and records a clean stop.
-async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) {
+/// Leaves the load balancers, hands over leadership and tails, finishes open requests and records a clean stop.
+/// `urgency` ends the waits for load balancers and for tails.
+async fn stop_node(
+    server: &Server,
+    client_acceptor: tokio::task::AbortHandle,
+    urgency: impl Future<Output = ()>,
+) {
+    let (node, delay, urgency) = (&server.node, server.settings.shutdown_delay, urgency.shared());
+    let tail_deadline = Instant::now() + delay + TAIL_HANDOVER_TIMEOUT;
+    if server.health_checks.is_polled() && urgency.clone().now_or_never().is_none() {
+        tracing::info!("failing /readyz for {delay:?} before shutting down; another signal ends the wait");
+        let handovers =
+            join3(node.hand_over_leadership(), node.hand_over_tails(tail_deadline), pending::<()>());
+        select(urgency.clone(), pin!(timeout(delay, handovers))).await;
+    }
     tracing::info!("shutting down");
     client_acceptor.abort();
     let is_starting = *server.phase.borrow() != Phase::Serving;
@@ -312,7 +323,11 @@ async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) 
         return;
     }
     server.phase.send_replace(Phase::Draining);
-    if timeout(DRAIN_TIMEOUT, server.node.hand_over_leadership()).await.is_err() {
+    let end_tails = async {
+        select(urgency, pin!(node.hand_over_tails(tail_deadline))).await;
+        server.phase.send_replace(Phase::Stopping);
+    };
+    if join(timeout(DRAIN_TIMEOUT, node.hand_over_leadership()), end_tails).await.0.is_err() {
         tracing::warn!("stopping before all leadership was handed over");
     }
     let wait_for_clients = async {

@@ -206,7 +206,10 @@ fn start_gateway(
     spawn_local(serve_clients(streams, gateway.clone(), counters, server.clone()));
     let draining_gateway = gateway.clone();
     spawn_local(async move {
-        server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
+        let mut phases = server.phase.subscribe();
+        phases.wait_for(|phase| *phase >= Phase::Draining).await.ok();
+        draining_gateway.close_connections();
+        phases.wait_for(|phase| *phase == Phase::Stopping).await.ok();
         draining_gateway.begin_drain();
     });
     gateway

@@ -1,5 +1,8 @@
 //! Live reads through a node that does not lead the stream.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::sync::mpsc;
 use std::thread;
 
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
@@ -44,6 +47,41 @@ fn keep_tails_open_when_leader_is_paused() {
 #[test]
 fn keep_tails_open_when_leader_shuts_down() {
     check_tails_across_leader_change(|cluster| cluster.terminate_node(0));
+}
+
+/// Opens a response with 1,000 tails of `chat`, and returns its lines.
+fn open_many_tails(node_url: &str) -> impl Iterator<Item = String> + use<> {
+    let mut socket = TcpStream::connect(node_url.trim_start_matches("http://")).unwrap();
+    let body = "{\"stream\": \"chat\", \"offset\": \"-1\"}\n".repeat(1000);
+    let head = format!(
+        "POST /v1/read?live=sse&encoding=base64 HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}",
+        body.len()
+    );
+    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    BufReader::new(socket).lines().map_while(Result::ok)
+}
+
+#[test]
+fn serve_remaining_tails_while_stopping_node_ends_others() {
+    const RESPONSE_COUNT: usize = 16;
+    let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    cluster.wait_until_ready();
+    let (sender, has_delivery) = mpsc::channel();
+    for _ in 0..RESPONSE_COUNT {
+        let (sender, mut lines) = (sender.clone(), open_many_tails(cluster.get_node_url(0)));
+        // That is the start of the append in Base64.
+        thread::spawn(move || sender.send(lines.any(|line| line.contains("bGF0ZSBi"))));
+    }
+    drop(sender);
+    wait_until("all tails are open", || {
+        cluster.get_metric(0, "tailwater_http_tails") == 1000.0 * RESPONSE_COUNT as f64
+    });
+    cluster.send_sigterm(0);
+    assert_eq!(has_delivery.recv(), Ok(false));
+    stream.append_bytes(1, b"late bytes");
+    assert!(has_delivery.iter().any(|has_delivery| has_delivery), "all responses have ended at once");
+    cluster.terminate_node(0);
 }
 
 #[test]

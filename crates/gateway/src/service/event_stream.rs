@@ -97,7 +97,7 @@ impl EventStream {
                     }
                     Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
                     // In a JSON replay, nearly every part ends one event and opens the next.
-                    Phase::Streaming if is_inside_event && self.reader.get_tail().should_reconnect() => {
+                    Phase::Streaming if is_inside_event && self.reader.get_tail().claim_reconnect(1) => {
                         self.finish_event();
                         None
                     }
@@ -115,7 +115,7 @@ impl EventStream {
                     }
                     Phase::Streaming => match self.reader.poll_item(max_bytes, is_inside_event, context) {
                         Poll::Ready(item) => self.handle_item(item),
-                        Poll::Pending if self.reader.get_tail().should_reconnect() => {
+                        Poll::Pending if self.reader.get_tail().claim_reconnect(1) => {
                             self.handle_item(TailItem::Draining)
                         }
                         Poll::Pending => {
@@ -178,7 +178,7 @@ impl EventStream {
     }
 
     fn handle_timer(&mut self) -> Option<Bytes> {
-        match self.timer.take_event(self.reader.get_client()) {
+        match self.timer.take_event(self.reader.get_client(), || self.reader.get_tail().claim_rotation(1)) {
             TimerEvent::Heartbeat => (!self.encoder.is_inside_event()).then(|| Bytes::from_static(HEARTBEAT)),
             TimerEvent::End => {
                 self.finish_event();

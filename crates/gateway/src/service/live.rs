@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -68,7 +69,7 @@ impl StreamService {
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_distance_from(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
-            0 => match timeout_at(self.get_poll_deadline(query), wait_for_item(&mut tail)).await {
+            0 => match timeout_at(self.get_poll_deadline(query), wait_for_append(&mut tail)).await {
                 Err(_) | Ok(TailItem::Draining) => return Ok(build_empty_poll_response(info, offset)),
                 Ok(item) => item,
             },
@@ -152,6 +153,14 @@ fn has_backlog(tail: &Tail) -> bool {
 
 fn wait_for_item(tail: &mut Tail) -> impl Future<Output = TailItem> {
     poll_fn(|context| tail.poll_next(context))
+}
+
+/// Like [`wait_for_item`] at the stream's tail, where the node can end the wait.
+fn wait_for_append(tail: &mut Tail) -> impl Future<Output = TailItem> {
+    poll_fn(|context| match tail.poll_next(context) {
+        Poll::Pending if tail.claim_reconnect(1) => Poll::Ready(TailItem::Draining),
+        poll => poll,
+    })
 }
 
 pub fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {

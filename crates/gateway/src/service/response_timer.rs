@@ -27,6 +27,7 @@ pub struct ResponseTimer {
     sleep: Pin<Box<Sleep>>,
     heartbeat_interval: Duration,
     rotation_time: Option<Instant>,
+    allows_rotation: bool,
     token: TokenValidity,
 }
 
@@ -47,6 +48,7 @@ impl ResponseTimer {
             heartbeat_interval: heartbeat_seconds
                 .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
             rotation_time: rotation_time.into_iter().chain(get_tail_deadline(&token)).min(),
+            allows_rotation: rotation_time.is_some(),
             token,
         };
         timer.schedule_heartbeat(client, now);
@@ -77,10 +79,13 @@ impl ResponseTimer {
         self.sleep.as_mut().reset(deadline);
     }
 
-    /// Handles an elapsed timer. After a heartbeat, it runs again.
-    pub fn take_event(&mut self, client: &Client) -> TimerEvent {
+    /// Handles an elapsed timer. After a heartbeat, it runs again. `claim_rotation` can bring the rotation forward.
+    pub fn take_event(&mut self, client: &Client, claim_rotation: impl FnOnce() -> bool) -> TimerEvent {
         let now = Instant::now();
-        if self.rotation_time.is_some_and(|time| now >= time) || self.has_token_ended() {
+        if self.rotation_time.is_some_and(|time| now >= time)
+            || self.has_token_ended()
+            || (self.allows_rotation && claim_rotation())
+        {
             return TimerEvent::End;
         }
         self.schedule_heartbeat(client, now);

@@ -86,11 +86,16 @@ impl Gateway {
         self.0.buffers.borrow_mut().deferred_writes.hold_writes();
     }
 
-    /// Ends tails cleanly, and closes each connection after its current requests.
-    pub fn begin_drain(&self) {
+    /// Closes each connection after its current requests. Tails continue.
+    pub fn close_connections(&self) {
         self.0.is_draining.set(true);
-        self.get_service().router.begin_drain();
         self.0.connections.borrow().iter().for_each(|(_, waker)| waker.wake_by_ref());
+    }
+
+    /// Like [`Self::close_connections`], and ends all tails cleanly at once.
+    pub fn begin_drain(&self) {
+        self.get_service().router.begin_drain();
+        self.close_connections();
     }
 
     /// Serves HTTP/1.1 or HTTP/2 on `socket` until it closes. Spawn it on the worker's `LocalSet`.

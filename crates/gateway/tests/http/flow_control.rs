@@ -30,7 +30,7 @@ fn end_replay_after_open_event_when_node_gives_up_its_tails() {
         let body = open_json_replay(&server, 400_000).await;
         // A younger tail stays open.
         tokio::time::sleep(Duration::from_millis(1300)).await;
-        server.router.set_tail_policy(TailPolicy::EndGradually);
+        server.router.set_tail_policy(TailPolicy::EndActive);
         let events = read_text(body).await;
         assert!(events.len() < 1_000_000 && events.ends_with("\n\n"), "{} bytes", events.len());
     });
@@ -41,7 +41,7 @@ fn abort_open_event_that_cut_off_node_cannot_complete() {
     run_test(async |server| {
         let mut body = open_json_replay(&server, 4_000_000).await;
         server.depose_leader();
-        server.router.set_tail_policy(TailPolicy::EndNow);
+        server.router.set_tail_policy(TailPolicy::EndAll { remaining_time: Duration::ZERO });
         let read_until_abort = async {
             while let Ok(data) = body.data().await.expect("the response ended cleanly") {
                 _ = body.flow_control().release_capacity(data.len());

@@ -16,6 +16,7 @@ mod overload;
 mod permits;
 mod positions;
 mod reads;
+mod reconnects;
 mod server;
 mod token_queue;
 mod write_delay;

@@ -24,7 +24,7 @@ fn build_body(items: &[(&str, &str)]) -> String {
         .collect()
 }
 
-async fn open_tails(client: &Client, query: &str, items: &[(&str, &str)]) -> Reply {
+pub async fn open_tails(client: &Client, query: &str, items: &[(&str, &str)]) -> Reply {
     let reply = client.send("POST", &format!("{PATH}{query}"), &[], build_body(items)).await;
     assert_eq!((reply.get_status(), reply.get_header("content-type")), (200, Some("text/event-stream")));
     reply
@@ -35,7 +35,7 @@ fn parse_event(event: &str) -> Option<Value> {
 }
 
 /// Returns the next event that is no heartbeat, or `None` after a clean end.
-async fn read_next_event(reply: &mut Reply) -> Option<Value> {
+pub async fn read_next_event(reply: &mut Reply) -> Option<Value> {
     loop {
         if let Some(event) = parse_event(&reply.read_event().await?) {
             return Some(event);

@@ -50,6 +50,11 @@ impl RoutePublisher {
         self.state.lock().table.may_eject(self.node.config.node_id, slowness, is_ejected, &map)
     }
 
+    pub(crate) fn has_other_ready_node(&self) -> bool {
+        let state = self.state.lock();
+        state.route_map.nodes.iter().any(|(&id, node)| node.is_ready && id != self.node.config.node_id)
+    }
+
     /// Returns this node's endpoint and the version of its table, for a report.
     pub(super) fn update_own_endpoint(
         &self,

@@ -8,8 +8,8 @@ mod leader_weight;
 mod limits;
 mod pacer;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -62,6 +62,8 @@ pub(crate) struct HealthMonitor {
     shared: Arc<Shared>,
     state: Mutex<Health>,
     is_stopping: AtomicBool,
+    /// When a stopping node must have ended its tails.
+    tail_deadline: OnceLock<Instant>,
 }
 
 impl HealthMonitor {
@@ -80,6 +82,7 @@ impl HealthMonitor {
             shared: shared.clone(),
             state: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            tail_deadline: OnceLock::new(),
         }
     }
 
@@ -118,6 +121,16 @@ impl HealthMonitor {
 
     pub(crate) fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Only the first call has an effect.
+    pub(crate) fn set_tail_deadline(&self, deadline: Instant) {
+        self.tail_deadline.get_or_init(|| deadline);
+    }
+
+    /// Returns the deadline of a stopping node, if its readers have another node to go to.
+    pub(crate) fn find_tail_deadline(&self) -> Option<Instant> {
+        self.tail_deadline.get().copied().filter(|_| self.routes.has_other_ready_node())
     }
 
     /// Also tells the coordinator at once of what changes the route map.
@@ -227,9 +240,13 @@ impl ConditionSource for HealthMonitor {
 
     fn get_tail_policy(&self) -> TailPolicy {
         match self.get_impairment() {
-            Some(Impairment::CutOff | Impairment::Superseded) => TailPolicy::EndNow,
-            Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
-            _ if self.is_stopping() => TailPolicy::EndGradually,
+            Some(Impairment::CutOff | Impairment::Superseded) => {
+                TailPolicy::EndAll { remaining_time: Duration::ZERO }
+            }
+            _ if let Some(deadline) = self.find_tail_deadline() => {
+                TailPolicy::EndAll { remaining_time: deadline.saturating_duration_since(Instant::now()) }
+            }
+            Some(Impairment::Slow(_)) => TailPolicy::EndActive,
             Some(Impairment::CatchingUp | Impairment::AwaitingPermit) | None => TailPolicy::Keep,
         }
     }

@@ -66,17 +66,13 @@ impl Tails {
 
     pub fn begin_drain(&mut self) {
         self.is_draining = true;
-        self.wake_all_readers();
+        for slot in self.subscriptions.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.schedule_wake_pass(slot);
+        }
     }
 
     pub fn is_draining(&self) -> bool {
         self.is_draining
-    }
-
-    pub fn wake_all_readers(&mut self) {
-        for slot in self.subscriptions.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.schedule_wake_pass(slot);
-        }
     }
 
     pub fn poll_fan_out(&mut self, context: &Context<'_>) -> Poll<()> {

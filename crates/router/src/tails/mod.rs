@@ -12,6 +12,7 @@ mod join;
 mod paged_slab;
 mod prefetch;
 mod reader;
+mod reconnects;
 mod refresh;
 mod refresh_queue;
 mod subscription;
@@ -30,6 +31,8 @@ use self::fan_out::WakeQueue;
 use self::join::{Join, JoinBatch, JoinQueue};
 use self::paged_slab::PagedSlab;
 use self::reader::Reader;
+use self::reconnects::Reconnects;
+pub use self::reconnects::TailPolicy;
 use self::refresh_queue::RefreshQueue;
 use self::subscription::Subscription;
 pub use self::watch::WatchOutcome;
@@ -76,6 +79,7 @@ pub(crate) struct Tails {
     refresh_queue: RefreshQueue,
     wake_queue: WakeQueue,
     watches: Watches,
+    reconnects: Reconnects,
     /// At most one timer for each subscription slot. An idle subscription without a TTL has none.
     timers: BTreeSet<(Millis, u32)>,
     /// The bytes of all windows.
@@ -106,6 +110,7 @@ impl Tails {
             refresh_queue: RefreshQueue::default(),
             wake_queue: WakeQueue::default(),
             watches: Watches::default(),
+            reconnects: Reconnects::default(),
             timers: BTreeSet::new(),
             window_memory: Budget::new(config.get_window_budget_bytes()).create_reservation(),
             is_draining: false,
@@ -157,6 +162,7 @@ impl Tails {
         self.retry_delayed_fetches(requests);
         self.run_subscription_timers(requests);
         self.sweep_watches(requests);
+        self.pace_reconnects();
         shrink_sparse_map(&mut self.subscription_slots);
         shrink_sparse_map(&mut self.join_queues);
         shrink_sparse_map(&mut self.fetches);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
+use tailwater_types::{Bytes, NodeId, StreamInfo, StreamName, StreamOffset};
 
 use super::Tails;
 use super::window::{build_chunk, is_chunk_current};
@@ -77,6 +77,11 @@ impl Tails {
 
     pub fn get_reader_name(&self, slot: usize) -> &StreamName {
         &self.subscriptions[self.readers[slot].subscription_slot as usize].name
+    }
+
+    /// Returns the node that has last pushed to the reader's subscription.
+    pub fn get_reader_leader(&self, slot: usize) -> NodeId {
+        self.subscriptions[self.readers[slot].subscription_slot as usize].node
     }
 
     pub fn has_reader_failed(&self, slot: usize) -> bool {

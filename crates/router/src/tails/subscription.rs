@@ -66,6 +66,8 @@ pub(super) struct Subscription {
     pub final_renewal: Option<FinalRenewal>,
     /// When the subscription was created or the stream last changed.
     pub activity_time: Millis,
+    /// Whether `activity_time` is that of a change.
+    pub has_changed: bool,
     pub refresh_time: Millis,
     sweep_time: Millis,
     removal_time: Millis,
@@ -96,6 +98,11 @@ impl Subscription {
         } else {
             TailItem::Deleted
         })
+    }
+
+    /// Returns whether the stream has got bytes or its closure within `duration` before `now`.
+    pub fn has_changed_within(&self, duration: Millis, now: Millis) -> bool {
+        self.has_changed && now - self.activity_time < duration
     }
 
     /// Returns whether the stream can receive no more bytes.
@@ -136,6 +143,7 @@ impl Tails {
             is_refreshing: false,
             final_renewal: None,
             activity_time: self.now,
+            has_changed: false,
             refresh_time: NEVER,
             sweep_time: NEVER,
             removal_time: NEVER,
@@ -177,7 +185,7 @@ impl Tails {
         } else if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
             info.tail_offset = info.tail_offset.max(tail_offset);
             info.close_reason = info.close_reason.or(close_reason);
-            subscription.activity_time = self.now;
+            (subscription.activity_time, subscription.has_changed) = (self.now, true);
             self.wake_readers(slot);
         }
     }

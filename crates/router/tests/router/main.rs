@@ -10,6 +10,7 @@ mod overload;
 mod pending_tasks;
 mod random_faults;
 mod read_admission;
+mod reconnects;
 mod routing;
 mod tails;
 mod watches;

@@ -18,7 +18,7 @@ fn push_bytes(harness: &Harness, offset: StreamOffset, data: &'static str) {
 }
 
 /// Opens `count` tails at the tail of the stream `name`, and polls each until it is pending.
-fn open_tails(harness: &mut Harness, name: &str, info: &StreamInfo, count: usize) -> Vec<Task<Tail>> {
+pub fn open_tails(harness: &mut Harness, name: &str, info: &StreamInfo, count: usize) -> Vec<Task<Tail>> {
     let joins: Vec<_> =
         (0..count).map(|_| harness.router.open_tail(build_name(name), ReadStart::Tail)).collect();
     for _ in 0..2 {

@@ -27,6 +27,8 @@ struct Probe {
 pub struct EndpointState {
     is_suspended: bool,
     is_listed_as_unready: bool,
+    /// Whether its latest probe has got neither a response nor a refusal in time.
+    is_silent: bool,
     probe: Option<Probe>,
     next_probe_time: u64,
 }
@@ -35,6 +37,10 @@ impl Worker<'_> {
     pub(super) fn is_available(&self, index: u16) -> bool {
         let state = &self.endpoints[usize::from(index)];
         !state.is_suspended && !state.is_listed_as_unready
+    }
+
+    pub(super) fn is_silent(&self, index: u16) -> bool {
+        self.endpoints[usize::from(index)].is_silent
     }
 
     /// Returns the endpoint of a stream's leader, if it is known and available.
@@ -149,6 +155,7 @@ impl Worker<'_> {
                 None if is_due || is_silent && !state.is_suspended => self.send_probe(index),
                 Some(age) if age >= self.get_request_timeout() => self.client.disconnect_endpoint(index),
                 Some(age) if age >= if is_silent { probe_timeout } else { READINESS_INTERVAL } => {
+                    self.endpoints[index].is_silent = true;
                     self.eject_endpoint(index as u16)
                 }
                 _ => {}
@@ -175,6 +182,7 @@ impl Worker<'_> {
         if self.endpoints[index].probe.take_if(|probe| probe.attempt == attempt).is_none() {
             return;
         }
+        self.endpoints[index].is_silent &= !matches!(event, Event::Head(_));
         let interval = if matches!(event, Event::Head(head) if head.status < 500) {
             if std::mem::take(&mut self.endpoints[index].is_suspended) {
                 self.complete_failovers(index as u16);

@@ -15,8 +15,8 @@ use crate::stream_key::{StreamKey, StreamKind};
 
 const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 const STALL_CHECK_INTERVAL: u64 = SECOND / 2;
-/// The probability that a stall check moves an idle tail off an unavailable endpoint, which spreads the
-/// reconnections over about ten seconds.
+/// The probability that a stall check moves an idle tail off a silent endpoint, which spreads the reconnections over
+/// about ten seconds. A node that answers ends its tails by itself.
 const IDLE_FAILOVER_PROBABILITY: f64 = 0.05;
 
 #[derive(Clone, Copy)]
@@ -420,7 +420,11 @@ impl Worker<'_> {
                 self.count_error("read", "timeout");
                 self.schedule_read_retry(index, None);
             }
-            self.fail_over_reader(index, if is_waiting { 1.0 } else { IDLE_FAILOVER_PROBABILITY });
+            if is_waiting {
+                self.fail_over_reader(index, 1.0);
+            } else if self.is_silent(self.readers[index].endpoint_index) {
+                self.fail_over_reader(index, IDLE_FAILOVER_PROBABILITY);
+            }
         }
     }
 

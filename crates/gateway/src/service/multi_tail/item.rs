@@ -133,12 +133,9 @@ impl Item {
         let Some(State::Streaming(reader, encoder)) = &mut self.state else {
             return Poll::Ready(self.begin_streaming(index, shared, output));
         };
-        let chunk = match reader.poll_item(max_bytes, false, context) {
-            Poll::Pending if !reader.get_tail().should_reconnect() => return Poll::Pending,
-            Poll::Pending | Poll::Ready(TailItem::Draining) => {
-                return Poll::Ready(Ok(ItemProgress::Draining));
-            }
-            Poll::Ready(item) => extract_chunk(item, reader.get_tail())?,
+        let chunk = match ready!(reader.poll_item(max_bytes, false, context)) {
+            TailItem::Draining => return Poll::Ready(Ok(ItemProgress::Draining)),
+            item => extract_chunk(item, reader.get_tail())?,
         };
         let (reservation, previous_length) = (&mut self.reservation, output.len());
         let try_reserve = |held_bytes: usize| {

@@ -202,6 +202,9 @@ impl MultiTailStream {
             &mut Context::from_waker(&waker_ref(waker)),
         );
         match poll {
+            Poll::Pending if item.find_tail().is_some_and(|tail| tail.claim_reconnect(self.open_count)) => {
+                self.is_ended = true
+            }
             Poll::Pending => return,
             Poll::Ready(Ok(ItemProgress::Continuing)) => return self.queue_item(index),
             Poll::Ready(Ok(ItemProgress::Closed)) => {}
@@ -219,8 +222,9 @@ impl MultiTailStream {
 
     fn handle_timer(&mut self, output: &mut Vec<u8>) {
         let tail = self.slots.iter().find_map(|slot| slot.item.as_ref()?.find_tail());
-        self.is_ended |= tail.is_some_and(|tail| tail.should_reconnect());
-        match self.timer.take_event(&self.shared.client) {
+        self.is_ended = self.is_ended || tail.is_some_and(|tail| tail.claim_reconnect(self.open_count));
+        let claim_rotation = || tail.is_some_and(|tail| tail.claim_rotation(self.open_count));
+        match self.timer.take_event(&self.shared.client, claim_rotation) {
             TimerEvent::Heartbeat => output.extend_from_slice(HEARTBEAT),
             TimerEvent::End => self.is_ended = true,
         }
