@@ -1,13 +1,24 @@
-# A blocking Python read waits for the event loop that it blocks
+# A blocking Python read waited for the event loop that it blocked
 
-**Status: open.** No fix has been tried, and there is no test. It is a regression of b30fa7f9, which fixed [values that were stored twice](python-cancelled-block-stored-twice.md).
+**Found by** an independent tester (a model), on real processes. It was a regression of b30fa7f9, which fixed [values that were stored twice](python-cancelled-block-stored-twice.md).
 
-**Found by** an independent tester (a model), on real processes.
+**How it showed.** A coroutine called the blocking `Client`, beside an `AsyncProducer` in a `with` block whose call was cancelled. The read blocked the loop for its retry timeout, and then failed.
 
-**How it shows.** A coroutine calls the blocking `Client`, beside an `AsyncProducer` in a `with` block whose call was cancelled. The read blocks the loop for its retry timeout, and then fails. No data is wrong.
+**Cause.** `wait_for_cancelled_values` waited while the producer's loop `is_running()`, which stays true while that loop's thread is in the blocking client.
 
-**Cause.** `wait_for_cancelled_values` waits while the producer's loop `is_running()`, which stays true while that loop's thread is in the blocking client.
+**Options.** None was measured.
 
-**Option.** The blocking client passes its caller's loop, and a read treats that loop as stopped.
+| Option | Verdict |
+|---|---|
+| A loop that runs no callback for 1 s counts as stopped | Each such read takes 1 s, and a pause of a busy loop would fail its producer |
+| A context variable names the caller's loop | The task that binds a new producer outlives the call that has started it |
+| Each blocking call records its caller's loop and its client | Chosen |
 
-**Workaround.** Read through `AsyncClient`, or through `asyncio.to_thread`.
+**Fix.** A read of that client treats the loop as stopped, and sends the barrier. A blocked loop cannot deliver a cancellation either. So if any of its tasks has a pending one, the read counts
+the unacknowledged values of the loop's producers on its stream as cancelled.
+
+**Cost.** Such a producer fails with `producer_cancelled`, also if the cancelled task was an unrelated one.
+
+**What remains.** A coroutine that waits for another thread's read, as with `Future.result()`, blocks its loop without the client's knowledge. That read still waits for its retry timeout.
+
+**Test.** `test_blocking_read_in_coroutine` in `clients/python/tests/test_cancellation.py`.

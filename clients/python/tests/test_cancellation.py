@@ -1,18 +1,28 @@
 """Calls of a producer that are cancelled while their values are unacknowledged."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 
 import httpx
 import pytest
 from support import collect_text
 
-from tailwater import AsyncClient, AsyncProducer, AsyncStream, RetryPolicy, RetryTimeoutError, TailwaterError
+from tailwater import (
+    AsyncClient,
+    AsyncProducer,
+    AsyncStream,
+    Client,
+    RetryPolicy,
+    RetryTimeoutError,
+    TailwaterError,
+)
 from tailwater._barriers import get_barriers
 
 pytestmark = pytest.mark.anyio
 TIMEOUT_PATH = "tailwater._barriers.UNUSED_PRODUCER_TIMEOUT_SECONDS"
+RUNNING_TIMEOUT_PATH = "tailwater._running_producers.RUNNING_PRODUCER_TIMEOUT_SECONDS"
 
 
 class GatedTransport(httpx.AsyncHTTPTransport):
@@ -59,6 +69,10 @@ def read_text(stream: AsyncStream) -> Awaitable[str]:
     return collect_text(stream.read_text(live=False))
 
 
+def read_blocking(client: Client, name: str) -> str:
+    return "".join(chunk.data for chunk in client.get_stream(name).read_text(live=False))
+
+
 @pytest.mark.parametrize("is_bound", [True, False])
 @pytest.mark.parametrize("exclude_values", [read_text, AsyncStream.fence_appends])
 async def test_exclude_cancelled_append(
@@ -79,9 +93,9 @@ async def test_exclude_cancelled_append(
     assert await read_text(other_stream) == ""
 
 
-async def read_during_delay(stream: AsyncStream, transport: GatedTransport) -> str:
+async def read_during_delay(read: Awaitable[str], transport: GatedTransport) -> str:
     """A read that does not wait for the delayed request returns before its release."""
-    task = asyncio.ensure_future(read_text(stream))
+    task = asyncio.ensure_future(read)
     await asyncio.wait([task], timeout=0.3)
     transport.release.set()
     return await task
@@ -100,7 +114,7 @@ async def test_read_waits_for_cancelled_append(
         transport.is_delayed = lambda request: "incarnation" in request.url.params
     producer = stream.create_producer()
     await transport.cancel_append(producer)
-    assert await read_during_delay(other_stream, transport) == "cancelled"
+    assert await read_during_delay(read_text(other_stream), transport) == "cancelled"
     await producer.append(" later")
     assert await read_text(other_stream) == "cancelled later"
 
@@ -118,7 +132,7 @@ async def test_read_waits_for_values_of_cancelled_block(
     task = asyncio.create_task(write_value())
     await transport.arrival.wait()
     task.cancel()
-    assert await read_during_delay(other_stream, transport) == "cancelled"
+    assert await read_during_delay(read_text(other_stream), transport) == "cancelled"
 
 
 @pytest.mark.parametrize("has_block", [True, False])
@@ -191,19 +205,121 @@ async def test_close_as_cancelled_after_exclusion(
     assert (page.data, page.close_reason) == ("", "cancelled")
 
 
-@pytest.mark.xfail(reason="see journal/bugs/read-misses-indirect-cancellation.md")
-async def test_settle_append_whose_task_group_is_cancelled(
+async def append_in_task_groups(producer: AsyncProducer[str | bytes], depth: int) -> None:
+    """The innermost task submits a value in each iteration, until the cancellation reaches it."""
+    while depth == 0:
+        await producer.submit("a")
+        await asyncio.sleep(0)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(append_in_task_groups(producer, depth - 1))
+
+
+@pytest.mark.parametrize("is_other_thread", [True, False])
+@pytest.mark.parametrize("depth", [1, 8])
+async def test_read_waits_for_values_of_nested_task(
+    endpoints: list[str],
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    depth: int,
+    is_other_thread: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(TIMEOUT_PATH, 60)
+    stream, other_stream = handles
+    producer, loop = stream.create_producer(), asyncio.get_running_loop()
+    task = asyncio.create_task(append_in_task_groups(producer, depth))
+    await transport.arrival.wait()
+
+    async def cancel_and_read() -> str:
+        if not is_other_thread:
+            task.cancel()
+            return await read_text(other_stream)
+        with Client(endpoints) as client:
+            loop.call_soon_threadsafe(task.cancel)
+            return await asyncio.to_thread(read_blocking, client, stream.name)
+
+    text = await read_during_delay(cancel_and_read(), transport)
+    await producer.flush()
+    assert await read_text(other_stream) == text
+
+
+async def test_fence_excludes_append_of_nested_task(
     handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
 ) -> None:
-    stream, other_stream = handles
+    transport.is_delayed = lambda request: "incarnation" in request.url.params
+    producer = handles[0].create_producer()
+    task = asyncio.create_task(append_in_task_groups(producer, 8))
+    await transport.arrival.wait()
+    for _ in range(16):
+        await asyncio.sleep(0)
+    task.cancel()
+    await handles[1].fence_appends()
+    transport.release.set()
+    with pytest.raises(TailwaterError, match="producer_cancelled"):
+        await producer.flush()
 
-    async def append_in_task_group() -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(stream.create_producer().append("cancelled"))
 
-    task = asyncio.create_task(append_in_task_group())
+@pytest.mark.parametrize("has_block", [True, False])
+async def test_read_waits_for_task_cancelled_between_calls(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    has_block: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, 0)
+    monkeypatch.setattr(TIMEOUT_PATH, 60)
+    producer = handles[0].create_producer()
+
+    async def submit_and_sleep() -> None:
+        async with producer if has_block else nullcontext():
+            await producer.submit("submitted")
+            await asyncio.Event().wait()
+
+    task = asyncio.create_task(submit_and_sleep())
     await transport.arrival.wait()
     task.cancel()
-    text = await read_text(other_stream)
+    assert await read_during_delay(read_text(handles[1]), transport) == "submitted"
+
+
+async def test_read_waits_for_running_producer(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, 60)
+    await handles[0].create_producer().submit("submitted")
+    assert await read_during_delay(read_text(handles[1]), transport) == "submitted"
+
+
+async def test_read_beside_stalled_running_producer(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    producer = handles[0].create_producer()
+    await producer.submit("stalled")
+    assert await read_text(handles[1]) == ""
     transport.release.set()
-    assert await read_text(other_stream) == text
+    await producer.flush()
+
+
+@pytest.mark.parametrize("cancellation", ["delivered", "undelivered", "absent"])
+async def test_blocking_read_in_coroutine(
+    endpoints: list[str],
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    cancellation: str,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, math.inf)
+    stream, other_stream = handles
+    with Client(endpoints, policy=RetryPolicy(retry_timeout=10)) as client, suppress(TailwaterError):
+        text = None
+        async with stream.create_producer() as producer:
+            task = asyncio.create_task(producer.append("value"))
+            await transport.arrival.wait()
+            if cancellation != "absent":
+                task.cancel()
+            if cancellation == "delivered":
+                await asyncio.wait([task])
+            try:
+                text = read_blocking(client, stream.name)
+            finally:
+                transport.release.set()
+    assert (text, await read_text(other_stream)) == ("", "value" if cancellation == "absent" else "")

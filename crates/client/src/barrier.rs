@@ -18,6 +18,7 @@ use tailwater_types::{OffsetToken, StreamName};
 use crate::error::ClientError;
 use crate::incarnation::Incarnation;
 use crate::message::Request;
+use crate::running::wait_for_earlier_appends;
 use crate::stream::Stream;
 
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -181,8 +182,14 @@ impl Stream {
         self.complete_barriers().await
     }
 
-    /// Precedes a read. Returns when no stopped producer of this process can change the stream by itself.
+    /// Precedes a read.
     pub(crate) async fn complete_barriers(&self) -> Result<(), ClientError> {
+        wait_for_earlier_appends(std::slice::from_ref(&self.name)).await;
+        self.complete_pending_barriers().await
+    }
+
+    /// Returns when no stopped producer of this process can change the stream by itself.
+    pub(crate) async fn complete_pending_barriers(&self) -> Result<(), ClientError> {
         // The barrier of one producer would exclude the appends of another.
         for barrier in list_barriers(&self.name) {
             barrier.store_appends_for_reader(self).await.map_err(ClientError::clear_unknown_outcome)?;
@@ -190,7 +197,7 @@ impl Stream {
         self.send_pending_barriers().await
     }
 
-    /// Like [`Self::complete_barriers`], but stores no append.
+    /// Like [`Self::complete_pending_barriers`], but stores no append.
     pub(crate) async fn send_pending_barriers(&self) -> Result<(), ClientError> {
         self.record_read();
         for barrier in list_barriers(&self.name) {

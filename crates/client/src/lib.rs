@@ -40,6 +40,7 @@ mod reader;
 mod replacement;
 mod retry;
 mod routes;
+mod running;
 mod sender;
 mod stream;
 mod tail_set;

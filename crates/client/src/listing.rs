@@ -10,6 +10,7 @@ use tailwater_types::StreamName;
 use crate::barrier::list_pending_names;
 use crate::message::{Request, Response};
 use crate::replacement::list_stopped_names;
+use crate::running::{list_producer_names, wait_for_earlier_appends};
 use crate::{Attributes, Client, ClientError};
 
 /// One stream of a [`Listing`].
@@ -137,9 +138,10 @@ impl Client {
     }
 
     async fn complete_prefix_barriers(&self, prefix: &str) -> Result<(), ClientError> {
+        wait_for_earlier_appends(&list_producer_names(prefix)).await;
         for mut name in list_pending_names(prefix).into_iter().chain(list_stopped_names(prefix)) {
             convert_to_addressable_name(&mut name);
-            self.get_stream(&name).complete_barriers().await?;
+            self.get_stream(&name).complete_pending_barriers().await?;
         }
         Ok(())
     }

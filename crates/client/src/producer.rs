@@ -15,6 +15,7 @@ use crate::error::ClientError;
 use crate::incarnation::Incarnation;
 use crate::message::{Request, generate_request_id};
 use crate::replacement::StopRecord;
+use crate::running::ProducerRecord;
 use crate::sender::{AppendSender, Progress};
 use crate::stream::Stream;
 
@@ -33,6 +34,8 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 /// No such attempt is stored after a read in this process, unless you use this producer again: a new reader and
 /// [`Stream::get_metadata`] first store the appends with an unknown outcome, or else send a barrier. To exclude
 /// those appends instead, drop the producer. Another process calls [`Stream::fence_appends`] before it reads.
+///
+/// A read also waits up to 1 s for the earlier appends of a running producer, whose task may have been aborted.
 #[derive(Debug)]
 pub struct Producer {
     sender: Arc<AppendSender>,
@@ -47,6 +50,7 @@ pub struct Producer {
     barrier: Option<Arc<PendingBarrier>>,
     /// Present while the producer is stopped, if a resumption could store an append.
     stop_record: Option<StopRecord>,
+    record: ProducerRecord,
 }
 
 #[derive(Debug)]
@@ -116,8 +120,10 @@ impl Producer {
     }
 
     fn with_sender(sender: AppendSender, content_type: String) -> Self {
+        let sender = Arc::new(sender);
         Self {
-            sender: Arc::new(sender),
+            record: ProducerRecord::register_producer(sender.clone()),
+            sender,
             content_type,
             next_sequence: 0,
             pending: VecDeque::new(),
@@ -205,6 +211,7 @@ impl Producer {
     ) -> Result<(), ClientError> {
         self.withdraw_stop_record().await?;
         self.sender.progress.send_if_modified(|progress| std::mem::take(&mut progress.is_stopped));
+        self.record.set_append_count(self.next_sequence);
         let mut guard = StopGuard { producer: self, has_succeeded: false };
         let producer = &mut *guard.producer;
         while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
@@ -294,6 +301,7 @@ impl Producer {
             PendingBarrier::register_barrier(self.sender.stream.clone(), incarnation, requests.collect())
         });
         self.replace_barrier(barrier);
+        self.record.release_readers();
     }
 
     fn replace_barrier(&mut self, barrier: Option<Arc<PendingBarrier>>) {
@@ -317,7 +325,10 @@ impl Producer {
         self.check_pending_appends()?;
         self.withdraw_stop_record().await?;
         match self.build_append(data, close) {
-            Ok(request) => Ok(self.push_request(request)),
+            Ok(request) => {
+                self.record.announce_append(self.next_sequence).await;
+                Ok(self.push_request(request))
+            }
             Err(error) => {
                 // After any error, the caller may continue from a read, which no submitted append must follow.
                 // A failure among those registers their barrier, and the next call reports it.

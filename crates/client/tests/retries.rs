@@ -93,7 +93,9 @@ async fn open_producers<const N: usize>(
     responses: Vec<String>,
 ) -> ([Producer; N], JoinHandle<Vec<String>>) {
     let (url, server) = start_server([vec![build_response(200, 0, "", ""); N], responses].concat()).await;
-    let (stream, mut producers) = (get_stream(&[&url], config), Vec::new());
+    // After another test's read of the same name, a producer would yield and miss the batch.
+    let stream = Client::new([&url], config).unwrap().get_stream(&StreamName::parse("c/d ?é").unwrap());
+    let mut producers = Vec::new();
     for _ in 0..N {
         producers.push(stream.open_producer().await.unwrap());
     }
@@ -263,7 +265,7 @@ async fn batch_concurrent_appends_and_retry_them_separately() {
     assert!(
         requests[0].starts_with("POST /v1/batch ")
             && requests[0].contains(
-                "\"a/b ?é\",\"stream-barrier-index\":\"0\",\"stream-incarnation\":\"7\",\"length\":1}\nb{"
+                "\"c/d ?é\",\"stream-barrier-index\":\"0\",\"stream-incarnation\":\"7\",\"length\":1}\nb{"
             )
     );
     assert!(requests[1].starts_with("POST /v1/stream/") && requests[1].ends_with("\r\nb"));
@@ -507,6 +509,50 @@ async fn send_no_append_after_a_flush_was_cancelled_during_the_lookup() {
         connection.write_all(build_response(200, 3, "", "").as_bytes()).await.unwrap();
     };
     assert_eq!(tokio::join!(producer.retry_append(), answer_append).0, Ok(build_token(3)));
+}
+
+#[tokio::test]
+async fn read_only_after_the_barrier_of_an_aborted_task() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = get_named_stream(&format!("http://{}", listener.local_addr().unwrap()), "aborted");
+    let mut producer = create_named_producer(&stream);
+    let task = tokio::spawn(async move { producer.append_bytes("abc").await });
+    let _append = accept_request(&listener).await;
+    task.abort();
+    // No barrier gets an answer, so the read must not start.
+    let mut connections = Vec::new();
+    let accept_barriers = async {
+        loop {
+            let (connection, request) = accept_request(&listener).await;
+            assert!(request.contains("stream-barrier: 1\r\n"), "{request}");
+            connections.push(connection);
+            // One is that of the dropped producer, and one that of the reader.
+            if connections.len() == 2 {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = stream.get_metadata() => panic!("{result:?}"),
+        result = tokio::time::timeout(TEST_TIMEOUT, accept_barriers) => result.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn append_nothing_after_a_read_in_a_task_that_was_aborted_during_its_poll() {
+    let (_socket, url) = bind_refusing_socket();
+    let stream = get_named_stream(&url, "aborted-during-poll");
+    let mut producer = create_named_producer(&stream);
+    let (handle_sender, handle_receiver) = tokio::sync::oneshot::channel::<tokio::task::AbortHandle>();
+    let task = tokio::spawn(async move {
+        // These two steps stand in for another thread. The second is the start of every read.
+        handle_receiver.await.unwrap().abort();
+        stream.fence_dropped_producers().await.unwrap();
+        producer.submit_bytes("abc").await
+    });
+    handle_sender.send(task.abort_handle()).unwrap();
+    assert!(task.await.is_err_and(|error| error.is_cancelled()));
 }
 
 #[tokio::test]

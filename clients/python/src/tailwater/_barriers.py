@@ -21,6 +21,12 @@ from ._incarnation import fetch_name_state
 from ._protocol import Incarnation, build_stream_path, get_addressable_name, get_stored_name, parse_offset
 from ._retry import get_retry_after
 from ._routing import RouteTable
+from ._running_producers import (
+    can_loop_run,
+    deliver_cancellations,
+    list_producer_names,
+    wait_for_earlier_values,
+)
 from ._transport import Request
 
 BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
@@ -128,8 +134,7 @@ def bind_barrier(
 
 async def stop_cancelled_producers(name: str) -> None:
     """Excludes the unbound ones. A read no longer waits for the others, but sends their barriers."""
-    # The caller may have just cancelled a task, whose producer registers its barrier in the next iteration.
-    await asyncio.sleep(0)
+    await deliver_cancellations([get_stored_name(name)])
     with barriers_lock:
         for barrier in get_barriers(get_stored_name(name)):
             if barrier.cancellation:
@@ -160,13 +165,18 @@ async def send_final_barriers(cluster: Cluster, timeout_seconds: float) -> None:
         await asyncio.wait_for(asyncio.gather(*requests, return_exceptions=True), timeout_seconds)
 
 
-async def complete_barriers(connection: Connection, name: str, is_binding: bool = False) -> None:
+async def complete_barriers(connection: Connection, *names: str) -> None:
+    """Precedes a read of the streams `names`."""
+    await wait_for_earlier_values(map(get_stored_name, names))
+    for name in names:
+        await complete_pending_barriers(connection, name)
+
+
+async def complete_pending_barriers(connection: Connection, name: str, is_binding: bool = False) -> None:
     """Returns when no failed producer or cancelled call of this process can append to the stream `name`.
 
     With `is_binding`, it skips unbound producers, whose bindings would otherwise wait for each other.
     """
-    # The caller may have just cancelled a task, whose producer registers its barrier in the next iteration.
-    await asyncio.sleep(0)
     stored_name = get_stored_name(name)
     for barrier in get_barriers(stored_name):
         if barrier.cancellation and (
@@ -191,11 +201,11 @@ async def complete_barriers(connection: Connection, name: str, is_binding: bool 
 
 async def complete_prefix_barriers(connection: Connection, prefix: str) -> None:
     """Like `complete_barriers`, for every stream whose stored name starts with `prefix`."""
-    await asyncio.sleep(0)
+    await wait_for_earlier_values(list_producer_names(prefix))
     with barriers_lock:
         stored_names = [name for name in barriers_by_name if name.startswith(prefix)]
     for stored_name in stored_names:
-        await complete_barriers(connection, get_addressable_name(stored_name))
+        await complete_pending_barriers(connection, get_addressable_name(stored_name))
 
 
 def is_required(barrier: PendingBarrier) -> bool:
@@ -208,7 +218,7 @@ async def wait_for_cancelled_values(cancellation: Cancellation, connection: Conn
     append_count, state = cancellation.append_count, connection.create_retry_state()
     while cancellation.acknowledged_count < append_count and not cancellation.is_stopped:
         is_overdue = time.monotonic() - state.start_time > min(UNUSED_PRODUCER_TIMEOUT_SECONDS, state.timeout)
-        if not cancellation.loop.is_running() or (is_overdue and not cancellation.is_in_use()):
+        if not can_loop_run(cancellation.loop) or (is_overdue and not cancellation.is_in_use()):
             cancellation.is_stopped = True
         elif is_overdue and state.exceeds_timeout():
             detail = f"a cancelled append to stream {name!r} is unacknowledged; fence_appends excludes it"

@@ -22,7 +22,7 @@ from typing import Generic, Self, TypeVar
 from ._barriers import (
     Cancellation,
     bind_barrier,
-    complete_barriers,
+    complete_pending_barriers,
     get_barriers,
     register_barrier,
     remove_barrier,
@@ -47,6 +47,7 @@ from ._protocol import (
 )
 from ._renewal import Creation, Renewer, build_renewal_request
 from ._retry import is_timeout
+from ._running_producers import register_producer
 from ._transport import Request
 
 T = TypeVar("T")
@@ -115,7 +116,7 @@ class AsyncProducer(Generic[T]):
         # The unacknowledged appends. The batcher has received the first `_started_count` of them.
         self._appends: deque[Append] = deque()
         self._started_count = 0
-        self._acknowledged_count = 0
+        self._acknowledged_count = self._append_count = 0
         # Of the last cancelled call.
         self._cancellation: Cancellation | None = None
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
@@ -132,16 +133,21 @@ class AsyncProducer(Generic[T]):
         self._outcome_callback = self._apply_outcomes
         self._submitted_count = 0
         self._next_yield_time = 0.0
+        self._loop: asyncio.AbstractEventLoop | None = None
+        # The task that has passed the last value, and its number of cancellations at that time.
+        self._last_task: asyncio.Task[object] | None = None
+        self._last_cancellation_count = 0
+        self._stream_producers = register_producer(get_stored_name(connection.name), self)
         # The stream may be replaced before the first value. Without a running loop, the first request binds.
         with suppress(RuntimeError):
-            asyncio.get_running_loop()
+            self._loop = asyncio.get_running_loop()
             if not self._is_bound:
                 self._start_binding()
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
         self._enqueue_value(value)
-        return await self._wait_for_count(self._acknowledged_count + len(self._appends))
+        return await self._wait_for_count(self._append_count)
 
     async def submit(self, value: T) -> None:
         """Queues `value`, and returns when the queue has capacity for more.
@@ -168,7 +174,7 @@ class AsyncProducer(Generic[T]):
         Before the first value, it fences the earlier epochs of `identity`, so that a later read shows all
         that they have stored.
         """
-        append_count = self._acknowledged_count + len(self._appends)
+        append_count = self._append_count
         if append_count == 0 and self._identity.epoch > 0:
             connection, headers = self._head.connection, await self._build_identity_headers()
             headers |= {"producer-fence": "true", "producer-epoch": str(self._identity.epoch - 1)}
@@ -188,7 +194,7 @@ class AsyncProducer(Generic[T]):
             self._is_closing = True
             self._enqueue_bytes(self._encoder.get_remainder())
         try:
-            await self._wait_for_count(self._acknowledged_count + len(self._appends))
+            await self._wait_for_count(self._append_count)
         finally:
             self._stop_renewals()
         if self._gap_error and reason == "completed":
@@ -295,6 +301,8 @@ class AsyncProducer(Generic[T]):
                 self._gap_error = TailwaterError("previous_value_refused", detail)
             raise
         self._enqueue_bytes(data)
+        self._last_task = task = asyncio.current_task()
+        self._last_cancellation_count = task.cancelling() if task else 0
 
     def _enqueue_bytes(self, data: bytes) -> None:
         appends = self._appends
@@ -302,10 +310,12 @@ class AsyncProducer(Generic[T]):
             if data:
                 self._encoder.merge_value(appends[-1].body, data)
         elif data:
-            sequence = self._acknowledged_count + len(appends)
-            appends.append(Append(self._head, sequence, data, self._outcome_callback))
-            if sequence == 0 and not self._can_send():
-                self._head.connection.cluster.start_task(self._prepare_first_append())
+            appends.append(Append(self._head, self._append_count, data, self._outcome_callback))
+            self._append_count += 1
+            if self._append_count == 1:
+                self._loop = asyncio.get_running_loop()
+                if not self._can_send():
+                    self._head.connection.cluster.start_task(self._prepare_first_append())
             self._start_appends()
 
     def _start_binding(self) -> asyncio.Task[None]:
@@ -327,7 +337,7 @@ class AsyncProducer(Generic[T]):
     async def _select_incarnation(self) -> None:
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
-        await complete_barriers(connection, connection.name, is_binding=True)
+        await complete_pending_barriers(connection, connection.name, is_binding=True)
         self._set_incarnation(incarnation)
         if barrier := self._head.cancellation_barrier:
             self._head.cancellation_barrier = bind_barrier(barrier, connection, incarnation)
@@ -383,18 +393,22 @@ class AsyncProducer(Generic[T]):
         try:
             await operation
         except asyncio.CancelledError:
-            if self._appends and not self._error:
-                self._record_cancellation()
+            self._record_cancellation()
             raise
 
+    def _detect_cancellation(self) -> None:
+        """The task of the last value may have been cancelled while it was awaiting something else."""
+        if self._last_task and self._last_task.cancelling() > self._last_cancellation_count:
+            self._record_cancellation()
+
     def _record_cancellation(self) -> None:
-        head, append_count = self._head, self._acknowledged_count + len(self._appends)
+        head, append_count = self._head, self._append_count
+        if not (self._appends and self._loop) or self._error:
+            return
         if self._cancellation and head.cancellation_barrier:
             self._cancellation.append_count = append_count
             return
-        self._cancellation = Cancellation(
-            asyncio.get_running_loop(), self._is_in_use, append_count, self._acknowledged_count
-        )
+        self._cancellation = Cancellation(self._loop, self._is_in_use, append_count, self._acknowledged_count)
         head.cancellation_barrier = register_barrier(
             head.connection, parse_incarnation(head.headers), cancellation=self._cancellation
         )

@@ -22,6 +22,7 @@ from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, MetadataPatch, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
+from ._running_producers import record_blocking_call
 from ._tails import TailEvent
 
 T = TypeVar("T")
@@ -86,14 +87,15 @@ class LoopThread:
             effect = "continues in the background" if is_closure else "has no effect"
             detail = f"a finalizer or callback in the client's own thread cannot wait, so this call {effect}"
             raise TailwaterError("called_from_client_thread", detail)
-        operation = self.start_operation(start_operation)
-        try:
-            task = operation.finished_tasks.get()
-        except BaseException:
-            # Stops the operation after a `KeyboardInterrupt`. The loop may be closed by then.
-            with suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(operation.cancel_task)
-            raise
+        with record_blocking_call(self._loop):
+            operation = self.start_operation(start_operation)
+            try:
+                task = operation.finished_tasks.get()
+            except BaseException:
+                # Stops the operation after a `KeyboardInterrupt`. The loop may be closed by then.
+                with suppress(RuntimeError):
+                    self._loop.call_soon_threadsafe(operation.cancel_task)
+                raise
         if task.cancelled():
             raise concurrent.futures.CancelledError
         return task.result()

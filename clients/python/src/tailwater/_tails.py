@@ -95,8 +95,7 @@ class TailSet:
         self._delayed_names: list[str] = []
 
     async def read_events(self) -> AsyncGenerator[TailEvent, None]:
-        for name in self._items:
-            await complete_barriers(self._connection, name)
+        await complete_barriers(self._connection, *self._items)
         unfinished_count = len(self._items)
         self._start_requests(list(self._items), self._connection.cluster.policy.retry_timeout, None)
         try:

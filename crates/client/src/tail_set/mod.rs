@@ -26,6 +26,7 @@ use crate::error::ClientError;
 use crate::message::Request;
 use crate::reader::Page;
 use crate::retry::{AttemptFailure, check_retryable_status};
+use crate::running::wait_for_earlier_appends;
 
 /// With more responses than this beyond the necessary ones, all are replaced by as few as possible.
 const MAX_SPARE_RESPONSE_COUNT: usize = 3;
@@ -178,9 +179,12 @@ impl TailSet {
 
     async fn complete_barriers(&mut self) {
         let added_items = self.items.iter().filter(|(_, item)| item.state == ItemState::Added);
-        for name in added_items.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+        let (names, stored_names): (Vec<_>, Vec<_>) =
+            added_items.map(|(name, item)| (name.clone(), item.stream.name.clone())).unzip();
+        wait_for_earlier_appends(&stored_names).await;
+        for name in names {
             let item = self.items.get_mut(&name).expect("the name was just listed");
-            let (result, position) = (item.stream.complete_barriers().await, item.position);
+            let (result, position) = (item.stream.complete_pending_barriers().await, item.position);
             item.state = ItemState::Ready;
             if let Err(error) = result {
                 self.items.remove(&name);
