@@ -56,6 +56,22 @@ class MockCluster:
             await asyncio.sleep(0.05)
 
 
+async def test_use_leader_that_a_response_names():
+    class MovedCluster(MockCluster):
+        route_key = "unknown"
+
+        def _handle_request(self, request):
+            response = super()._handle_request(request)
+            response.headers["stream-route"] = self.route_key
+            return response
+
+    cluster, hosts = MovedCluster(), ["n1.test", "n2.test", "n3.test"]
+    async with asyncio.timeout(60), cluster.create_client(hosts) as client:
+        await cluster.wait_for_destinations(client, set(hosts))
+        cluster.route_key = "n2"
+        await cluster.wait_for_destinations(client, {"n2.test"})
+
+
 async def test_compute_same_groups_as_cluster(endpoints):
     async with AsyncClient(endpoints) as client, httpx.AsyncClient(base_url=endpoints[0]) as http_client:
         route_map = (await http_client.get("/v1/routes")).json()

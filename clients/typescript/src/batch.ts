@@ -76,6 +76,7 @@ const INDEX_PREFIX = encodeText('{"index":');
 const OFFSET_PREFIX = encodeText(',"status":200,"stream-next-offset":"');
 const OFFSET_SEPARATOR = encodeText("_");
 const OFFSET_SUFFIX = encodeText('"');
+const ROUTE_PREFIX = encodeText('"stream-route":');
 
 function matchesBytes(bytes: Uint8Array, start: number, expectedBytes: Uint8Array): boolean {
   for (let index = 0; index < expectedBytes.length; index++) {
@@ -161,6 +162,7 @@ export class BatchResult implements ResultHeaders {
   get(headerName: string): string | null {
     if (headerName === "stream-next-offset" && this.hasOffsetParts())
       return formatOffset(this.incarnation, this.position);
+    if (headerName === "stream-route" && this.hasOffsetParts() && !this.#endsWithRoute()) return null;
     const value = this.#parseLine()[headerName];
     return value === undefined ? null : `${value}`;
   }
@@ -168,6 +170,12 @@ export class BatchResult implements ResultHeaders {
   buildError(): ResponseError {
     const { index: _, status, problem, ...fields } = this.#parseLine();
     return buildResponseError(status, new Headers(fields as Record<string, string>), problem ?? {});
+  }
+
+  /** A node writes `stream-route` only if it has forwarded the item, and last unless the stream is closed. */
+  #endsWithRoute(): boolean {
+    const valueStart = this.bytes.lastIndexOf(OFFSET_SUFFIX[0] as number, this.end - '"}\n'.length);
+    return matchesBytes(this.bytes, valueStart - ROUTE_PREFIX.length, ROUTE_PREFIX);
   }
 
   #parseLine(): ResultLine {

@@ -258,6 +258,7 @@ export class Batcher {
   /** The caller has checked that `headers` have an offset, and are therefore a node's. */
   #acknowledgeAppend(append: Append, headers: ResultHeaders): void {
     append.result = headers;
+    this.transport.routes.recordLeader(append.source, headers.get("stream-route"));
     this.transport.reportState(append.retryState ?? append, "connected");
     this.#finishAppend(append);
   }

@@ -57,10 +57,18 @@ async function loadHashFunction(): Promise<(name: string) => bigint> {
   return (name) => BigInt(`0x${hasher.init().update(name).digest()}`);
 }
 
+/** The endpoints of a node and of its peers, as far as they are ready. */
+interface Leader {
+  id: number;
+  endpoint: Endpoint | undefined;
+  peers: Endpoint[];
+}
+
 export class RouteTable {
   #hashName: ((name: string) => bigint) | undefined;
-  /** For each group, the endpoints of its leader and of that node's peers, as far as they are ready. */
-  #leaders: ({ endpoint: Endpoint | undefined; peers: Endpoint[] } | undefined)[] = [];
+  /** Indexed by group. */
+  #leaders: (Leader | undefined)[] = [];
+  #leadersByRouteKey = new Map<string, Leader>();
   /** For each ready node, its endpoints in order of preference. The key is its route key and URL. */
   #nodeEndpoints = new Map<string, Endpoint[]>();
   #routeMap: { content: RouteMap; entityTag: string | null } | undefined;
@@ -83,6 +91,20 @@ export class RouteTable {
       if (peer) return peer;
     }
     return this.transport.endpoints.current;
+  }
+
+  /** Uses the node in a response's `Stream-Route`, until a poll changes the leader of the stream's group. */
+  recordLeader({ groupIndex }: RoutedStream, routeKey: string | null): void {
+    const leader = routeKey === null ? undefined : this.#leadersByRouteKey.get(routeKey);
+    if (
+      !leader?.endpoint ||
+      !this.#routeMap ||
+      groupIndex === undefined ||
+      groupIndex >= this.#leaders.length
+    )
+      return;
+    this.#leaders[groupIndex] = leader;
+    this.#routeMap.content.leaders[groupIndex] = leader.id;
   }
 
   /** Returns the partition key of `name`, or else all of it. */
@@ -161,12 +183,17 @@ export class RouteTable {
       );
     }
     this.#nodeEndpoints = nodeEndpoints;
-    const leadersById = new Map(
-      nodes.map(({ id, peers = [] }) => [
-        id,
-        { endpoint: endpointsById.get(id), peers: peers.flatMap((peer) => endpointsById.get(peer) ?? []) },
+    this.#leadersByRouteKey = new Map(
+      nodes.map(({ id, route, peers = [] }) => [
+        route,
+        {
+          id,
+          endpoint: endpointsById.get(id),
+          peers: peers.flatMap((peer) => endpointsById.get(peer) ?? []),
+        },
       ]),
     );
+    const leadersById = new Map([...this.#leadersByRouteKey.values()].map((leader) => [leader.id, leader]));
     this.#leaders = leaders.map((nodeId) => leadersById.get(nodeId));
   }
 

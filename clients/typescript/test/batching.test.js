@@ -229,6 +229,37 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     });
   });
 
+  await context.test("uses the leaders that results name while the route map is stale", async () => {
+    const whole = await (await fetch(`${endpoints[0]}/v1/routes`)).json();
+    const nodes = whole.nodes.map((node) => ({ ...node, ready: true }));
+    const routeKeys = new Set();
+    let staleMap = { ...whole, nodes, leaders: whole.leaders.map(() => nodes[0].id) };
+    const answerPolls = async (url, request) => {
+      const { pathname, searchParams } = new URL(url);
+      if (pathname === "/v1/routes") {
+        const body = staleMap ?? { changed_nodes: [], changed_leaders: [] };
+        staleMap = undefined;
+        return Response.json(body, { headers: { ETag: '"1"' } });
+      }
+      routeKeys.add(searchParams.get("route"));
+      const response = await fetch(url.replace(BALANCER_URL, endpoints[0]), request);
+      // Only the lines of a batch may name a leader.
+      if (!isBatch(url) && request.method === "POST") {
+        const headers = [...response.headers].filter(([name]) => name !== "stream-route");
+        return new Response(response.body, { status: response.status, headers });
+      }
+      return response;
+    };
+    const { producers } = await createProducers("stale", 40, {
+      endpoints: [BALANCER_URL],
+      fetch: answerPolls,
+    });
+    await waitUntil("appends go to another node", async () => {
+      await appendToAll(producers, "a");
+      return routeKeys.has(nodes[1].route) || routeKeys.has(nodes[2].route);
+    });
+  });
+
   await context.test("falls back on a peer of an unready leader", async () => {
     const whole = await (await fetch(`${endpoints[0]}/v1/routes`)).json();
     const [first, second, third] = whole.nodes.map((node) => ({ ...node, ready: true }));

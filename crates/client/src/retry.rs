@@ -116,7 +116,7 @@ impl Client {
             }
             let failure = match result {
                 Ok(response) => {
-                    routes.record_response(&response);
+                    routes.record_response(request.stream.as_ref(), &response);
                     return Ok(response);
                 }
                 Err(failure) => failure,

@@ -80,10 +80,23 @@ impl RouteMap {
         self.iter_preferred_nodes(name).next()
     }
 
+    fn find_group(&self, name: &StreamName) -> Option<usize> {
+        (!self.leaders.is_empty()).then(|| name.get_group(self.get_partitioning()).0 as usize)
+    }
+
+    /// Ignores a node that the map lacks, whose peers are unknown too.
+    fn record_leader(&mut self, name: &StreamName, leader: u32) {
+        if let Some(group) = self.find_group(name)
+            && self.nodes.iter().any(|node| node.id == leader)
+        {
+            self.leaders[group] = leader;
+        }
+    }
+
     /// Iterates over the leader of `name` and then its peers, whose links to it exist and share their packets. Through
     /// any other node, a failover would add packets to a cluster that may be slow because of them.
     fn iter_preferred_nodes(&self, name: &StreamName) -> impl Iterator<Item = u32> {
-        let group = (!self.leaders.is_empty()).then(|| name.get_group(self.get_partitioning()).0 as usize);
+        let group = self.find_group(name);
         let iter_peers = move |group: usize| {
             let leader = self.nodes.iter().find(|node| node.id == self.leaders[group]);
             let peers = leader.map_or(&[][..], |node| &node.peers);
@@ -173,7 +186,14 @@ impl Routes {
         }
     }
 
-    pub fn record_response(&self, response: &Response) {
+    /// The leader that `response` names for the stream `name` stays until a poll changes that of its group.
+    pub fn record_response(&self, name: Option<&StreamName>, response: &Response) {
+        let leader = response.get_header("stream-route").and_then(|key| key.strip_prefix('n')?.parse().ok());
+        if let Some((name, leader)) = name.zip(leader)
+            && self.map.read().find_leader(name).is_some_and(|known_leader| known_leader != leader)
+        {
+            self.map.write().record_leader(name, leader);
+        }
         if response.headers.contains_key("stream-preferred-endpoint") {
             self.is_map_offered.store(true, Ordering::Relaxed);
         }
@@ -375,6 +395,23 @@ mod change_tests {
         assert_eq!(map.leaders, [1, 2]);
         assert!(map.nodes.iter().map(|node| (node.id, node.is_ready)).eq([(1, true), (2, true), (3, false)]));
         assert!(apply_changes(2).is_none());
+    }
+
+    #[test]
+    fn use_leader_in_response_until_its_group_changes() {
+        let (routes, name) = (Routes::new(Vec::new()), StreamName::parse("stream").unwrap());
+        let nodes = [1, 2, 3].map(|id| json!({"id": id, "zone": "a", "ready": true}));
+        *routes.map.write() = from_value(json!({"nodes": nodes, "leaders": [1]})).unwrap();
+        for (key, expected_leader) in [("n9", 1), ("other", 1), ("n2", 2)] {
+            let line = json!({"index": 0, "status": 200, "stream-route": key}).to_string();
+            routes.record_response(Some(&name), &crate::batch::parse_result(line.as_bytes()).unwrap().1);
+            assert_eq!(routes.map.read().find_leader(&name), Some(expected_leader), "{key}");
+        }
+        for (changed_leaders, expected_leader) in [(json!([]), 2), (json!([[0, 3]]), 3)] {
+            let changes =
+                from_value(json!({"changed_nodes": [], "changed_leaders": changed_leaders})).unwrap();
+            assert_eq!(routes.map.read().apply_changes(changes).unwrap().leaders, [expected_leader]);
+        }
     }
 
     #[test]

@@ -69,6 +69,14 @@ impl RouterHandle {
         self.inspect_router(|router| router.requests.get_group(name).ok())
     }
 
+    /// Returns the hint of `node`, if that is another node and ready.
+    #[inline]
+    pub fn find_remote_hint(&self, node: NodeId) -> Option<Rc<RouteHint>> {
+        self.inspect_router(|router| {
+            (node != router.requests.config.node_id).then(|| router.hints.nodes.get(&node).cloned())?
+        })
+    }
+
     /// Returns the leader of `group` if it is known and ready, and otherwise this node.
     pub fn find_hint(&self, group: GroupId) -> Option<Rc<RouteHint>> {
         self.inspect_router(|router| {

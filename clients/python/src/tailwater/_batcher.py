@@ -289,6 +289,8 @@ class Batcher:
     def _acknowledge_append(self, append: Append, headers: Mapping[str, str], route: Route) -> None:
         append.offset = parse_offset(headers)
         self._cluster.acknowledgement_times[route.url] = time.monotonic()
+        if route_key := headers.get("stream-route"):
+            self._cluster.routes.record_leader(append.head.connection.routed_name, route_key)
         append.response_headers = headers
         append.head.connection.record_success(append.retry_state)
         self.unfinished_count -= 1

@@ -82,6 +82,8 @@ class RouteTable:
         self._unready_urls: set[str] = set()
         self._route_map: Any = None
         self._leaders = [Leader()]
+        self._leaders_by_key: dict[str, tuple[int, Leader]] = {}
+        """The ID and the routes of the ready node with each route key."""
         self._partition_delimiter: str | None = None
 
     def select_route(
@@ -104,6 +106,12 @@ class RouteTable:
             leader.indirect_route = Route(url, leader.indirect_route.query)
         return leader.indirect_route
 
+    def record_leader(self, name: RoutedName, route_key: str) -> None:
+        """Uses the node in a response's `Stream-Route`, until a poll changes the leader of the group."""
+        if node := self._leaders_by_key.get(route_key):
+            group = name.get_hash(self._partition_delimiter) % len(self._leaders)
+            self._route_map["leaders"][group], self._leaders[group] = node
+
     def update_leaders(self, route_map: Any) -> None:
         """Applies the body of `GET /v1/routes`: a whole map, or the changes to the previous one."""
         if "changed_leaders" in route_map:
@@ -124,6 +132,11 @@ class RouteTable:
             leader = leaders.setdefault(node["id"], Leader())
             if not leader.indirect_route.query:
                 leader.peer_routes = list(filter(None, map(direct_routes.get, node.get("peers", ()))))
+        self._leaders_by_key = {
+            node.get("route"): (node["id"], leaders[node["id"]])
+            for node in route_map["nodes"]
+            if node["ready"] and route_map["leaders"]
+        }
         unknown_leader = Leader()
         self._leaders = [leaders.get(node_id, unknown_leader) for node_id in route_map["leaders"] or [0]]
         self._partition_delimiter = route_map.get("partition_delimiter")

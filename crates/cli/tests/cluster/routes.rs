@@ -39,6 +39,17 @@ fn name_the_leader_in_map_and_hints_and_follow_a_failover() {
         });
     };
     (0..3).for_each(|node_index| wait_for_agreement(&cluster, node_index, &[true; 3]));
+    wait_until("a batch's result names the leader only through another node", || {
+        let leader_index = get_leader_index(&fetch_routes(&cluster, 0));
+        (0..3).all(|node_index| {
+            let url = format!("{}/v1/batch", cluster.get_node_url(node_index));
+            let item = br#"{"stream":"chat","length":0,"stream-keep-alive":true}"#;
+            let result: Value =
+                serde_json::from_slice(&send_with_retries("POST", &url, &[], item).body).unwrap();
+            let expected_key = (node_index != leader_index).then(|| format!("n{}", leader_index + 1));
+            result["status"] == 204 && result["stream-route"].as_str() == expected_key.as_deref()
+        })
+    });
     assert_eq!(fetch_routes(&cluster, 0)["nodes"][1]["peers"], serde_json::json!([1, 3]));
     let url = format!("{}/v1/routes", cluster.get_node_url(0));
     wait_until("the map is unchanged between two polls", || {

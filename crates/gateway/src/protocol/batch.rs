@@ -137,7 +137,8 @@ impl HeaderSink for ResultSink<'_> {
     fn add_bytes(&mut self, header: Header, value: &[u8]) {
         use Header::*;
         if let NextOffset | StartOffset | Closed | CloseReason | ProducerEpoch | ProducerSequence
-        | ExpectedSequence | ReceivedSequence | BarrierIndex | RetryAfter | RetryAfterMillis = header
+        | ExpectedSequence | ReceivedSequence | BarrierIndex | RetryAfter | RetryAfterMillis
+        | RouteKey = header
         {
             self.0.extend_from_slice(b",\"");
             self.0.extend_from_slice(Header::NAMES[header as usize].as_bytes());

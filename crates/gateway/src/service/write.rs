@@ -80,6 +80,7 @@ impl StreamService {
             move |(outcome, timing)| {
                 let server_timing = self.record_timing(&name, start_time.elapsed(), timing, trace.as_deref());
                 let mut head = self.describe_append(outcome?, byte_count, sequence, server_timing)?;
+                head.route_hint = self.router.find_remote_hint(timing.leader);
                 if is_producer_keep_alive {
                     head.expected_sequence =
                         Some(head.producer_sequence.map_or(0, |last| last.saturating_add(1)));

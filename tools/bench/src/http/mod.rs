@@ -68,6 +68,8 @@ pub struct ResponseHead {
     pub entity_tag: HeaderValue,
     /// From `Retry-After-Ms`, or else from `Retry-After`.
     pub retry_after_ms: Option<u32>,
+    /// The node ID in `Stream-Route`.
+    pub leader_id: Option<u32>,
     pub is_up_to_date: bool,
     pub is_closed: bool,
     pub is_base64: bool,
@@ -87,6 +89,7 @@ impl ResponseHead {
                 self.retry_after_ms = parse_decimal::<u16>(value).map(|seconds| u32::from(seconds) * 1000)
             }
             b"retry-after-ms" => self.retry_after_ms = parse_decimal(value).or(self.retry_after_ms),
+            b"stream-route" => self.leader_id = value.strip_prefix(b"n").and_then(parse_decimal),
             b"stream-up-to-date" => self.is_up_to_date = value.eq_ignore_ascii_case(b"true"),
             b"stream-closed" => self.is_closed = value.eq_ignore_ascii_case(b"true"),
             b"stream-sse-data-encoding" => self.is_base64 = value.eq_ignore_ascii_case(b"base64"),

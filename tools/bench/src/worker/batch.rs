@@ -53,6 +53,7 @@ struct ResultLine<'a> {
     producer_expected_seq: Option<&'a str>,
     retry_after: Option<&'a str>,
     retry_after_ms: Option<&'a str>,
+    stream_route: Option<&'a str>,
 }
 
 /// Appends one item. No name or value needs escaping.
@@ -166,6 +167,7 @@ impl Worker<'_> {
                 };
                 result.retry_after.inspect(|value| head.set_header(b"retry-after", value.as_bytes()));
                 result.retry_after_ms.inspect(|value| head.set_header(b"retry-after-ms", value.as_bytes()));
+                result.stream_route.inspect(|value| head.set_header(b"stream-route", value.as_bytes()));
                 self.handle_write_event(write, Event::Head(head));
             }
             bytes = &bytes[end + 1..];

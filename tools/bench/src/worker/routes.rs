@@ -39,6 +39,10 @@ struct Poll {
 pub struct Routes {
     /// The endpoint of each group's leader. Empty without a route map.
     leader_endpoints: Vec<Option<u16>>,
+    /// The node ID of each group's leader in the last map. A response may have named a newer one.
+    listed_leaders: Vec<u32>,
+    /// The endpoint of each node ID.
+    node_endpoints: FxHashMap<u32, u16>,
     /// The endpoints of each endpoint's replication peers.
     peer_endpoints: FxHashMap<u16, Vec<u16>>,
     pub partition_delimiter: Option<PartitionDelimiter>,
@@ -69,6 +73,28 @@ impl Routes {
                 (&self.peer_endpoints[&index], name_hash % self.leader_endpoints.len() as u64);
             peers.iter().copied().cycle().skip(group as usize % peers.len().max(1)).take(peers.len())
         }))
+    }
+
+    /// Uses the leader that a response has named, until a map changes that of its group.
+    pub fn record_leader(&mut self, name_hash: u64, leader_id: u32) {
+        if let Some(&index) = self.node_endpoints.get(&leader_id) {
+            let group = name_hash % self.leader_endpoints.len() as u64;
+            self.leader_endpoints[group as usize] = Some(index);
+        }
+    }
+
+    /// Like the client libraries, which get only a map's changes, it keeps the other groups' recorded leaders.
+    fn update_leaders(&mut self, leaders: &[u32], node_endpoints: FxHashMap<u32, u16>) {
+        if self.node_endpoints != node_endpoints {
+            (self.node_endpoints, self.listed_leaders) = (node_endpoints, Vec::new());
+        }
+        self.leader_endpoints.resize(leaders.len(), None);
+        for (group, leader_id) in leaders.iter().enumerate() {
+            if self.listed_leaders.get(group) != Some(leader_id) {
+                self.leader_endpoints[group] = self.node_endpoints.get(leader_id).copied();
+            }
+        }
+        self.listed_leaders = leaders.to_vec();
     }
 
     /// Brings the next poll forward, because a request has failed.
@@ -150,7 +176,6 @@ impl Worker<'_> {
             self.routes.partition_delimiter = map.partition_delimiter;
             self.streams.iter_mut().for_each(|(_, stream)| stream.name_hash = None);
         }
-        self.routes.leader_endpoints = map.leaders.iter().map(|id| node_endpoints.get(id).copied()).collect();
         let list_peers =
             |node: &RouteNode| node.peers.iter().filter_map(|id| node_endpoints.get(id).copied()).collect();
         self.routes.peer_endpoints = map
@@ -158,6 +183,7 @@ impl Worker<'_> {
             .iter()
             .filter_map(|node| Some((*node_endpoints.get(&node.id)?, list_peers(node))))
             .collect();
+        self.routes.update_leaders(&map.leaders, node_endpoints);
         for (index, is_ready) in is_ready.into_iter().enumerate() {
             self.set_listed_readiness(index as u16, is_ready || !has_ready_node);
         }

@@ -298,6 +298,10 @@ impl Worker<'_> {
     fn complete_write(&mut self, write_index: usize, head: &ResponseHead) {
         let Write { stream_index, operation, .. } = self.writes.remove(write_index);
         self.last_progress_time = self.now;
+        if let Some(leader_id) = head.leader_id.filter(|_| self.routes.has_map()) {
+            let name_hash = self.get_name_hash(stream_index);
+            self.routes.record_leader(name_hash, leader_id);
+        }
         match operation {
             Operation::Create { scheduled_time } => self.complete_creation(stream_index, scheduled_time),
             Operation::Append { sequence } => {
