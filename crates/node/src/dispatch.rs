@@ -146,7 +146,10 @@ impl MessageDispatcher {
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {
                 heartbeat.worker
             }
-            Message::Heartbeat(_) | Message::SubscriptionsLost { .. } | Message::DelayProbe(_) => {
+            Message::Heartbeat(_)
+            | Message::SubscriptionsLost { .. }
+            | Message::LeaderHint(_)
+            | Message::DelayProbe(_) => {
                 return all_workers;
             }
             Message::DelayProbeAnswer(answer) => answer.probe.worker,

@@ -26,6 +26,7 @@ fn match_golden_layouts() {
         .trace_type::<Message>("message")
         .trace_type::<(Heartbeat, NodeReport, NodeUsage)>("extensible values")
         .trace_type::<tailwater_types::DelayProbeAnswer>("probes of delays")
+        .trace_type::<tailwater_types::LeaderHint>("Message::LeaderHint")
         .trace_type::<(VersionRange, ControlRequest)>("control request")
         .trace_type::<VersionReport>("response to GetVersions")
         .trace_type::<Option<ClusterDescriptor>>("response to GetDescriptor")

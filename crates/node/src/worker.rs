@@ -419,7 +419,10 @@ impl Worker {
             | Message::Heartbeat(_) => {
                 shard.receive_message(source, message, now);
             }
-            Message::Reply { .. } | Message::Push { .. } | Message::SubscriptionsLost { .. } => {
+            Message::Reply { .. }
+            | Message::Push { .. }
+            | Message::SubscriptionsLost { .. }
+            | Message::LeaderHint(_) => {
                 router.receive_message(source, message, now);
             }
             Message::Ping { worker } => {

@@ -59,6 +59,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether this replica has raised its term, and waits for votes.
+    pub fn is_candidate(&self) -> bool {
+        matches!(&self.role, Role::Candidate(election) if election.phase == VotePhase::Vote)
+    }
+
     /// A voter of the previous membership may have to lead in order to commit its own removal, and
     /// a learner if its log is the longest and an uncommitted membership requires its vote.
     pub(crate) fn can_campaign(&self) -> bool {

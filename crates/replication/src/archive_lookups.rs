@@ -186,7 +186,7 @@ impl Group {
     /// All routers therefore subscribe again, which ends the tails of those streams.
     pub(crate) fn end_tails_of_lost_streams(&mut self, command: &Command, context: &mut Context) {
         if matches!(command, Command::Archive(command) if matches!(**command, ArchiveCommand::CommitRunAfterLoss(_)))
-            && self.leader.subscriptions.drop_matching(self.id, |_| true, context)
+            && !self.leader.subscriptions.drop_matching(self.id, |_| true, context).is_empty()
         {
             self.record_unknown_tails(context);
         }

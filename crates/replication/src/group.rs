@@ -218,12 +218,9 @@ impl Group {
     }
 
     pub(crate) fn build_not_leader_reply(&self) -> Reply {
-        let is_leader_known = !self.timers.is_leader_suspected() && !self.replica.is_leader();
+        let hint = self.find_leader_hint().filter(|_| !self.replica.is_leader());
         Reply::NotLeader {
-            leader: self
-                .replica
-                .get_transfer_target()
-                .or(self.replica.get_leader().filter(|_| is_leader_known)),
+            leader: self.replica.get_transfer_target().or(hint.map(|hint| hint.leader)),
             term: self.replica.get_term(),
             voters: self.get_voter_hint(),
         }

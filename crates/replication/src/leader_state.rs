@@ -74,7 +74,9 @@ impl Group {
             self.fail_writes(context);
             self.fail_reads(context);
             self.fail_queries(context);
-            self.leader.subscriptions.drop_all(self.id, context);
+            for node in self.leader.subscriptions.drop_all(self.id, context) {
+                self.send_leader_hint(node, context);
+            }
         }
         if term.is_some() {
             self.record_unknown_tails(context);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
-use tailwater_types::{Fitness, GroupId, LogIndex, NodeId, RaftBody, RaftMessage, VotePhase};
+use tailwater_types::{Fitness, GroupId, LogIndex, NodeId, RaftBody, RaftMessage, Term, VotePhase};
 
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT, HEARTBEAT_PHASE_COUNT};
 use crate::group::{Context, Group};
@@ -49,6 +49,8 @@ pub(crate) struct Timers {
     is_leader_suspected: bool,
     /// Whether the replica must wait for its turn among the voters when `deadline` passes.
     is_stagger_pending: bool,
+    /// The first candidate of a term whose log was at least as long as this replica's, until a leader's append arrives.
+    candidate: Option<Box<(Term, NodeId)>>,
 }
 
 impl Timers {
@@ -61,7 +63,12 @@ impl Timers {
             campaign_count: 0,
             is_leader_suspected: false,
             is_stagger_pending: true,
+            candidate: None,
         }
+    }
+
+    pub(crate) fn find_candidate(&self, term: Term) -> Option<NodeId> {
+        self.candidate.as_deref().filter(|(candidate_term, _)| *candidate_term == term).map(|&(_, node)| node)
     }
 
     pub(crate) fn is_leader_suspected(&self) -> bool {
@@ -160,6 +167,11 @@ impl Group {
             {
                 self.timers.set_deadline(now, false);
             }
+            RaftBody::VoteRequest { phase: VotePhase::Vote, last, .. }
+                if message.term > self.replica.get_term() && *last >= self.replica.get_log().get_last() =>
+            {
+                self.timers.candidate = Some(Box::new((message.term, from)));
+            }
             _ => {}
         }
         let is_current_append = is_current && matches!(message.body, RaftBody::Append { .. });
@@ -191,7 +203,7 @@ impl Group {
 
     /// Runs when the replica has gained or lost leadership.
     pub(crate) fn handle_role_change(&mut self, context: &mut Context) {
-        self.timers = Timers::new(context.now);
+        self.timers = Timers { candidate: self.timers.candidate.take(), ..Timers::new(context.now) };
         if self.replica.is_leader() {
             context.stats.won_election_count += 1;
             self.start_clock(context);
@@ -204,6 +216,7 @@ impl Group {
 
     /// Runs when `node` has timed out, lost its connection or restarted. Returns whether it matters here.
     pub(crate) fn handle_node_failure(&mut self, node: NodeId, context: &Context) -> bool {
+        self.timers.candidate.take_if(|candidate| candidate.1 == node);
         let is_leader_failed = self.replica.get_leader() == Some(node) && !self.timers.is_leader_suspected;
         if is_leader_failed {
             self.timers.is_leader_suspected = true;

@@ -30,6 +30,7 @@ mod group_table;
 mod health;
 mod invariants;
 mod job;
+mod leader_change;
 mod leader_clock;
 mod leader_state;
 mod leadership;

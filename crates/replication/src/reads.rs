@@ -5,16 +5,17 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_streams::{Command, ReadPlan, RowMiss, StoredRead};
+use tailwater_streams::{Command, GroupTime, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
-    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, RequestContext, StreamId, StreamOffset,
-    TailEvent, Unavailability,
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, ReadStart, Reply, RequestContext, StreamId,
+    StreamOffset, TailEvent, Unavailability,
 };
 
 use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
+use crate::page_window::MIN_PAGE_BYTES;
 use crate::subscriptions::HoldOutcome;
 use crate::{Job, ReadTicket, Shard, StoredReadFailure, TICK_INTERVAL};
 
@@ -196,6 +197,7 @@ impl Group {
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
                     self.subscribe_reader(&read, page.info.stream_id, context);
+                    self.push_missed_bytes(&read, page.info.tail_offset, time, context);
                     context.page_windows.record_page(node, page.data.len());
                 }
                 context.stats.read_count += 1;
@@ -242,6 +244,39 @@ impl Group {
             if read.link_reset_count != context.health.get_link_reset_count() {
                 context.probe_subscription(read.requester, self.id, stream_id);
             }
+        }
+    }
+
+    /// A read of zero bytes that replaces a lost subscription is behind `tail_offset` if the stream is active. Pushing
+    /// the few bytes in between, if they are in memory, saves its readers another read.
+    fn push_missed_bytes(
+        &self,
+        read: &PendingRead,
+        tail_offset: StreamOffset,
+        time: GroupTime,
+        context: &mut Context,
+    ) {
+        let ReadRequest { start: ReadStart::At(token), max_bytes: 0, subscribes: true, .. } = read.request
+        else {
+            return;
+        };
+        let missed_bytes = tail_offset.saturating_distance_from(token.offset);
+        if !(1..MIN_PAGE_BYTES as u64).contains(&missed_bytes) {
+            return;
+        }
+        let request =
+            ReadRequest { max_bytes: missed_bytes as u32, renews_ttl: false, ..read.request.clone() };
+        if let Ok(ReadPlan::Ready(Ok(page))) =
+            context.machines.plan_read_after_lookup(self.id, &request, None, time)
+        {
+            let event = TailEvent::Appended { offset: page.offset, data: page.data, close_reason: None };
+            context.push_to_worker(
+                read.requester.node,
+                read.requester.worker,
+                self.id,
+                page.info.stream_id,
+                event,
+            );
         }
     }
 

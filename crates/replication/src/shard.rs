@@ -13,6 +13,7 @@ use tailwater_types::{
 use crate::checkpoint::CheckpointProgress;
 use crate::group::{Context, Group};
 use crate::group_table::GroupTable;
+use crate::leader_change::HeldRequests;
 use crate::log_cache::LogPressure;
 use crate::output::Requester;
 use crate::row_loads::RowLoads;
@@ -32,6 +33,7 @@ pub struct Shard {
     pub(crate) wal: WalWriter,
     pub(crate) checkpoint: CheckpointProgress,
     pub(crate) row_loads: RowLoads,
+    pub(crate) held_requests: HeldRequests,
     /// The targets of the groups without a local replica.
     pub(crate) pending_targets: FxHashMap<GroupId, Target>,
     pub(crate) last_tick_at: Duration,
@@ -87,6 +89,7 @@ impl Shard {
             context: Context::new(config, now),
             checkpoint: CheckpointProgress::default(),
             row_loads: RowLoads::default(),
+            held_requests: HeldRequests::default(),
             pending_targets: FxHashMap::default(),
             last_tick_at: now,
             oldest_hot_read: None,
@@ -170,7 +173,11 @@ impl Shard {
             self.open_group(RecoveredGroup::create_empty(id));
         }
         if let Some(group) = self.groups.mark_ready(id).filter(|group| !group.is_frozen()) {
+            let previous_hint = group.find_leader_hint();
             group.handle_raft_message(from, message, &mut self.context);
+            if group.find_leader_hint() != previous_hint {
+                group.send_leader_hint(self.context.config.node_id, &mut self.context);
+            }
         }
     }
 
@@ -182,9 +189,24 @@ impl Shard {
         request_context: RequestContext,
     ) {
         self.context.write_grants.end_grant(requester);
-        let Some(group) = self.groups.mark_ready(id) else {
-            return self.context.send_reply(requester, self.build_not_leader_reply(id));
-        };
+        match self.groups.get(id) {
+            None => self.context.send_reply(requester, self.build_not_leader_reply(id)),
+            Some(group) if self.must_hold_request(group, &request) => {
+                self.hold_request(id, requester, request, request_context)
+            }
+            Some(_) => self.execute_request(id, requester, request, request_context),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn execute_request(
+        &mut self,
+        id: GroupId,
+        requester: Requester,
+        request: Request,
+        request_context: RequestContext,
+    ) {
+        let group = self.groups.mark_ready(id).expect("groups are never dropped");
         group.add_load(&request);
         match request {
             _ if self.context.condition.awaits_permit || group.is_diverged() => {
@@ -235,6 +257,7 @@ impl Shard {
     /// Submits the changes of all groups to the WAL, applies committed entries, and emits messages.
     pub fn flush_output(&mut self, now: Duration, wal: &mut impl WalSink, outbox: &mut impl Outbox) {
         self.context.now = now;
+        self.release_held_requests();
         self.release_waiting_writes();
         let mut ids = self.groups.take_ready_groups(std::mem::take(&mut self.flushed_groups));
         for (index, &id) in ids.iter().enumerate() {

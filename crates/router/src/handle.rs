@@ -57,7 +57,7 @@ impl RouterHandle {
         });
     }
 
-    /// Handles a `Reply`, `Push`, `SubscriptionsLost` or `Pong`. The node answers `Ping` itself.
+    /// Handles a `Reply`, `Push`, `SubscriptionsLost`, `LeaderHint` or `Pong`. The node answers `Ping` itself.
     pub fn receive_message(&self, from: NodeId, message: Message, now: Duration) {
         self.update_router(|router| router.receive_message(from, message, now));
     }

@@ -103,6 +103,7 @@ impl Router {
             Message::SubscriptionsLost { group } => {
                 self.tails.handle_subscriptions_lost(requests, sender, group)
             }
+            Message::LeaderHint(hint) => requests.receive_leader_hint(sender, hint),
             Message::Pong { run_id, .. } if requests.peers.record_run_id(sender, run_id) => {
                 self.handle_node_failure(sender);
             }

@@ -337,6 +337,19 @@ pub enum Message {
     /// To the shard that owns the attempt's group, which answers it like a request, or with [`Reply::Granted`]. From
     /// [`crate::ClusterVersion::RELEASE_0_4`] on.
     OfferWrite(#[serde(with = "crate::extensible")] WriteOffer),
+    /// To every router of a replica's own node, and of the nodes that have lost their subscriptions to it.
+    LeaderHint(#[serde(with = "crate::extensible")] LeaderHint),
+}
+
+/// Names the leader of a group, or the candidate that is about to win. A wrong hint costs only a redirection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    /// The group.
+    pub group: GroupId,
+    /// The leader or candidate.
+    pub leader: NodeId,
+    /// Its term.
+    pub term: Term,
 }
 
 /// Measures how far the [`Message::DelayedRequests`] of a node have arrived.

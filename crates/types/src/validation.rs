@@ -26,6 +26,7 @@ impl Message {
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
                     && is_counter(heartbeat.wall_time.0)
             }
+            Self::LeaderHint(hint) => is_counter(hint.term.0),
             Self::DelayProbe(probe) => is_worker(probe.worker),
             Self::DelayProbeAnswer(answer) => {
                 is_worker(answer.probe.worker)

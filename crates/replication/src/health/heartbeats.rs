@@ -109,6 +109,7 @@ impl Shard {
     /// Reports that messages from `node` may have been lost, as when its connection closes.
     pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
         self.context.now = now;
+        self.release_node_requests(node);
         self.context.health.note_link_reset(node);
         self.context.delay_watermarks.record_link_reset(node, now);
         self.handle_node_failure(node);

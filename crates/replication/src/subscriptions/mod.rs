@@ -158,20 +158,19 @@ impl Subscriptions {
         }
     }
 
-    /// Drops every subscription, and tells the subscribers.
-    pub(crate) fn drop_all(&mut self, group: GroupId, context: &mut Context) {
-        self.drop_matching(group, |_| true, context);
-        *self = Self::default();
+    /// Drops every subscription, and tells the subscribers. Returns their nodes.
+    pub(crate) fn drop_all(&mut self, group: GroupId, context: &mut Context) -> SmallVec<[NodeId; 8]> {
+        std::mem::take(self).drop_matching(group, |_| true, context)
     }
 
-    /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes. Returns whether there were any.
+    /// Drops the subscriptions of the nodes that match `predicate`, and tells and returns those nodes.
     pub(crate) fn drop_matching(
         &mut self,
         group: GroupId,
         predicate: impl Fn(NodeId) -> bool,
         context: &mut Context,
-    ) -> bool {
-        let mut notified_nodes: SmallVec<[NodeId; 8]> = SmallVec::new();
+    ) -> SmallVec<[NodeId; 8]> {
+        let mut notified_nodes = SmallVec::new();
         self.subscribers.retain(|_, subscribers| {
             subscribers.retain(|&mut (node, _)| {
                 if !predicate(node) {
@@ -186,7 +185,7 @@ impl Subscriptions {
             });
             !subscribers.is_empty()
         });
-        !notified_nodes.is_empty()
+        notified_nodes
     }
 }
 
@@ -216,11 +215,9 @@ impl Shard {
     pub(crate) fn drop_subscriber(&mut self, node: NodeId) {
         if self.context.subscriber_counts.stream_counts.contains_key(&node) {
             self.groups.visit_all(|group| {
-                if group.leader.subscriptions.drop_matching(
-                    group.id,
-                    |subscriber| subscriber == node,
-                    &mut self.context,
-                ) {
+                let is_match = |subscriber| subscriber == node;
+                if !group.leader.subscriptions.drop_matching(group.id, is_match, &mut self.context).is_empty()
+                {
                     group.record_unknown_tails(&self.context);
                 }
                 false

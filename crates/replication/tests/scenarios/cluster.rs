@@ -122,6 +122,8 @@ pub struct TestCluster {
     pub now: Duration,
     /// The messages that a router would have received.
     pub router_inbox: Vec<Packet>,
+    /// The [`Message::LeaderHint`]s, which are not in `router_inbox`.
+    pub hint_inbox: Vec<Packet>,
     /// The number of [`Reply::Loading`] so far.
     pub extension_count: usize,
     replies: BTreeMap<u64, Reply>,
@@ -225,6 +227,7 @@ impl TestCluster {
             nodes: NODES.map(create_node).into(),
             now: Duration::ZERO,
             router_inbox: Vec::new(),
+            hint_inbox: Vec::new(),
             extension_count: 0,
             replies: BTreeMap::new(),
             request_count: 0,
@@ -351,6 +354,7 @@ impl TestCluster {
                     Message::Push { .. } | Message::SubscriptionsLost { .. } => {
                         self.router_inbox.push(packet)
                     }
+                    Message::LeaderHint(_) => self.hint_inbox.push(packet),
                     _ if !NODES.contains(&packet.destination) => {}
                     message => {
                         self[packet.destination].shard.receive_message(NodeId(packet.source), message, now)

@@ -6,6 +6,7 @@ mod cluster;
 mod congestion;
 mod corruption;
 mod forced_recovery;
+mod leader_change;
 mod leadership;
 mod load_limits;
 mod malformed_input;

@@ -4,7 +4,7 @@
 //! bytes. The cost of an election therefore does not depend on the number or size of the waiting
 //! requests, and a search never makes a write ambiguous.
 
-use tailwater_types::{GroupId, NodeId, NodeList, ReadRequest, ReadStart, Request, Term};
+use tailwater_types::{GroupId, LeaderHint, NodeId, NodeList, ReadRequest, ReadStart, Request, Term};
 
 use super::route::{Search, WaitingRequest};
 use super::{FIRST_ATTEMPT_TIMEOUT, Owner, Requests, State};
@@ -161,6 +161,18 @@ impl Requests {
             && !std::mem::replace(&mut search.has_followed_hint, true)
         {
             self.send_probe(group, leader);
+        }
+    }
+
+    /// A hint from this node's own replica also overrides a suspicion, because that replica has just heard the leader.
+    pub fn receive_leader_hint(&mut self, sender: NodeId, LeaderHint { group, leader, term }: LeaderHint) {
+        let is_credible = sender == self.config.node_id || !self.peers.is_suspect(leader);
+        if let Some(route) = self.routes.get_mut(group.0 as usize)
+            && is_credible
+            && term >= route.term
+        {
+            (route.leader, route.term) = (Some(leader), term);
+            self.release_waiters(group);
         }
     }
 

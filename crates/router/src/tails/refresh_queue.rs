@@ -13,8 +13,10 @@ use crate::config::Millis;
 
 /// 50,000 refreshes per second.
 const TOKENS_PER_TICK: usize = 1000;
-/// Divided among all groups.
+/// Divided among the groups that have refreshes.
 const TOTAL_CONCURRENCY: usize = 4096;
+/// With fewer such groups, the rest is kept for others, unless the cluster has none.
+const MIN_SHARE_COUNT: usize = 64;
 const MIN_GROUP_CONCURRENCY: usize = 4;
 const PROMOTION_DELAY: Millis = 1_000;
 
@@ -61,10 +63,10 @@ impl RefreshQueue {
         while self.has_ready_work() {
             let priority = usize::from(self.ready_groups[Priority::High as usize].is_empty());
             let group = self.ready_groups[priority].pop_front()?;
+            let share_count = self.groups.len().max(MIN_SHARE_COUNT.min(group_count as usize));
             let queue = self.groups.get_mut(&group).expect("a ready group has a queue");
             queue.is_ready[priority] = false;
-            if queue.unfinished_count < (TOTAL_CONCURRENCY / group_count as usize).max(MIN_GROUP_CONCURRENCY)
-            {
+            if queue.unfinished_count < (TOTAL_CONCURRENCY / share_count).max(MIN_GROUP_CONCURRENCY) {
                 let (stream_id, _) =
                     queue.stream_ids[priority].pop_front().expect("a ready queue is not empty");
                 queue.unfinished_count += 1;
@@ -138,6 +140,25 @@ impl RefreshQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn divide_concurrency_among_the_groups_with_refreshes() {
+        for (busy_group_count, expected_count) in [(1, 64), (200, 20)] {
+            let mut queue = RefreshQueue::default();
+            for (group, id) in (0..busy_group_count).flat_map(|group| (0..100).map(move |id| (group, id))) {
+                queue.push_refresh(
+                    StreamKey { group: GroupId(group), stream_id: StreamId(id) },
+                    Priority::Low,
+                    0,
+                );
+            }
+            let streams = std::iter::from_fn(|| {
+                queue.refill_tokens();
+                queue.start_refresh(3072)
+            });
+            assert_eq!(streams.filter(|stream| stream.group == GroupId(0)).count(), expected_count);
+        }
+    }
 
     #[test]
     fn start_promoted_refresh_once() {

@@ -45,6 +45,26 @@ fn wake_node_when_request_is_queued() {
 }
 
 #[test]
+fn end_search_with_leader_hint_unless_it_is_outdated_or_names_a_suspect() {
+    let mut harness = Harness::new();
+    harness.router.handle_link_reset(NODES[2], harness.now);
+    let _write = start_write(&harness, Some(0));
+    let attempt = harness.take_request();
+    harness.send_reply(&attempt, build_hint(None, Term(5)));
+    assert_eq!(harness.take_requests().len(), NODES.len());
+    let build_message =
+        |group, term| Message::LeaderHint(LeaderHint { group, leader: NODES[2], term: Term(term) });
+    let own_node = NodeId(9);
+    for (sender, group, term) in [(own_node, GROUP, 4), (own_node, GroupId(1), 5), (NODES[0], GROUP, 5)] {
+        harness.deliver_message(sender, build_message(group, term));
+        assert!(harness.take_requests().is_empty());
+    }
+    harness.deliver_message(own_node, build_message(GROUP, 5));
+    let retry = harness.take_request();
+    assert_eq!((retry.node, retry.request), (NODES[2], attempt.request));
+}
+
+#[test]
 fn follow_and_cache_hint_with_higher_term() {
     let mut harness = Harness::new();
     let mut write = start_write(&harness, Some(0));
