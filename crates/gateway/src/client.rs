@@ -16,7 +16,7 @@ use crate::budgets::FIRST_READ_BYTES;
 use crate::load_sampler::LoadSampler;
 use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
-use crate::service::ReadGate;
+use crate::service::{ReadGate, TokenHistory};
 use crate::{ClientBudgets, GatewayMetrics};
 
 const MAX_FIRST_READ_COUNT: usize = 256;
@@ -36,6 +36,7 @@ pub struct WorkerResources {
 pub struct Client {
     pub worker: Rc<WorkerResources>,
     pub connection_id: ClientId,
+    pub token_history: Rc<TokenHistory>,
     start_time: Instant,
     page_budget: OnceCell<Budget>,
     cold_page_budget: OnceCell<Budget>,
@@ -48,6 +49,7 @@ impl Client {
         Self {
             worker,
             connection_id: ClientId(RandomState::new().hash_one(0)),
+            token_history: Rc::default(),
             start_time: Instant::now(),
             page_budget: OnceCell::new(),
             cold_page_budget: OnceCell::new(),

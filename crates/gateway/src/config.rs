@@ -30,7 +30,7 @@ pub struct GatewayConfig {
     /// How long a new token waits for its connection's earlier ones, and then for other connections. A client whose own
     /// timeout expires first gets no `Retry-After`, and returns at once. The Python client's is 2 s.
     pub token_queue_timeout: Duration,
-    /// How long the new token of an SSE read or a long-poll waits in all. Only a waiting reader can go first when its
+    /// How long the new token of a live read waits in all. Only a waiting reader can go first when its
     /// stream gets an append, so this exceeds the clients' first timeouts.
     pub tail_token_queue_timeout: Duration,
     /// Most open connections on this worker. Further ones get only health checks, metrics and 503.

@@ -199,15 +199,21 @@ impl RequestDispatcher {
             None => {}
             Some(Authentication::Complete(grant)) => self.authorize_request(&mut request, grant),
             Some(Authentication::Deferred(token)) => {
-                let token_use = match &request.route {
-                    Ok(Route::Stream(StreamRequest::Read(query))) if query.mode != ReadMode::CatchUp => {
-                        TokenUse::Tail(TailPosition { name: query.name.clone(), start: query.start })
-                    }
-                    _ if head.method == "GET" || request.is_live_read() => TokenUse::Read,
+                let token_use = match head.method {
+                    _ if request.is_live_read() => TokenUse::Tail,
+                    "GET" => TokenUse::Read,
                     _ => TokenUse::Write,
                 };
-                match self.queue_token(token, client.connection_id, token_use, request.head_charge_bytes) {
-                    Ok(verification) => return (request, Some(verification)),
+                match self.queue_token(token, client, token_use, request.head_charge_bytes) {
+                    Ok(mut verification) => {
+                        if let Ok(Route::Stream(StreamRequest::Read(query))) = &request.route {
+                            verification.watch_tails(vec![TailPosition {
+                                name: query.name.clone(),
+                                start: query.start,
+                            }]);
+                        }
+                        return (request, Some(verification));
+                    }
                     Err(problem) => request.route = Err(problem),
                 }
             }

@@ -55,6 +55,7 @@ pub use self::event_stream::EventStream;
 use self::multi_tail::MultiTailStream;
 use self::page_stream::PageStream;
 pub use self::read_gate::ReadGate;
+pub use self::token_priority::TokenHistory;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};
 use crate::fair_share::FairBudget;

@@ -4,10 +4,13 @@
 //! is not cached, so its sender learns nothing about the stream.
 
 use std::cell::{Cell, RefCell};
+use std::future::ready;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tailwater_access::Grant;
 use tailwater_router::{TICK_INTERVAL, WatchOutcome};
@@ -16,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::StreamService;
 use super::fair_semaphore::FairSemaphore;
+use super::token_queue::NewToken;
 use crate::scheduler::WorkClass;
 
 /// A token that is verified within this time needs no watch. The delay doubles for each lost watch.
@@ -33,13 +37,29 @@ pub(super) struct TailPosition {
     pub start: ReadStart,
 }
 
+/// The recent valid tokens of tails minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection
+/// or its worker. So a flood of forged tokens causes no reads, and takes no priority from a proxy's connection.
+#[derive(Default)]
+pub struct TokenHistory(Cell<u8>);
+
+impl TokenHistory {
+    pub fn record_verification(&self, is_valid: bool) {
+        self.0.update(|surplus| {
+            surplus.saturating_add_signed(if is_valid { 1 } else { -1 }).min(MAX_VALID_SURPLUS)
+        });
+    }
+
+    fn has_valid_surplus(&self) -> bool {
+        self.0.get() > 0
+    }
+}
+
 pub(super) struct TokenPriority {
     /// Connections take turns.
     watch_turn: FairSemaphore,
     /// Streams take turns, so that a large audience does not delay the conversations.
     verification_turn: FairSemaphore,
-    /// The recent valid tokens minus the invalid ones. At zero, no watch begins, so a flood of forged tokens causes no reads.
-    valid_surplus: Cell<u8>,
+    pub token_history: TokenHistory,
     /// The name hashes of the streams with a denied early verification, and since when they are collected. Further
     /// denials would take the turns of valid tokens, and the delay of those would reveal that the stream is active.
     denied_streams: RefCell<(FxHashSet<u64>, Instant)>,
@@ -50,16 +70,9 @@ impl TokenPriority {
         Self {
             watch_turn: FairSemaphore::new(1, timeout),
             verification_turn: FairSemaphore::new(1, timeout),
-            valid_surplus: Cell::new(0),
+            token_history: TokenHistory::default(),
             denied_streams: RefCell::new((FxHashSet::default(), Instant::now())),
         }
-    }
-
-    /// Counts the verification of a tail's token in the ordinary order.
-    pub fn record_verification(&self, is_valid: bool) {
-        self.valid_surplus.update(|surplus| {
-            surplus.saturating_add_signed(if is_valid { 1 } else { -1 }).min(MAX_VALID_SURPLUS)
-        });
     }
 
     fn has_recent_denial(&self, name_hash: u64) -> bool {
@@ -72,20 +85,25 @@ impl TokenPriority {
 }
 
 impl StreamService {
-    /// Returns the grant of `token` soon after the stream has bytes beyond `position`, if it may read them.
+    /// Returns the grant of `token` soon after a stream that it may read has bytes beyond its entry in `positions`.
     pub(super) async fn verify_token_early(
         &self,
-        token: &[u8],
-        connection_id: ClientId,
-        position: &TailPosition,
+        token: &NewToken,
+        positions: &[TailPosition],
     ) -> Option<Rc<Grant>> {
-        self.wait_for_new_bytes(connection_id, position).await?;
+        let attempts: FuturesUnordered<_> =
+            positions.iter().map(|position| self.verify_token_for_stream(token, position)).collect();
+        attempts.filter_map(ready).next().await
+    }
+
+    async fn verify_token_for_stream(&self, token: &NewToken, position: &TailPosition) -> Option<Rc<Grant>> {
+        self.wait_for_new_bytes(token, position).await?;
         let (priority, name_hash) = (&self.token_queues.priority, FxBuildHasher.hash_one(&position.name));
         let _turn = priority.verification_turn.acquire_permit(ClientId(name_hash)).await?;
         if priority.has_recent_denial(name_hash) {
             return None;
         }
-        let work = async { self.guard.verify_reader(token, position.name.as_str()) };
+        let work = async { self.guard.verify_reader(&token.text, position.name.as_str()) };
         let grant = self.worker.scheduler.run_in_turns(WorkClass::Signature, work).await;
         if grant.is_none() {
             priority.denied_streams.borrow_mut().0.insert(name_hash);
@@ -94,15 +112,15 @@ impl StreamService {
     }
 
     /// Returns `None` if the stream cannot be watched.
-    async fn wait_for_new_bytes(&self, connection_id: ClientId, position: &TailPosition) -> Option<()> {
+    async fn wait_for_new_bytes(&self, token: &NewToken, position: &TailPosition) -> Option<()> {
         let (priority, mut delay) = (&self.token_queues.priority, WATCH_DELAY);
         loop {
             sleep(delay).await;
             delay *= 2;
-            if priority.valid_surplus.get() == 0 {
+            if !token.history.has_valid_surplus() && !priority.token_history.has_valid_surplus() {
                 continue;
             }
-            let turn = priority.watch_turn.acquire_permit(connection_id).await?;
+            let turn = priority.watch_turn.acquire_permit(token.connection_id).await?;
             while !self.router.can_watch_stream() {
                 sleep(TICK_INTERVAL).await;
             }

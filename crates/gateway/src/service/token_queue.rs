@@ -13,15 +13,18 @@ use futures::future::RemoteHandle;
 use tailwater_access::Grant;
 use tailwater_budget::Budget;
 use tailwater_types::ClientId;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::StreamService;
 use super::dispatch::RequestDispatcher;
 use super::fair_semaphore::FairSemaphore;
 use super::retry_schedule::MeteredSlotQueue;
-use super::token_priority::{TailPosition, TokenPriority};
+use super::token_priority::{TailPosition, TokenHistory, TokenPriority};
 use crate::budgets::REQUEST_BYTES;
+use crate::client::Client;
 use crate::fair_share::FairBudget;
+use crate::protocol::multi_tail::parse_tail_requests;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::scheduler::WorkClass;
 use crate::{ClientBudgets, GatewayConfig};
@@ -31,8 +34,50 @@ const RETRY_RATE_PERCENT: u64 = 66;
 const MIN_RETRY_RATE: u32 = 500;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
-/// Yields the sender of a request, and how long that took. Dropping it leaves the queue.
-pub type Verification = RemoteHandle<(Result<Rc<Grant>, Problem>, Duration)>;
+/// Reserved for the state of each watch, in addition to its stream's name.
+const WATCH_BYTES: usize = 1 << 10;
+/// A page has few tails. A backend with more has a connection of its own, which gets its turn soon.
+const MAX_WATCHED_TAIL_COUNT: usize = 16;
+/// A larger body of a multi-tail request is not parsed before its token is verified.
+const MAX_WATCHED_BODY_BYTES: usize = 16 << 10;
+
+/// A token that waits for its verification.
+pub(super) struct NewToken {
+    pub text: Vec<u8>,
+    pub connection_id: ClientId,
+    /// That of its connection.
+    pub history: Rc<TokenHistory>,
+}
+
+/// Dropping it leaves the queue.
+pub struct Verification {
+    /// Yields the sender of a request, and how long that took.
+    pub result: RemoteHandle<(Result<Rc<Grant>, Problem>, Duration)>,
+    /// Present for a live read whose streams are not known yet.
+    position_sender: Option<oneshot::Sender<Vec<TailPosition>>>,
+}
+
+impl Verification {
+    /// Returns whether [`Self::watch_body`] uses a body of `byte_count` bytes.
+    pub fn awaits_body(&self, byte_count: usize) -> bool {
+        self.position_sender.is_some() && byte_count <= MAX_WATCHED_BODY_BYTES
+    }
+
+    /// Handles the request's complete `body`, which names the streams of a multi-tail request.
+    pub fn watch_body(&mut self, body: &[u8]) {
+        if self.awaits_body(body.len()) {
+            let requests = parse_tail_requests(body).into_iter().flatten().flatten();
+            let positions = requests.map(|(name, start)| TailPosition { name, start: start.position });
+            self.watch_tails(positions.take(MAX_WATCHED_TAIL_COUNT).collect());
+        }
+    }
+
+    pub(super) fn watch_tails(&mut self, positions: Vec<TailPosition>) {
+        if let Some(sender) = self.position_sender.take() {
+            _ = sender.send(positions);
+        }
+    }
+}
 
 struct TokenQueue {
     budget: FairBudget,
@@ -51,11 +96,12 @@ impl TokenQueue {
 }
 
 /// What a request with a new token asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TokenUse {
     Write,
     Read,
-    /// An SSE read or a long-poll of one stream.
-    Tail(TailPosition),
+    /// An SSE read or a long-poll.
+    Tail,
 }
 
 pub(super) struct TokenQueues {
@@ -81,11 +127,11 @@ impl TokenQueues {
         }
     }
 
-    fn get_queue(&self, token_use: &TokenUse) -> &TokenQueue {
+    fn get_queue(&self, token_use: TokenUse) -> &TokenQueue {
         match token_use {
             TokenUse::Write => &self.writes,
             TokenUse::Read => &self.reads,
-            TokenUse::Tail(_) => &self.tails,
+            TokenUse::Tail => &self.tails,
         }
     }
 }
@@ -98,31 +144,38 @@ impl StreamService {
     async fn verify_token_in_order(
         &self,
         queue: &TokenQueue,
-        token: &[u8],
-        connection_id: ClientId,
+        token: &NewToken,
     ) -> Result<Rc<Grant>, Problem> {
-        let turn = queue.turn.acquire_permit(connection_id).await;
+        let turn = queue.turn.acquire_permit(token.connection_id).await;
         let _turn = turn.ok_or_else(|| queue.refuse_with_retry_slot())?;
         queue.verified_count.update(|count| count + 1);
-        let work = async { self.guard.verify_token(token) };
+        let work = async { self.guard.verify_token(&token.text) };
         self.worker.scheduler.run_in_turns(WorkClass::Signature, work).await
     }
 
     async fn verify_tail_token(
         &self,
-        token: &[u8],
-        connection_id: ClientId,
-        position: &TailPosition,
+        token: &NewToken,
+        positions: oneshot::Receiver<Vec<TailPosition>>,
     ) -> Result<Rc<Grant>, Problem> {
+        let TokenQueues { tails: queue, priority, .. } = &self.token_queues;
+        let verify_early = async {
+            let positions = positions.await.ok()?;
+            let byte_count =
+                positions.iter().map(|position| WATCH_BYTES + position.name.as_str().len()).sum();
+            let _reservation = queue.budget.try_reserve_bytes(Some(token.connection_id), byte_count).ok()?;
+            self.verify_token_early(token, &positions).await
+        };
         tokio::select! {
             biased;
             // The wait itself has bounded the rate of retries, so this refusal needs no slot.
             () = sleep(self.config.tail_token_queue_timeout) => Err(refuse_token()),
-            result = self.verify_token_in_order(&self.token_queues.tails, token, connection_id) => {
-                self.token_queues.priority.record_verification(result.is_ok());
+            result = self.verify_token_in_order(queue, token) => {
+                token.history.record_verification(result.is_ok());
+                priority.token_history.record_verification(result.is_ok());
                 result
             }
-            Some(grant) = self.verify_token_early(token, connection_id, position) => Ok(grant),
+            Some(grant) = verify_early => Ok(grant),
         }
     }
 }
@@ -131,28 +184,29 @@ impl RequestDispatcher {
     pub(super) fn queue_token(
         self: &Rc<Self>,
         token: &[u8],
-        connection_id: ClientId,
+        client: &Client,
         token_use: TokenUse,
         head_charge_bytes: usize,
     ) -> Result<Verification, Problem> {
-        let queue = self.service.token_queues.get_queue(&token_use);
+        let (queue, connection_id) = (self.service.token_queues.get_queue(token_use), client.connection_id);
         let reservation = (queue.budget)
             .try_reserve_bytes(Some(connection_id), REQUEST_BYTES + head_charge_bytes + token.len())
             .map_err(|_| queue.refuse_with_retry_slot())?;
-        let (dispatcher, token, start_time) = (self.clone(), token.to_vec(), Instant::now());
+        let token = NewToken { text: token.to_vec(), connection_id, history: client.token_history.clone() };
+        let (position_sender, positions) = (token_use == TokenUse::Tail).then(oneshot::channel).unzip();
+        let (dispatcher, start_time) = (self.clone(), Instant::now());
         let verify_token = async move {
             let (service, _reservation) = (&dispatcher.service, reservation);
-            if let TokenUse::Tail(position) = &token_use {
-                return service.verify_tail_token(&token, connection_id, position).await;
+            match positions {
+                Some(positions) => service.verify_tail_token(&token, positions).await,
+                None => {
+                    service.verify_token_in_order(service.token_queues.get_queue(token_use), &token).await
+                }
             }
-            service
-                .verify_token_in_order(service.token_queues.get_queue(&token_use), &token, connection_id)
-                .await
         };
-        let (task, verification) =
-            verify_token.map(move |result| (result, start_time.elapsed())).remote_handle();
+        let (task, result) = verify_token.map(move |result| (result, start_time.elapsed())).remote_handle();
         tokio::task::spawn_local(task);
-        Ok(verification)
+        Ok(Verification { result, position_sender })
     }
 }
 

@@ -207,7 +207,9 @@ impl Exchange {
         context: &mut Context<'_>,
     ) {
         let Self::Verifying(unverified) = self else { return };
-        let Poll::Ready((grant, queue_time)) = unverified.verification.poll_unpin(context) else { return };
+        let Poll::Ready((grant, queue_time)) = unverified.verification.result.poll_unpin(context) else {
+            return;
+        };
         let Self::Verifying(unverified) = std::mem::replace(self, Self::Vacant) else { unreachable!() };
         let UnverifiedRequest { mut request, body_head, write_count, body, body_result, .. } = *unverified;
         request.queue_time = queue_time;
@@ -257,9 +259,7 @@ impl Exchange {
     /// Returns whether the request's body waits for memory, or for the verification of its token.
     pub fn is_upload_paused(&self) -> bool {
         match self {
-            Self::Verifying(unverified) => {
-                !unverified.body_head.is_ignored && unverified.body_result.is_none()
-            }
+            Self::Verifying(unverified) => unverified.is_upload_paused(),
             Self::Receiving(incoming) => incoming.upload.is_paused(),
             Self::Vacant | Self::Executing(_) | Self::Sending(_) => false,
         }
@@ -279,7 +279,7 @@ impl Exchange {
         let reject_body =
             |cause| Problem::new(ErrorCode::IncompleteBody, format!("the upload was aborted: {cause}"));
         match self {
-            Self::Verifying(unverified) => unverified.body_result = Some(result),
+            Self::Verifying(unverified) => unverified.end_body(result),
             _ => self.finish_upload(shared, result.map_err(reject_body)),
         }
     }

@@ -5,7 +5,7 @@
 //! worker share one input and one output buffer; bytes that outlive a turn go to the [`crate::backlog`].
 
 mod admission;
-mod connection;
+pub(crate) mod connection;
 mod exchange;
 mod exchange_table;
 mod gateway;

@@ -27,8 +27,23 @@ impl UnverifiedRequest {
         write_count: usize,
         budgets: &ClientBudgets,
     ) -> Self {
-        let body = Some((Vec::new(), budgets.unverified_writes.create_reservation()));
+        let budget =
+            if request.is_live_read() { &budgets.unverified_tails } else { &budgets.unverified_writes };
+        let body = Some((Vec::new(), budget.create_reservation()));
         Self { request, verification, body_head, write_count, body, body_result: None }
+    }
+
+    pub fn is_upload_paused(&self) -> bool {
+        let is_awaited =
+            self.body.as_ref().is_some_and(|(body, _)| self.verification.awaits_body(body.len()));
+        !self.body_head.is_ignored && self.body_result.is_none() && !is_awaited
+    }
+
+    pub fn end_body(&mut self, result: Result<(), Malformed>) {
+        if let (Ok(()), Some((body, _))) = (&result, &self.body) {
+            self.verification.watch_body(body);
+        }
+        self.body_result = Some(result);
     }
 
     pub fn add_bytes(&mut self, bytes: &[u8]) {

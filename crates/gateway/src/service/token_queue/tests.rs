@@ -4,16 +4,20 @@ use futures::future::join_all;
 use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, TokenIssuer};
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
 use tailwater_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
 use super::*;
 use crate::Credentials;
 use crate::guard::Authentication;
+use crate::transport::connection::{Connection, SharedBuffers, TurnOptions};
 
 const NODE: NodeId = NodeId(1);
 const GROUP: GroupId = GroupId(0);
 const SECOND: Duration = Duration::from_secs(1);
+
+type VerificationResult = RemoteHandle<(Result<Rc<Grant>, Problem>, Duration)>;
 
 fn create_dispatcher(config: GatewayConfig) -> Rc<RequestDispatcher> {
     let router = RouterHandle::new(RouterConfig {
@@ -63,9 +67,20 @@ impl TestGateway {
         self.dispatcher.service.token_queues.tails.turn.acquire_permit(ClientId(0)).await
     }
 
-    fn queue_tail(&self, token: &str, name: &str) -> Verification {
+    fn create_client(&self) -> Client {
+        Client::new(self.dispatcher.service.worker.clone())
+    }
+
+    fn queue_tail(&self, token: &str, name: &str) -> VerificationResult {
+        self.queue_client_tail(&self.create_client(), token, name)
+    }
+
+    fn queue_client_tail(&self, client: &Client, token: &str, name: &str) -> VerificationResult {
         let position = TailPosition { name: StreamName::parse(name).unwrap(), start: ReadStart::Beginning };
-        self.dispatcher.queue_token(token.as_bytes(), ClientId(1), TokenUse::Tail(position), 0).unwrap()
+        let mut verification =
+            self.dispatcher.queue_token(token.as_bytes(), client, TokenUse::Tail, 0).unwrap();
+        verification.watch_tails(vec![position]);
+        verification.result
     }
 
     fn is_cached(&self, token: &str) -> bool {
@@ -178,14 +193,58 @@ async fn read_no_stream_during_a_flood_of_forged_tokens() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keep_the_priority_of_a_connection_beside_a_flood_of_forged_tokens() {
+    run_test(async |gateway| {
+        let (proxy, forged_token) = (gateway.create_client(), sign_token(&create_issuer(), "active"));
+        let queue_valid_tail =
+            || gateway.queue_client_tail(&proxy, &sign_token(&gateway.issuer, "active"), "active");
+        queue_valid_tail().await.0.unwrap();
+        join_all((0..5).map(|_| gateway.queue_tail(&forged_token, "active"))).await;
+        let _turn = gateway.block_ordinary_queue().await;
+        queue_valid_tail().await.0.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_each_stream_of_a_multi_tail_request_whose_body_arrives_late() {
+    run_test(async |gateway| {
+        let _turn = gateway.block_ordinary_queue().await;
+        let (mut client_socket, socket) = tokio::io::duplex(1 << 16);
+        let mut connection = Connection::new(socket, gateway.dispatcher.clone(), false);
+        let worker = gateway.dispatcher.service.worker.clone();
+        let mut buffers = SharedBuffers::new(&worker);
+        spawn_local(std::future::poll_fn(move |context| {
+            let options = TurnOptions { idle_tick_limit: None, is_draining: false };
+            connection.run_turn(context, &mut buffers, &worker, options)
+        }));
+        let body =
+            ["idle", "active"].map(|name| format!(r#"{{"stream":"{name}","offset":"-1"}}"#)).join("\n");
+        let (token, length) = (sign_token(&gateway.issuer, "active"), body.len());
+        let head = format!(
+            "POST /v1/read?live=sse&token={token} HTTP/1.1\r\nhost: a\r\ncontent-length: {length}\r\n\r\n"
+        );
+        for part in [head, body] {
+            sleep(SECOND).await;
+            client_socket.write_all(part.as_bytes()).await.unwrap();
+        }
+        let mut status_line = [0; 12];
+        timeout(SECOND, client_socket.read_exact(&mut status_line)).await.unwrap().unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 200");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuse_before_clients_time_out_and_bound_their_retries() {
     let dispatcher = create_dispatcher(GatewayConfig::default());
+    let client = Client::new(dispatcher.service.worker.clone());
     let _turn = dispatcher.service.token_queues.reads.turn.acquire_permit(ClientId(0)).await;
     let (start_time, late_refusal_count) = (Instant::now(), Cell::new(0));
     let run_reader = async |_| {
         while start_time.elapsed().as_secs() < 30 {
             let (result, wait_time) =
-                dispatcher.queue_token(b"token", ClientId(1), TokenUse::Read, 0).unwrap().await;
+                dispatcher.queue_token(b"token", &client, TokenUse::Read, 0).unwrap().result.await;
             assert!(wait_time < Duration::from_secs(2), "{wait_time:?}");
             let is_late = (20..30).contains(&start_time.elapsed().as_secs());
             late_refusal_count.update(|count| count + u32::from(is_late));
