@@ -21,7 +21,7 @@ while read -r second name; do phase_starts[$name]=$second; done <"${PHASES_FILE:
 
 # The first zone is rolled back, so that the last step is a real upgrade while all other phases test PROGRAM.
 # That needs a cluster that was initialized with a node of BASELINE_PROGRAM.
-readonly upgrade_zones=(0 1 2 0) steps_per_zone=4
+readonly upgrade_zones=(0 1 2 0)
 
 # sleep_until SECOND
 sleep_until() {
@@ -47,22 +47,18 @@ run_control() {
 }
 
 # run_upgrade INDEX [KEY=VALUE]...
-# A step restarts a quarter of one zone, once every node of the previous zone has been ready.
+# A pass restarts a whole zone, as soon as every node of the previous pass is ready again.
 run_upgrade() {
-  local index=$1 pass program previous_indexes
-  local step_seconds=$(((phase_starts[power-loss] - phase_starts[upgrade]) / (${#upgrade_zones[@]} * steps_per_zone)))
+  local index=$1 pass program=${BASELINE_PROGRAM:?set BASELINE_PROGRAM to the executable of the previous release} indexes
+  sleep_until "${phase_starts[upgrade]}"
   for pass in "${!upgrade_zones[@]}"; do
-    ((upgrade_zones[pass] == index % 3)) || continue
-    sleep_until $((phase_starts[upgrade] + step_seconds * pass * steps_per_zone))
-    program=${BASELINE_PROGRAM:?set BASELINE_PROGRAM to the executable of the previous release}
-    if ((pass > 0)); then
-      program=${PROGRAM:-tailwater}
-      mapfile -t previous_indexes < <(seq "${upgrade_zones[pass - 1]}" 3 $((${#nodes[@]} - 1)))
-      "$directory/peak.sh" wait-ready "${previous_indexes[@]}"
+    ((pass == 0)) || program=${PROGRAM:-tailwater}
+    if ((upgrade_zones[pass] == index % 3)); then
+      echo "second $(($(date +%s) - start_time)): restarting node $index with $program"
+      PROGRAM=$program "$directory/peak.sh" restart "$@" &
     fi
-    sleep $((step_seconds * (index / 3 % steps_per_zone)))
-    echo "second $(($(date +%s) - start_time)): restarting node $index with $program"
-    PROGRAM=$program "$directory/peak.sh" restart "$@" &
+    mapfile -t indexes < <(seq "${upgrade_zones[pass]}" 3 $((${#nodes[@]} - 1)))
+    "$directory/peak.sh" wait-restart "${indexes[@]}"
   done
   wait
 }
