@@ -11,7 +11,7 @@ use crate::config::Millis;
 use crate::requests::{Attempt, MIN_REPORTED_WAIT, Requests};
 use crate::{RouteError, UnavailableCause};
 
-/// A stream that has changed within this time is refreshed first.
+/// A subscription that has changed or was created within this time is refreshed first.
 const RECENT_ACTIVITY_TIME: Millis = 10_000;
 const RETRY_DELAY: Millis = 200;
 const MAX_REFRESHES_PER_SLICE: usize = 128;
@@ -44,8 +44,14 @@ impl Tails {
         }
         let is_recent = self.now - subscription.activity_time < RECENT_ACTIVITY_TIME;
         let can_expire = matches!(subscription.info.expiry, Expiry::IdleSeconds(_));
-        let is_urgent = (is_recent && !subscription.is_finished()) || can_expire;
-        let priority = if is_urgent { Priority::High } else { Priority::Low };
+        let is_open_and_recent = is_recent && !subscription.is_finished();
+        let priority = match is_open_and_recent {
+            // After a restart, thousands of idle subscriptions are recent only because they are new.
+            true if subscription.has_changed && subscription.attachment.is_none() => Priority::Active,
+            true => Priority::High,
+            false if can_expire => Priority::High,
+            false => Priority::Low,
+        };
         self.refresh_queue.push_refresh(subscription.get_stream_key(), priority, self.now);
     }
 

@@ -22,16 +22,20 @@ const PROMOTION_DELAY: Millis = 1_000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Priority {
-    High = 0,
-    Low = 1,
+    /// Readers are probably missing bytes. These refreshes have a concurrency of their own, beside that of the others.
+    Active = 0,
+    High = 1,
+    Low = 2,
 }
+
+const PRIORITY_COUNT: usize = 3;
 
 /// The arrays are indexed by priority.
 #[derive(Default)]
 struct GroupQueue {
     /// With the time at which each entered its queue.
-    stream_ids: [VecDeque<(StreamId, Millis)>; 2],
-    is_ready: [bool; 2],
+    stream_ids: [VecDeque<(StreamId, Millis)>; PRIORITY_COUNT],
+    is_ready: [bool; PRIORITY_COUNT],
     unfinished_count: usize,
 }
 
@@ -39,7 +43,7 @@ struct GroupQueue {
 pub(super) struct RefreshQueue {
     groups: FxHashMap<GroupId, GroupQueue>,
     /// For each priority, the groups that may be able to start a refresh, in round-robin order.
-    ready_groups: [VecDeque<GroupId>; 2],
+    ready_groups: [VecDeque<GroupId>; PRIORITY_COUNT],
     used_token_count: usize,
 }
 
@@ -61,12 +65,15 @@ impl RefreshQueue {
     /// The caller must call [`Self::finish_refresh`] once for each stream returned.
     pub fn start_refresh(&mut self, group_count: u32) -> Option<StreamKey> {
         while self.has_ready_work() {
-            let priority = usize::from(self.ready_groups[Priority::High as usize].is_empty());
+            let priority = self.ready_groups.iter().position(|groups| !groups.is_empty())?;
             let group = self.ready_groups[priority].pop_front()?;
             let share_count = self.groups.len().max(MIN_SHARE_COUNT.min(group_count as usize));
             let queue = self.groups.get_mut(&group).expect("a ready group has a queue");
             queue.is_ready[priority] = false;
-            if queue.unfinished_count < (TOTAL_CONCURRENCY / share_count).max(MIN_GROUP_CONCURRENCY) {
+            let concurrency = (TOTAL_CONCURRENCY / share_count).max(MIN_GROUP_CONCURRENCY);
+            if queue.unfinished_count
+                < concurrency * if priority == Priority::Active as usize { 2 } else { 1 }
+            {
                 let (stream_id, _) =
                     queue.stream_ids[priority].pop_front().expect("a ready queue is not empty");
                 queue.unfinished_count += 1;
@@ -85,13 +92,13 @@ impl RefreshQueue {
         stream_ids.map(|&(stream_id, _)| StreamKey { group, stream_id }).collect()
     }
 
-    /// Returns the streams whose refreshes have waited with a high priority since before `time`, with their
+    /// Returns the streams whose refreshes have waited with more than the low priority since before `time`, with their
     /// entry times.
     pub fn list_delayed_streams(&self, time: Millis) -> impl Iterator<Item = (StreamKey, Millis)> {
         self.groups.iter().flat_map(move |(&group, queue)| {
-            queue.stream_ids[Priority::High as usize]
+            queue.stream_ids[..Priority::Low as usize]
                 .iter()
-                .take_while(move |(_, entry_time)| *entry_time < time)
+                .flat_map(move |entries| entries.iter().take_while(move |(_, entry_time)| *entry_time < time))
                 .map(move |&(stream_id, entry_time)| (StreamKey { group, stream_id }, entry_time))
         })
     }

@@ -381,6 +381,25 @@ fn resubscribe_idle_stream_while_renewals_exceed_the_rate_limit() {
 }
 
 #[test]
+fn resubscribe_active_stream_before_new_idle_ones_and_beside_their_unfinished_refreshes() {
+    let mut harness = Harness::with_config(3072, 64 << 20, 1);
+    let names =
+        (0..).map(|number| format!("s{number}")).filter(|name| build_name(name).get_group(3072) == GROUP);
+    let open_stream =
+        |(id, name): (u64, String)| open_tails(&mut harness, &name, &build_info(id, StreamOffset::ZERO), 1);
+    let _tails: Vec<_> = (1..=200).zip(names).map(open_stream).collect();
+    push_bytes(&harness, StreamOffset::ZERO, "a");
+    // The second loss finds the group's concurrency used up by idle streams.
+    for _ in 0..2 {
+        harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+        let refreshes = harness.take_requests();
+        assert_eq!(refreshes[0].get_read().start, ReadStart::At(build_token(1, StreamOffset(1))));
+        harness.send_reply(&refreshes[0], build_page(build_info(1, StreamOffset(1)), StreamOffset(1), ""));
+        harness.take_requests();
+    }
+}
+
+#[test]
 fn resubscribe_other_groups_while_one_has_no_leader() {
     let mut harness = Harness::with_config(1024, 64 << 20, 1);
     let _tails: Vec<_> = (1..=10_000)
