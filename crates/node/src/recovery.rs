@@ -156,6 +156,7 @@ impl JoinedNode {
                     wal_replay_from: 0,
                     minimum_next_sequence: FIRST_CHECKPOINT_SEQUENCE,
                     groups: groups.collect(),
+                    has_cpu_pressure: false,
                 },
                 self.node.get_wall_time(),
             )

@@ -45,7 +45,12 @@ impl DiscardedReplicas {
             action: GroupAction::Update(None),
         });
         let Recovered { wal_replay_from, minimum_next_sequence, .. } = *checkpoint;
-        Self(Checkpoint { wal_replay_from, minimum_next_sequence, groups: groups.collect() })
+        Self(Checkpoint {
+            wal_replay_from,
+            minimum_next_sequence,
+            groups: groups.collect(),
+            has_cpu_pressure: false,
+        })
     }
 
     /// Lets the WAL batches after `last_sequence` apply to new replicas of these groups. Blocks on disk.

@@ -15,6 +15,8 @@ pub struct Checkpoint {
     pub minimum_next_sequence: u64,
     /// The changed groups, each at most once.
     pub groups: Vec<GroupCheckpoint>,
+    /// Whether the node's threads wait for a CPU. It lowers [`crate::StoreConfig::max_compression_bytes_per_second`].
+    pub has_cpu_pressure: bool,
 }
 
 /// One group's part of a [`Checkpoint`].

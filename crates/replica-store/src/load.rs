@@ -12,6 +12,8 @@ use crate::{Checkpoint, GroupAction, GroupCheckpoint, StoreConfig};
 
 /// Fragments are always compressed once the untiered ones fill the hot budget divided by this.
 const BACKLOG_DIVISOR: u64 = 4;
+/// Divides the highest compressed rate while [`Checkpoint::has_cpu_pressure`].
+const CPU_PRESSURE_DIVISOR: u64 = 8;
 /// A node with changes writes checkpoints more often than this. After a longer pause, it is unknown when the
 /// bytes began to arrive.
 const MAX_MEASURED_INTERVAL_MS: u64 = 10_000;
@@ -38,7 +40,8 @@ impl Writer {
         let interval_ms =
             interval_ms.filter(|&ms| ms <= MAX_MEASURED_INTERVAL_MS).unwrap_or(ASSUMED_INTERVAL_MS);
         let bytes_per_second = count_stream_bytes(checkpoint) * 1000 / interval_ms.max(1);
-        self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second;
+        let divisor = if checkpoint.has_cpu_pressure { CPU_PRESSURE_DIVISOR } else { 1 };
+        self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second / divisor;
         let machines = self.groups.values().filter_map(|record| record.machine.as_ref());
         let untiered_bytes: u64 = machines.map(|machine| machine.untiered_bytes).sum();
         self.load.has_backlog = untiered_bytes >= self.config.get_hot_budget_bytes() / BACKLOG_DIVISOR;

@@ -89,6 +89,25 @@ fn skip_compression_only_at_high_rate_without_backlog() {
 }
 
 #[test]
+fn skip_compression_at_lower_rate_under_cpu_pressure() {
+    const MAX_RATE: u64 = 800_000;
+    for (byte_count, has_cpu_pressure, is_compressed) in
+        [(MAX_RATE / 4, false, true), (MAX_RATE / 4, true, false), (MAX_RATE / 8, true, true)]
+    {
+        let config = StoreConfig { max_compression_bytes_per_second: MAX_RATE, ..build_config() };
+        let (store, mut model) = (Storage::default().open(config), GroupModel::default());
+        model.append(1, byte_count);
+        let mut group = model.take_checkpoint(GROUP);
+        let GroupAction::Update(Some(changes)) = &mut group.action else { panic!("no changes") };
+        changes.fragments[0].runs[0].data = vec![b'x'; byte_count as usize].into();
+        let checkpoint = Checkpoint { groups: vec![group], has_cpu_pressure, ..Checkpoint::default() };
+        store.write_checkpoint(checkpoint, UnixMillis::ZERO).unwrap();
+        let stored_bytes = store.get_stats().untiered_bytes;
+        assert_eq!(stored_bytes < byte_count, is_compressed, "{stored_bytes} of {byte_count} bytes");
+    }
+}
+
+#[test]
 fn find_receipts_of_a_split_run() {
     let store = Storage::default().open(build_config());
     let mut model = GroupModel::default();
@@ -180,7 +199,12 @@ fn reopen_on_real_disk_and_row_store() {
                 model.change_randomly(&mut random);
                 groups.push(model.take_checkpoint(GroupId(index)));
             }
-            let checkpoint = Checkpoint { wal_replay_from: step, minimum_next_sequence: step * 2, groups };
+            let checkpoint = Checkpoint {
+                wal_replay_from: step,
+                minimum_next_sequence: step * 2,
+                groups,
+                has_cpu_pressure: false,
+            };
             store.write_checkpoint(checkpoint, UnixMillis(step * 1000)).unwrap();
         }
     }

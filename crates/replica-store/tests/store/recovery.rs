@@ -50,7 +50,12 @@ async fn run_workload(store: &Arc<ReplicaStore>, seed: u64, history: &mut Histor
         }
         let index = history.states.len() as u64;
         history.states.push(models);
-        let checkpoint = Checkpoint { wal_replay_from: index, minimum_next_sequence: index, groups };
+        let checkpoint = Checkpoint {
+            wal_replay_from: index,
+            minimum_next_sequence: index,
+            groups,
+            has_cpu_pressure: false,
+        };
         store.write_checkpoint(checkpoint, UnixMillis(index * 1000)).ok()?;
         history.acknowledged_index += 1;
     }
