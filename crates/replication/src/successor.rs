@@ -58,20 +58,18 @@ impl Group {
             .filter(move |&node| !self.is_peer_corrupt(node, now))
     }
 
+    /// Divides the groups in proportion to the weights, because a slightly higher weight must not attract all of them.
     fn choose_fitter_node(&self, own_fitness: Fitness, context: &mut Context) -> Option<NodeId> {
-        let get_priority = |node| {
-            let capacity = context.health.get_leader_capacity(node);
-            let weight = if capacity.accepts_group(self.id) { u8::MAX } else { capacity.weight };
-            (context.health.get_fitness(node), weight, self.target.get_voters().first() == Some(&node))
-        };
-        let best_priority = self
-            .iter_candidates(context.now)
-            .map(get_priority)
-            .max()
-            .filter(|(fitness, ..)| *fitness > own_fitness)?;
+        let health = &context.health;
+        let fitness = self.iter_candidates(context.now).map(|node| health.get_fitness(node)).max();
+        let fitness = fitness.filter(|&fitness| fitness > own_fitness)?;
         let nodes: NodeList =
-            self.iter_candidates(context.now).filter(|&node| get_priority(node) == best_priority).collect();
-        nodes.choose(&mut context.random).copied()
+            self.iter_candidates(context.now).filter(|&node| health.get_fitness(node) == fitness).collect();
+        let preferred_node = (self.target.get_voters().first()).filter(|&&node| {
+            nodes.contains(&node) && health.get_leader_capacity(node).accepts_group(self.id)
+        });
+        let get_weight = |&node: &NodeId| u32::from(health.get_leader_capacity(node).weight.max(1));
+        preferred_node.or_else(|| nodes.choose_weighted(&mut context.random, get_weight).ok()).copied()
     }
 
     fn find_preferred_successor(&self, context: &Context) -> Option<NodeId> {

@@ -25,7 +25,7 @@ const DELAY_TIME_CONSTANT: Duration = Duration::from_millis(400);
 const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(6);
 /// With fewer busy peers, moving leaderships would only move the bottleneck.
 const MIN_PEER_COUNT: usize = 3;
-/// The time for each increase of a node that has not been slow, as after a restart.
+/// The time for each increase of a node that was impaired, but has not shed leaderships.
 const STARTUP_INTERVAL: Duration = Duration::from_millis(300);
 /// The time for each increase below and above the ceiling of a node that has been slow.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,16 +44,19 @@ pub(super) struct WeightController {
     is_decreasing: bool,
     /// For how long the node has been fast since the last change.
     fast_time: Duration,
+    /// Whether the catch-up after the start has ended.
+    has_started: bool,
 }
 
 impl Default for WeightController {
     fn default() -> Self {
         Self {
-            capacity: LeaderCapacity { weight: MIN_WEIGHT, commit_delay: None },
+            capacity: LeaderCapacity::default(),
             ratio: 1.0,
             ceiling: LeaderCapacity::MAX_WEIGHT,
             is_decreasing: false,
             fast_time: Duration::ZERO,
+            has_started: false,
         }
     }
 }
@@ -115,7 +118,9 @@ impl WeightController {
             );
             CommitDelay { mean: Duration::from_secs_f64(seconds), ..delay }
         });
-        if is_impaired {
+        // A start is no sign of slowness. In a rolling restart, the node must take its share of the next zone's groups.
+        self.has_started |= !is_impaired;
+        if is_impaired && self.has_started {
             (self.capacity.weight, self.ratio, self.fast_time) = (MIN_WEIGHT, 1.0, Duration::ZERO);
             return;
         }
@@ -182,20 +187,20 @@ mod tests {
         (0..window_count).map(run_window).collect()
     }
 
-    fn create_started_controller() -> WeightController {
-        WeightController { capacity: LeaderCapacity::default(), ..Default::default() }
-    }
-
     #[test]
-    fn take_leaderships_gradually_after_start() {
-        let weights = run_windows(&mut WeightController::default(), 100, |_, _| CommitWindow::create(8.0, 2));
-        assert_eq!([weights[0], weights[45], weights[99]], [1, 16, 32]);
+    fn take_leaderships_at_once_after_start_and_gradually_after_later_impairment() {
+        let mut controller = WeightController::default();
+        for expected_weights in [[32; 3], [1, 16, 32]] {
+            controller.update_weight(CommitWindow::create(8.0, 2), &[], true);
+            let weights = run_windows(&mut controller, 100, |_, _| CommitWindow::create(8.0, 2));
+            assert_eq!([weights[0], weights[45], weights[99]], expected_weights);
+        }
     }
 
     #[test]
     fn settle_below_weight_that_saturates_node() {
         let get_delay_ms = |weight| if weight > 16.0 { 25.0 } else { 9.0 };
-        let weights = run_windows(&mut create_started_controller(), 6000, |_, weight| {
+        let weights = run_windows(&mut WeightController::default(), 6000, |_, weight| {
             CommitWindow::create(get_delay_ms(weight), 2)
         });
         assert!(weights[15] <= 16, "the weight is {} after 1.5 s", weights[15]);
@@ -209,7 +214,7 @@ mod tests {
         let get_min_weight = |period| {
             let build_window =
                 |index, _| CommitWindow::create(if index % period < 2 { 200.0 } else { 8.0 }, 2);
-            run_windows(&mut create_started_controller(), 200, build_window).into_iter().min()
+            run_windows(&mut WeightController::default(), 200, build_window).into_iter().min()
         };
         assert_eq!([get_min_weight(30), get_min_weight(5)], [Some(32), Some(MIN_WEIGHT)]);
     }
@@ -227,7 +232,7 @@ mod tests {
             };
             let peer_delay = build_window(peer_commit_ms, peer_cycle_ms, &shards).delay.unwrap();
             shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
-            let mut controller = create_started_controller();
+            let mut controller = WeightController::default();
             for _ in 0..200 {
                 controller.update_weight(build_window(commit_ms, cycle_ms, &shards), &shards, false);
             }
@@ -249,7 +254,7 @@ mod tests {
                 shedding_peer_count,
                 ..Default::default()
             }];
-            let mut controller = create_started_controller();
+            let mut controller = WeightController::default();
             // The host takes the CPU for one second in twenty.
             for index in 0..3000 {
                 let window = CommitWindow::create(if index % 200 < 10 { 30.0 } else { 8.0 }, 2);
@@ -264,7 +269,7 @@ mod tests {
     #[test]
     fn keep_weight_in_distant_zone() {
         let weights =
-            run_windows(&mut create_started_controller(), 100, |_, _| CommitWindow::create(47.0, 40));
+            run_windows(&mut WeightController::default(), 100, |_, _| CommitWindow::create(47.0, 40));
         assert_eq!(weights, [32; 100]);
     }
 }

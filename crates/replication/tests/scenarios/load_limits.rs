@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_replication::{LoadLimits, NodeCondition};
-use tailwater_types::{CommitDelay, LeaderCapacity, NodeId};
+use tailwater_types::{CommitDelay, Fitness, LeaderCapacity, NodeId};
 
 use crate::cluster::{GROUP, NODES, TestCluster};
 
@@ -48,6 +48,18 @@ fn elect_node_that_accepts_group_after_failure() {
         cluster.isolate_node(1);
         assert_eq!(cluster.wait_for_leader(&[2, 3]), expected_leader);
     }
+}
+
+#[test]
+fn divide_groups_of_stopping_node_in_proportion_to_weights() {
+    let find_successor = |&seed: &u64| {
+        let mut cluster = TestCluster::create_with(&NODES, |config| config.seed += 10 * seed);
+        assert_eq!(find_leader_with(&mut cluster, [(MAX_WEIGHT, 8), (1, 8), (3, 8)]), Some(1));
+        cluster[1].shard.set_condition(NodeCondition { fitness: Fitness::Unfit, ..Default::default() });
+        cluster.wait_for_leader(&[2, 3])
+    };
+    let move_count = (0..100).filter(|seed| find_successor(seed) == 2).count();
+    assert!((15..=35).contains(&move_count), "node 2 got the group in {move_count} of 100 clusters");
 }
 
 /// Node 3 lacks 2 MiB, and node 1 may send it 1 MiB/s.
