@@ -23,8 +23,9 @@ const PROBATION_RANGE: (Duration, Duration) = (Duration::from_secs(5), Duration:
 const PROBATION_FACTOR: u32 = 4;
 /// Slow time cancels this multiple of fast time in a probation, so a node that is slow intermittently stays out.
 const SLOW_VOTE_PENALTY_FACTOR: u32 = 8;
-/// The probation shrinks again after each such time without an ejection.
-const PROBATION_DECAY_TIME: Duration = Duration::from_secs(300);
+/// The probation shrinks again after each such time without an ejection. The node's load has returned by then, so a later
+/// ejection has another cause, such as the host's other guests, which a long probation would outlast.
+const PROBATION_DECAY_TIME: Duration = Duration::from_secs(30);
 
 /// Filters short episodes out of a condition.
 #[derive(Debug, Default)]
@@ -211,6 +212,17 @@ mod tests {
             serving_step_count += usize::from(impairment.is_none());
         }
         assert!((70..140).contains(&serving_step_count), "{serving_step_count} slow steps in an hour");
+    }
+
+    #[test]
+    fn return_soon_after_each_of_separate_slow_episodes() {
+        let (mut assessor, slow, fast) =
+            (Assessor::default(), build_health(&[true; 3]), build_health(&[false; 3]));
+        for _ in 0..5 {
+            assert_eq!(run_steps(&mut assessor, &slow, 30), Some(Impairment::Slow(Slowness::Severe)));
+            assert_eq!(run_steps(&mut assessor, &fast, 60), None);
+            run_steps(&mut assessor, &fast, 400);
+        }
     }
 
     #[test]
