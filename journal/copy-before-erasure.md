@@ -45,13 +45,17 @@ fenced replicas as to any others, and then compares its survivor's log with each
 |---|---|
 | Contains the saved log, or is a prefix of it | What the keep rule says |
 | Diverges, and a reachable replica has committed an entry that the saved log lacks | The same. The group has continued without the first recovery, which was a drill or started from old copies |
+| Diverges, and ends in a term above all that the first recovery has seen | The same, [for the same reason](bugs/second-recovery-cuts-new-term-after-drill.md). A real recovery would have reached one of that term's voters |
 | Diverges otherwise | Nothing after the last shared entry, unless it is irreplaceable. It is announced and exported |
 
 If the first recovery started from latest directories, a divergent entry was never committed, so the last row cuts no acknowledged append. Two limits remain:
 
-- Release 0.3 saves no logs. After its recovery, the fenced replicas can keep a conflicting entry, as they could in that release until the survivor contacted them.
-- After a drill, the originals may replace an entry that the drill kept. If they then lose their leader's disk before another voter has saved any commit of the new
-  term, the last row cuts that term's appends. The logs are then the same as after a real recovery.
+- **The first recovery ran on release 0.3,** which saves no logs. The fenced replicas can then keep a conflicting entry, as they could in that release until the survivor contacted them.
+  `cut_append_in_second_recovery_that_conflicts_with_first_of_release_0_3` is expected to fail. No rule can tell it from a case that needs the entry. Let F lead a term, with an entry whose commit it has not saved,
+  let L lag and have voted for F, and let the first recovery reach L and S. Either S has that entry, which F has acknowledged, or S has another one, which the recovery has served.
+  If S is lost before it uploads anything or contacts L, the disks of F and L and the bucket are equal in both. The first needs fewer faults, so the entry is kept, and the plan counts its group as presumed.
+- **A drill's copy was taken between a voter's vote and the first entry of that term,** and the leader was not copied. If that leader then acknowledges an append before its term's first commit,
+  and no remaining disk has saved a commit of that term, the last row cuts the append. The first recovery has then seen the same terms and logs as a real one. Below cluster version 8, any earlier copy suffices.
 
 ## Cost and tests
 

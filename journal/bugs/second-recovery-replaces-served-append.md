@@ -10,6 +10,6 @@ and clients read its append. Its disk failed before the lagging voter had a snap
 **Fix** (b9d0febe). The check now [compares logs](../copy-before-erasure.md#what-a-second-recovery-keeps), and has no exemption for copies. The originals of a drill keep a conflicting entry
 if they have committed one that the drill lacked.
 
-**Cost.** After a drill, a lost leader can take the appends of its term's first second with it. The design's page has the conditions.
+**Cost.** After a drill, a lost leader could take the first appends of its term with it, which needed [another fix](second-recovery-cuts-new-term-after-drill.md).
 
 **Test.** `cut_append_in_second_recovery_that_conflicts_with_first` in `crates/node/tests/lifecycle/forced_recovery/redundancy.rs`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailwater_raft::{LogEvidence, get_epoch};
-use tailwater_types::{GroupId, LogIndex, LogPosition};
+use tailwater_types::{GroupId, LogIndex, LogPosition, Term};
 
 /// The log of each group of one recovery.
 pub(crate) type KeptLogs = BTreeMap<GroupId, KeptLog>;
@@ -16,12 +16,14 @@ pub(crate) type KeptLogs = BTreeMap<GroupId, KeptLog>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct KeptLog {
     /// The last kept entry of each term, from the survivor's commit index on.
-    term_ends: Vec<LogPosition>,
+    pub term_ends: Vec<LogPosition>,
+    /// The highest term of the replicas that the recovery has reached.
+    pub last_term: Term,
 }
 
 impl KeptLog {
     /// `kept_index` is the plan's `committed_index`.
-    pub(crate) fn new(survivor: &LogEvidence, kept_index: Option<LogIndex>) -> Self {
+    pub(crate) fn new(survivor: &LogEvidence, kept_index: Option<LogIndex>, last_term: Term) -> Self {
         let last_index = kept_index.unwrap_or(LogIndex::MAX).max(survivor.commit_index);
         let term_count = survivor.term_ends.partition_point(|end| end.index < last_index) + 1;
         let term_ends = survivor.term_ends.iter().take(term_count);
@@ -29,6 +31,7 @@ impl KeptLog {
             term_ends: term_ends
                 .map(|end| LogPosition { index: end.index.min(last_index), ..*end })
                 .collect(),
+            last_term,
         }
     }
 
@@ -36,6 +39,9 @@ impl KeptLog {
     ///
     /// Returns `None` if it continues this log, or if one of `logs` has committed an entry that this log lacks. That
     /// entry either follows this log, or shows that the group has continued without it, as after a drill.
+    ///
+    /// An entry of a term above `last_term` shows that too. An entry that can be replaced is kept only beside a replica
+    /// of each quorum, and the latest directory of one of those has voted in each term that had a leader.
     pub(crate) fn find_shared_index<'a>(
         &self,
         survivor: &LogEvidence,
@@ -50,14 +56,16 @@ impl KeptLog {
             commit.term >= first.term && find_shared_end(&commit) != Some(commit.index)
         });
         let shared_index = survivor.term_ends.iter().filter_map(find_shared_end).max().unwrap_or_default();
-        let has_same_epoch = get_epoch(last.term) == get_epoch(survivor.term_ends.last()?.term);
-        (has_same_epoch && !has_other_commit && shared_index < last.index).then_some(shared_index)
+        let survivor_term = survivor.term_ends.last()?.term;
+        let has_continued = has_other_commit || survivor_term > self.last_term;
+        (get_epoch(last.term) == get_epoch(survivor_term) && !has_continued && shared_index < last.index)
+            .then_some(shared_index)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tailwater_types::{Term, Trust};
+    use tailwater_types::Trust;
 
     use super::*;
 
@@ -76,7 +84,8 @@ mod tests {
 
     #[test]
     fn find_shared_index_only_of_log_that_may_conflict() {
-        let kept_log = KeptLog::new(&build_evidence(3, &[(2, 5), (4, 9), (6, 10)]), Some(LogIndex(7)));
+        let kept_log =
+            KeptLog::new(&build_evidence(3, &[(2, 5), (4, 9), (6, 10)]), Some(LogIndex(7)), Term(7));
         for (commit_index, term_ends, expected_index) in [
             (3, &[(2, 5), (4, 7), (5, 9)][..], None),
             (3, &[(2, 5), (4, 6), (5, 9)], Some(6)),
@@ -85,6 +94,9 @@ mod tests {
             // The group has committed other entries.
             (6, &[(2, 8)], None),
             (6, &[(3, 8)], None),
+            // A replica that the recovery has reached has voted in term 7, and none in term 8.
+            (3, &[(2, 5), (7, 9)], Some(5)),
+            (3, &[(2, 5), (8, 9)], None),
         ] {
             let log = build_evidence(commit_index, term_ends);
             let shared_index = kept_log.find_shared_index(&log, [&log].into_iter());
@@ -94,7 +106,7 @@ mod tests {
 
     #[test]
     fn ignore_log_of_later_epoch() {
-        let kept_log = KeptLog::new(&build_evidence(7, &[(1 << 32, 8)]), None);
+        let kept_log = KeptLog::new(&build_evidence(7, &[(1 << 32, 8)]), None, Term(1 << 32));
         let log = build_evidence(3, &[(2, 5)]);
         assert_eq!(kept_log.find_shared_index(&log, [&log].into_iter()), None);
     }

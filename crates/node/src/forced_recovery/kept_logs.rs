@@ -6,13 +6,29 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::retry_with_limit;
+use tailwater_types::{ClusterVersion, Term};
 
 use super::record::call_store;
 use super::{RecoveryError, RecoveryRecords};
 use crate::kept_log::{KeptLog, KeptLogs};
 use crate::recovery_plan::{GroupRecovery, Reports};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWKL", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWKL", version: 2, corruption_message: "it is damaged" };
+/// Has no [`KeptLog::last_term`], and is written before [`ClusterVersion::RELEASE_0_4_FINAL`].
+const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
+
+fn encode_kept_logs(kept_logs: &KeptLogs, version: ClusterVersion) -> Vec<u8> {
+    if version >= ClusterVersion::RELEASE_0_4_FINAL {
+        return FORMAT.encode(kept_logs);
+    }
+    FORMAT_1.encode(&kept_logs.iter().map(|(group, log)| (group, &log.term_ends)).collect::<Vec<_>>())
+}
+
+fn decode_kept_logs(content: &[u8]) -> Result<KeptLogs, String> {
+    let Ok(logs) = FORMAT_1.decode::<Vec<_>>(content) else { return FORMAT.decode(content) };
+    let build_log = |(group, term_ends)| (group, KeptLog { term_ends, last_term: Term(u64::MAX) });
+    Ok(logs.into_iter().map(build_log).collect())
+}
 
 impl RecoveryRecords {
     fn build_kept_logs_prefix(&self) -> Path {
@@ -32,9 +48,12 @@ impl RecoveryRecords {
     ) -> Result<(), RecoveryError> {
         let build_log = |planned: &GroupRecovery| {
             let survivor = reports.get(&planned.survivor)?.get(&planned.group)?;
-            Some((planned.group, KeptLog::new(&survivor.evidence, planned.committed_index)))
+            let replicas = reports.values().filter_map(|replicas| replicas.get(&planned.group));
+            let last_term = replicas.map(|replica| replica.evidence.term).max()?;
+            Some((planned.group, KeptLog::new(&survivor.evidence, planned.committed_index, last_term)))
         };
-        let content = FORMAT.encode(&groups.iter().filter_map(build_log).collect::<KeptLogs>());
+        let version = self.node.versions.get_cluster_version();
+        let content = encode_kept_logs(&groups.iter().filter_map(build_log).collect(), version);
         self.create_object_if_absent(&self.build_kept_logs_path(epoch), content.into()).await
     }
 
@@ -51,9 +70,32 @@ impl RecoveryRecords {
         let paths = objects.iter().map(|object| &object.location).filter(is_own_path);
         try_join_all(paths.map(|path| async move {
             let content = retry_with_limit(|| call_store(async { store.get(path).await?.bytes().await }));
-            (FORMAT.decode(&content.await?))
+            decode_kept_logs(&content.await?)
                 .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
         }))
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{GroupId, LogIndex, LogPosition};
+
+    use super::*;
+
+    #[test]
+    fn save_last_term_only_from_its_cluster_version_on() {
+        let term_ends = vec![LogPosition { term: Term(2), index: LogIndex(5) }];
+        let logs =
+            KeptLogs::from([(GroupId(7), KeptLog { term_ends: term_ends.clone(), last_term: Term(3) })]);
+        for (version, expected_term) in
+            [(ClusterVersion::RELEASE_0_4, u64::MAX), (ClusterVersion::RELEASE_0_4_FINAL, 3)]
+        {
+            let log = &decode_kept_logs(&encode_kept_logs(&logs, version)).unwrap()[&GroupId(7)];
+            assert_eq!((&log.term_ends, log.last_term), (&term_ends, Term(expected_term)));
+        }
+        let earlier_content =
+            FORMAT_1.encode(&std::collections::BTreeMap::from([(GroupId(7), (term_ends,))]));
+        assert_eq!(encode_kept_logs(&logs, ClusterVersion::RELEASE_0_4), earlier_content);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use tailwater_node::RecoveryError;
 use tailwater_raft::get_epoch;
 use tailwater_types::{LogIndex, NodeId};
@@ -142,8 +143,7 @@ fn keep_acknowledged_append_in_second_recovery_beside_voter_that_missed_election
 }
 
 /// Two leaders each write an append that no other voter receives, because the third needs a snapshot.
-#[test]
-fn cut_append_in_second_recovery_that_conflicts_with_first() {
+fn assert_conflicting_append_is_cut(saves_kept_logs: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes) = create_untiered_cluster(&mut launcher).await;
         let leader_index = find_leader_index(&processes).await;
@@ -177,9 +177,31 @@ fn cut_append_in_second_recovery_that_conflicts_with_first() {
             let survivor = launcher.start_node(id, machine).unwrap();
             sleep(Duration::from_secs(6)).await;
             try_recovery(&lagging_node).await.unwrap();
-            assert_eq!(get_stream_info(&survivor, 0).await.tail_offset.0, expected_length, "node {id}");
+            let tail_offset = get_stream_info(&survivor, 0).await.tail_offset.0;
+            assert!(tail_offset <= expected_length, "an offset has two values");
+            assert_eq!(tail_offset, expected_length, "node {id}");
+            if !saves_kept_logs {
+                let cluster_id = survivor.node.get_descriptor().unwrap().cluster_id;
+                launcher
+                    .object_store
+                    .delete(&format!("{cluster_id}/kept-logs/{:010}", 1).into())
+                    .await
+                    .unwrap();
+            }
         }
     });
+}
+
+#[test]
+fn cut_append_in_second_recovery_that_conflicts_with_first() {
+    assert_conflicting_append_is_cut(true);
+}
+
+/// Expected to fail. journal/copy-before-erasure.md shows why.
+#[test]
+#[should_panic(expected = "an offset has two values")]
+fn cut_append_in_second_recovery_that_conflicts_with_first_of_release_0_3() {
+    assert_conflicting_append_is_cut(false);
 }
 
 #[test]

@@ -192,9 +192,8 @@ fn keep_acknowledged_append_of_original_after_recovered_drill() {
     }
 }
 
-/// The snapshots are fenced like the originals of a drill, but the first recovery did not start from copies.
-#[test]
-fn cut_overwritten_append_on_snapshots_from_before_earlier_recovery() {
+/// The leader's snapshot has an append that the other voters replace before the first recovery.
+fn assert_overwritten_append_is_cut_on_snapshots(is_recovered_from_copies: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         let leader_index = find_leader_index(&processes).await;
@@ -206,12 +205,15 @@ fn cut_overwritten_append_on_snapshots_from_before_earlier_recovery() {
         let snapshots = snapshot_machines(&machines);
         wait_until(async || append_text(&processes[0], "new").await.is_some()).await;
         sleep(Duration::from_secs(20)).await;
-        let (snapshot_id, survivor) = (get_node_id(&processes[0]), processes.remove(0));
-        drop(processes);
+        let snapshot_id = get_node_id(&processes[0]);
         launcher.clear_faults();
+        processes.truncate(usize::from(!is_recovered_from_copies));
+        if is_recovered_from_copies {
+            processes = launcher.start_nodes(&machines.each_ref().map(Machine::copy_files));
+        }
         sleep(Duration::from_secs(3)).await;
-        recover_groups(&survivor).await;
-        drop(survivor);
+        recover_groups(&processes[0]).await;
+        drop(processes);
 
         let processes =
             [leader_id, snapshot_id].map(|id| launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
@@ -220,4 +222,80 @@ fn cut_overwritten_append_on_snapshots_from_before_earlier_recovery() {
         let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
         assert_eq!(tail_offset.0, build_name(0).as_str().len() as u64, "an offset has two values");
     });
+}
+
+/// The snapshots are fenced like the originals of a drill, but the first recovery did not start from copies.
+#[test]
+fn cut_overwritten_append_on_snapshots_from_before_earlier_recovery() {
+    assert_overwritten_append_is_cut_on_snapshots(false);
+}
+
+/// Only the log that the first recovery has kept tells these snapshots from the originals of a drill.
+#[test]
+fn cut_overwritten_append_on_snapshots_from_before_recovery_from_copies() {
+    assert_overwritten_append_is_cut_on_snapshots(true);
+}
+
+/// Returns the index of the process that wins the first stream's next election, before it has synced its first entry.
+async fn wait_for_election(processes: &[Process]) -> usize {
+    loop {
+        for (index, process) in processes.iter().enumerate() {
+            let (group, leader) = (build_name(0).get_group(8), Some(NodeId(get_node_id(process))));
+            let statuses = process.node.list_group_statuses().await;
+            if statuses.iter().any(|status| (status.group, status.leader) == (group, leader)) {
+                return index;
+            }
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// The drill keeps a leader's last append, which the originals replace. They then lose their new leader's disk.
+#[test]
+fn keep_acknowledged_append_of_original_that_has_replaced_entry_of_drill() {
+    for copies_follower in [true, false] {
+        run_test(async |mut launcher| {
+            let store = connect_faulty_store(&mut launcher);
+            let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+            let get_machine = |id: u32| &machines[id as usize - 1];
+            let old_leader = processes.remove(find_leader_index(&processes).await);
+            let old_id = get_node_id(&old_leader);
+            launcher.add_faults(|faults| faults.cut_links.extend((1..=3).map(|id| (old_id, id))));
+            timeout(Duration::from_millis(50), append_text(&old_leader, "old")).await.ok();
+            drop(old_leader);
+            let copies = machines.each_ref().map(Machine::copy_files);
+            // The bucket gets no position that would show the copies to be outdated.
+            store.state.lock().is_down = true;
+            let leader_index = wait_for_election(&processes).await;
+            // The follower gets the append before any commit of the new term.
+            launcher
+                .add_faults(|faults| faults.hung_wal_nodes.extend([get_node_id(&processes[leader_index])]));
+            let finish_sync = async {
+                sleep(Duration::from_millis(50)).await;
+                launcher.add_faults(|faults| faults.hung_wal_nodes.clear());
+            };
+            let end = tokio::join!(append_text(&processes[leader_index], "newer"), finish_sync).0.unwrap();
+            let [new_id, follower_id] =
+                [leader_index, 1 - leader_index].map(|index| get_node_id(&processes[index]));
+            drop(processes);
+            launcher.clear_faults();
+            store.state.lock().is_down = false;
+
+            let drill = [old_id, if copies_follower { follower_id } else { new_id }]
+                .map(|id| launcher.start_node(id, &copies[id as usize - 1]).unwrap());
+            sleep(Duration::from_secs(3)).await;
+            recover_groups(&drill[0]).await;
+            assert_eq!(get_stream_info(&drill[0], 0).await.tail_offset.0, end.offset.0 - 2);
+            drop(drill);
+
+            let originals = [old_id, follower_id].map(|id| launcher.start_node(id, get_machine(id)).unwrap());
+            sleep(Duration::from_secs(5)).await;
+            recover_groups(&originals[0]).await;
+            let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
+            assert_eq!(
+                tail_offset, end.offset,
+                "an acknowledged append is cut; copies_follower: {copies_follower}"
+            );
+        });
+    }
 }
