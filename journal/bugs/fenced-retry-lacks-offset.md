@@ -10,7 +10,7 @@ Receipts that are in no checkpoint are found by a scan of the group's buffers. W
 
 **Cost.** One row for each ended epoch, until the stream is deleted. A fenced append takes a row lookup before its 403, and gets 503 while its receipt is only in an unreachable bucket.
 
-**Not covered.** Epochs that ended [under release 0.1](fenced-retry-from-release-0-1.md) or before a restore. The clients report only the fencing, not the offset.
+**Not covered.** Epochs that ended under release 0.1 or before a restore needed [another fix](fenced-retry-from-release-0-1.md). The clients report only the fencing, not the offset.
 
 **Tests.** `fence_an_epoch_without_using_the_next_one` in `crates/cli/tests/cluster/incarnations.rs` fails without the fix. `return_original_offset_with_the_refusal_of_a_fenced_retry` in
 `crates/tiering/tests/tiering/read.rs` covers each tier. With a temporary check that every such retry has an offset, the simulator's 400 swarm seeds passed.

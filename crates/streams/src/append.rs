@@ -295,6 +295,7 @@ impl Transition<'_> {
             producer: tuple.clone(),
             acknowledgement,
             fencing_epoch,
+            may_lack_index: self.header.may_lack_receipt_index(stream.stream_id),
         };
         let end_offset = if fencing_epoch.is_some() {
             self.buffers.find_fenced_receipt(stream.stream_id, tuple)

@@ -262,6 +262,8 @@ pub struct ReceiptQuery {
     pub acknowledgement: Acknowledgement,
     /// The producer's current epoch, if it has fenced the tuple. Such a tuple may have no receipt.
     pub fencing_epoch: Option<u64>,
+    /// Whether the stream is from an earlier release or from a restore, so that an ended epoch may have no page row.
+    pub may_lack_index: bool,
 }
 
 impl ReceiptQuery {

@@ -86,6 +86,10 @@ pub struct GroupHeader {
     /// Encoded from [`ClusterVersion::RELEASE_0_4`] on.
     #[serde(skip)]
     pub segment_checksums: SegmentChecksums,
+    /// The highest ID of a stream that is restored or precedes [`ClusterVersion::RELEASE_0_4_FINAL`]. Encoded from that
+    /// version on. See [`Self::may_lack_receipt_index`].
+    #[serde(skip)]
+    pub last_unindexed_stream_id: StreamId,
 }
 
 /// The fields that a header has at every cluster version.
@@ -101,6 +105,14 @@ impl Serialize for GroupHeader {
         let gated_fields = (BorrowedBaseFields(self), self.last_update_time, self.content_sum);
         match self.is_active(ClusterVersion::FIRST_GATED) {
             false => BorrowedBaseFields(self).serialize(serializer),
+            true if self.is_active(ClusterVersion::RELEASE_0_4_FINAL) => (
+                gated_fields,
+                &self.feeds,
+                &self.archive,
+                self.segment_checksums,
+                self.last_unindexed_stream_id,
+            )
+                .serialize(serializer),
             true if self.is_active(ClusterVersion::RELEASE_0_4) => {
                 (gated_fields, &self.feeds, &self.archive, self.segment_checksums).serialize(serializer)
             }
@@ -146,6 +158,9 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         if header.is_active(ClusterVersion::RELEASE_0_4) {
             header.segment_checksums = parts.next_element()?.ok_or_else(report_end)?;
         }
+        if header.is_active(ClusterVersion::RELEASE_0_4_FINAL) {
+            header.last_unindexed_stream_id = parts.next_element()?.ok_or_else(report_end)?;
+        }
         Ok(header)
     }
 }
@@ -163,10 +178,27 @@ impl GroupHeader {
     pub(crate) fn activate_version(&mut self, version: ClusterVersion, index: LogIndex) -> bool {
         let is_new = !self.is_active(version);
         if is_new {
+            let had_final_rules = self.is_active(ClusterVersion::RELEASE_0_4_FINAL);
             self.cluster_version = version;
             self.start_removal_history(index);
+            if !had_final_rules {
+                self.mark_streams_unindexed();
+            }
         }
         is_new
+    }
+
+    /// Makes [`Self::may_lack_receipt_index`] hold for all streams so far.
+    pub(crate) fn mark_streams_unindexed(&mut self) {
+        if self.is_active(ClusterVersion::RELEASE_0_4_FINAL) {
+            self.last_unindexed_stream_id = self.last_stream_id;
+        }
+    }
+
+    /// Returns whether no page row may list the last receipts of an ended producer epoch of `stream_id`. Neither a
+    /// restore nor the rules before [`ClusterVersion::RELEASE_0_2`] write that row.
+    pub(crate) fn may_lack_receipt_index(&self, stream_id: StreamId) -> bool {
+        !self.is_active(ClusterVersion::RELEASE_0_4_FINAL) || stream_id <= self.last_unindexed_stream_id
     }
 
     /// Returns whether a stream may have a TTL or a timer.

@@ -65,7 +65,10 @@ pub use garbage::{
 };
 pub use header::{GroupHeader, TieringStatus};
 pub use listing::FirstDeadline;
-pub use lookup::{RowSource, find_object, has_stream, list_tombstone_segments, locate_range, locate_receipt};
+pub use lookup::{
+    ReceiptLocation, RowSource, find_object, has_stream, list_stream_segments, list_tombstone_segments,
+    locate_range, locate_receipt,
+};
 pub use machines::{MachineConfig, StateMachines};
 pub use manifest::{ErasurePhase, ErasureProgress, QueuedDeletion, Replacement};
 pub use prefetch::PREFETCH_BATCH_LENGTH;

@@ -41,12 +41,20 @@ pub fn locate_range(
         .transpose()
 }
 
-/// Returns the segment that holds the receipt for `query`, or `None` if the stream is gone or `rows` has no
-/// such receipt.
+/// The result of [`locate_receipt`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum ReceiptLocation {
+    /// The segment holds the receipt.
+    Segment(SegmentId),
+    /// The producer's epoch has ended without a last page row, so any segment of the stream may hold the receipt.
+    Unindexed,
+}
+
+/// Returns where the receipt for `query` is, or `None` if the stream is gone or `rows` has no such receipt.
 pub fn locate_receipt(
     rows: &(impl RowSource + ?Sized),
     query: &ReceiptQuery,
-) -> io::Result<Option<SegmentId>> {
+) -> io::Result<Option<ReceiptLocation>> {
     let Some(mut stream) = find_stream(rows, &query.name, query.stream_id)? else { return Ok(None) };
     let (producer_id, epoch, sequence) =
         (query.producer.id.as_bytes(), query.producer.epoch, query.producer.sequence);
@@ -60,14 +68,43 @@ pub fn locate_receipt(
     let prefix = keys::build_sequence_prefix(query.stream_id, producer_id, epoch);
     if producer.epoch > epoch {
         let mut segment = None;
-        visit_pages(rows, prefix, sequence + 1, |page| {
+        visit_pages(rows, prefix.clone(), sequence + 1, |page| {
             segment = page.entries.iter_ranges(page.end).find(|(_, sequences)| sequences.contains(&sequence));
             false
         })?;
-        return Ok(segment.map(|(segment_id, _)| segment_id));
+        if segment.is_some() || !query.may_lack_index {
+            return Ok(segment.map(|(segment_id, _)| ReceiptLocation::Segment(segment_id)));
+        }
+        // Only the end of an epoch writes a page that is not full.
+        let mut has_last_page = false;
+        visit_pages(rows, prefix, 0, |page| {
+            has_last_page = !page.entries.is_full();
+            true
+        })?;
+        return Ok((!has_last_page).then_some(ReceiptLocation::Unindexed));
     }
     let parts = locate_positions(rows, prefix, &producer.segments, sequence..sequence + 1)?;
-    Ok(parts.first().map(|(segment_id, _)| *segment_id))
+    Ok(parts.first().map(|(segment_id, _)| ReceiptLocation::Segment(*segment_id)))
+}
+
+/// Returns the first `limit` segments from `min_segment` on that hold a run of the stream of `query`, or `None` if
+/// the stream is gone.
+pub fn list_stream_segments(
+    rows: &(impl RowSource + ?Sized),
+    query: &ReceiptQuery,
+    min_segment: SegmentId,
+    limit: usize,
+) -> io::Result<Option<Vec<SegmentId>>> {
+    let Some(stream) = find_stream(rows, &query.name, query.stream_id)? else { return Ok(None) };
+    let mut segments = Vec::new();
+    let mut add_segments = |index: &SegmentIndex| {
+        let later_segments = index.iter_segments().filter(|&segment_id| segment_id >= min_segment);
+        segments.extend(later_segments.take(limit - segments.len()));
+        segments.len() < limit
+    };
+    visit_pages(rows, keys::build_extent_prefix(query.stream_id), 0, |page| add_segments(&page.entries))?;
+    add_segments(&stream.extents);
+    Ok(Some(segments))
 }
 
 /// Returns whether `rows` has the incarnation `stream_id` of `name`.

@@ -84,6 +84,7 @@ impl Transition<'_> {
         let stream = row.get_or_insert_with(|| {
             self.header.stream_count += 1;
             self.header.last_stream_id = self.header.last_stream_id.max(run.stream_id);
+            self.header.mark_streams_unindexed();
             let mut stream =
                 StreamRow::new(run.stream_id, ContentType::new(&descriptor.content_type), descriptor.expiry);
             (stream.lifecycle.start_offset, stream.tail_offset) = (run.range.start, run.range.start);

@@ -28,14 +28,17 @@ impl SegmentIndex {
         if self.ends_with_segment(segment_id) {
             return None;
         }
-        let page = (self.0.len() == MAX_ENTRY_COUNT)
-            .then(|| IndexPage { entries: std::mem::take(self), end: start });
+        let page = self.is_full().then(|| IndexPage { entries: std::mem::take(self), end: start });
         self.0.push((start, segment_id));
         page
     }
 
     pub(crate) fn ends_with_segment(&self, segment_id: SegmentId) -> bool {
         self.0.last().is_some_and(|&(_, last_segment)| last_segment == segment_id)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.len() == MAX_ENTRY_COUNT
     }
 
     pub(crate) fn is_empty(&self) -> bool {

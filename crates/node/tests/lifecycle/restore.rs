@@ -591,6 +591,14 @@ fn restore_receipts_beside_producer_with_many_epochs() {
             let result = send_append(&processes[0], id, epoch).await;
             assert!(matches!(result, Ok(Outcome::Duplicate(_))), "{id}: {result:?}");
         }
+        for epoch in [0, 500, 998] {
+            let result = send_append(&processes[0], "first", epoch).await;
+            let Ok(Outcome::Rejected(StreamError::StaleEpoch { original_end, .. })) = result else {
+                panic!("epoch {epoch} is not fenced: {result:?}")
+            };
+            let expected_offset = build_name(0).as_str().len() as u64 + 4 * (epoch + 1);
+            assert_eq!(original_end.map(|end| end.offset.0), Some(expected_offset), "epoch {epoch}");
+        }
     });
 }
 

@@ -181,8 +181,8 @@ impl Simulation<'_> {
         if self.get_saved_header().get_archive_version().run_id < query.min_archive_run_id {
             self.replica.write_checkpoint();
         }
-        let segment_id = self.locate_in_checkpoint(&query.name, |rows| locate_receipt(rows, query).unwrap());
-        self.replica.read_receipt(query, segment_id)
+        let location = self.locate_in_checkpoint(&query.name, |rows| locate_receipt(rows, query).unwrap());
+        self.replica.read_receipt(query, location)
     }
 
     fn read_page(&mut self, request: &ReadRequest) -> ReadPlan {

@@ -262,7 +262,8 @@ fn run_seed(seed: u64, condition: Option<IncarnationCondition>) -> [(Replica, f6
 /// Each replica checkpoints, evicts rows, restarts and computes its checksum at other times, also around the activation.
 #[test]
 fn compute_equal_checksums_on_every_replica() {
-    let versions = [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4];
+    let versions =
+        [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4, ClusterVersion::RELEASE_0_4_FINAL];
     for (seed, version) in (0..SEED_COUNT).flat_map(|seed| versions.map(|version| (seed, version))) {
         let mut replicas = create_replicas();
         let mut random = StdRng::seed_from_u64(!seed);

@@ -211,8 +211,8 @@ impl Replica {
         applied.map_result(|result| match result {
             WriteResult::Outcome(outcome) => ApplyResult::Outcome(outcome),
             WriteResult::NeedsReceipt(query) => {
-                let segment_id = locate_receipt(&self.saved.rows, &query).unwrap();
-                ApplyResult::Outcome(self.read_receipt(&query, segment_id))
+                let location = locate_receipt(&self.saved.rows, &query).unwrap();
+                ApplyResult::Outcome(self.read_receipt(&query, location))
             }
             WriteResult::NeedsArchive => panic!("{} is not archived", command.name),
         })
@@ -245,14 +245,22 @@ impl Replica {
         replayed_count
     }
 
-    /// Returns the answer to `query`, whose receipt is in `segment_id`.
-    pub fn read_receipt(&mut self, query: &ReceiptQuery, segment_id: Option<SegmentId>) -> Outcome {
+    /// Returns the answer to `query`, whose receipt is at `location`.
+    pub fn read_receipt(&mut self, query: &ReceiptQuery, location: Option<ReceiptLocation>) -> Outcome {
         self.stored_receipt_count += 1;
-        let Some(segment_id) = segment_id else {
-            return query.build_refusal(None).expect("only a fenced tuple can lack a receipt");
-        };
         let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
-        query.build_outcome(self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple])
+        let end_offset = location.and_then(|location| match location {
+            ReceiptLocation::Segment(segment_id) => {
+                Some(self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple])
+            }
+            ReceiptLocation::Unindexed => (self.saved.runs.iter())
+                .filter(|((stream_id, _), _)| *stream_id == query.stream_id)
+                .find_map(|(_, run)| run.receipts.get(&tuple).copied()),
+        });
+        match end_offset {
+            Some(end_offset) => query.build_outcome(end_offset),
+            None => query.build_refusal(None).expect("only a fenced tuple can lack a receipt"),
+        }
     }
 
     pub fn execute_command(&mut self, command: Command) -> ApplyResult {

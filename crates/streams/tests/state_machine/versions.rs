@@ -272,6 +272,7 @@ fn match_golden_entries_headers_and_rows() {
     for command in list_segment_checksum_commands() {
         assert!(apply_command(&mut replica, command.clone()), "{command:?}");
     }
+    apply_command(&mut replica, Command::ActivateVersion(ClusterVersion::RELEASE_0_4_FINAL));
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()
@@ -300,31 +301,4 @@ fn raise_version_only_by_log_entries_and_never_lower_it() {
         replica.reopen_group();
         assert_eq!(replica.saved.header.as_ref().unwrap().cluster_version, expected_version);
     }
-}
-
-/// Expected to fail. See journal/bugs/fenced-retry-from-release-0-1.md.
-#[test]
-#[should_panic(expected = "the retry has no offset")]
-fn return_offset_of_retry_whose_epoch_ended_under_release_0_1() {
-    let mut replica = Replica::new(0);
-    let append = |epoch| {
-        build_command("a", None, Operation::Append(build_append(b"data", Some(("producer", epoch, 0)))))
-    };
-    for command in [
-        build_create("a", Expiry::Retention),
-        append(0),
-        append(1),
-        Command::ActivateVersion(ClusterVersion::RELEASE_0_4),
-    ] {
-        replica.execute_command(command);
-    }
-    replica.write_checkpoint();
-    replica.reopen_group();
-    let crate::replica::ApplyResult::Outcome(Outcome::Rejected(StreamError::StaleEpoch {
-        original_end, ..
-    })) = replica.execute_command(append(0))
-    else {
-        panic!("the retry was not fenced")
-    };
-    assert!(original_end.is_some(), "the retry has no offset");
 }

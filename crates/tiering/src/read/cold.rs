@@ -129,6 +129,24 @@ impl ColdReader {
         query: &ReceiptQuery,
     ) -> Result<ReceiptRun, StoredReadError> {
         let object = self.open_object(group, descriptor).await?;
+        self.search_receipt_blocks(&object, query).await?.ok_or_else(|| object.report_missing_content())
+    }
+
+    /// Like [`Self::find_receipt`], for an object that need not have the receipt.
+    pub async fn search_for_receipt(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        query: &ReceiptQuery,
+    ) -> Result<Option<ReceiptRun>, StoredReadError> {
+        self.search_receipt_blocks(&self.open_object(group, descriptor).await?, query).await
+    }
+
+    async fn search_receipt_blocks(
+        &self,
+        object: &OpenObject,
+        query: &ReceiptQuery,
+    ) -> Result<Option<ReceiptRun>, StoredReadError> {
         let spans = object.footer.find_receipt_blocks(query.stream_id);
         let _reservation = self.admit_receipt_scan(&spans).await?;
         let mut lookups = FuturesUnordered::new();
@@ -137,14 +155,14 @@ impl ColdReader {
             let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
                 footer.find_receipt(span, span_bytes, stream_id, &producer)
             };
-            lookups.push(self.read_blocks(&object, span, &[], decode));
+            lookups.push(self.read_blocks(object, span, &[], decode));
         }
         while let Some(receipts) = lookups.try_next().await? {
-            if let Some(receipts) = receipts {
+            if receipts.is_some() {
                 return Ok(receipts);
             }
         }
-        Err(object.report_missing_content())
+        Ok(None)
     }
 
     async fn admit_receipt_scan(&self, spans: &[BlockSpan]) -> Result<Option<Reservation>, StoredReadError> {

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
 use tailwater_streams::archive::{ArchiveLookup, ArchivedStream};
 use tailwater_streams::{
-    ReceiptQuery, RowSource, StoredRead, find_object, has_stream, locate_range, locate_receipt,
+    ReceiptLocation, ReceiptQuery, RowSource, StoredRead, find_object, has_stream, list_stream_segments,
+    locate_range, locate_receipt,
 };
 use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
@@ -14,6 +15,8 @@ use crate::{StoredReadError, TieringContext};
 
 /// Most objects that one page fetches. They are fetched in parallel.
 const MAX_OBJECTS_PER_PAGE: usize = 32;
+/// Most segments that a scan for a receipt lists at once.
+const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
 
 /// A contiguous part of a stream range.
 pub(super) enum RangePart {
@@ -160,21 +163,52 @@ impl<'a> LocalReader<'a> {
         if precedes_stream { Ok(false) } else { Err(StoredReadError::Replan) }
     }
 
-    pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<SegmentId, StoredReadError> {
+    pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptLocation, StoredReadError> {
         self.require_complete_restore()?;
         self.check_result(locate_receipt(self.get_stream_rows(), query))?.ok_or(StoredReadError::Replan)
     }
 
     pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
-        let segment = self.locate_receipt(query)?;
+        let ReceiptLocation::Segment(segment) = self.locate_receipt(query)? else {
+            return Err(StoredReadError::Replan);
+        };
+        match self.find_receipt_in_segment(segment, query)? {
+            Some(source) => Ok(source),
+            None => Ok(ReceiptSource::Cold(self.find_object(segment)?.ok_or(StoredReadError::Replan)?)),
+        }
+    }
+
+    /// Returns the next segments from `min_segment` on that hold a run of the stream of `query`.
+    pub fn list_stream_segments(
+        &self,
+        query: &ReceiptQuery,
+        min_segment: SegmentId,
+    ) -> Result<Vec<SegmentId>, StoredReadError> {
+        let segments =
+            list_stream_segments(self.get_stream_rows(), query, min_segment, MAX_LISTED_SEGMENT_COUNT);
+        self.check_result(segments)?.ok_or(StoredReadError::Replan)
+    }
+
+    /// Returns `None` if the local copy of `segment` lacks the receipt, or if erasure has dropped its object.
+    pub fn find_receipt_in_segment(
+        &self,
+        segment: SegmentId,
+        query: &ReceiptQuery,
+    ) -> Result<Option<ReceiptSource>, StoredReadError> {
+        let is_committed =
+            self.view.get_header().is_some_and(|header| segment < header.first_uncommitted_segment);
         let hot_error =
             match self.check_result(self.view.find_hot_receipt(segment, query.stream_id, &query.producer)) {
-                Ok(HotReceipt::Found(receipts)) => return Ok(ReceiptSource::Hot(receipts)),
-                Ok(HotReceipt::Absent | HotReceipt::NotLocal) => StoredReadError::Replan,
+                Ok(HotReceipt::Found(receipts)) => return Ok(Some(ReceiptSource::Hot(receipts))),
+                Ok(HotReceipt::Absent) => return Ok(None),
+                Ok(HotReceipt::NotLocal) if is_committed => {
+                    return Ok(self.find_object(segment)?.map(ReceiptSource::Cold));
+                }
+                Ok(HotReceipt::NotLocal) => StoredReadError::Replan,
                 Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
                 Err(error) => error,
             };
-        Ok(ReceiptSource::Cold(self.find_object(segment)?.ok_or(hot_error)?))
+        Ok(Some(ReceiptSource::Cold(self.find_object(segment)?.ok_or(hot_error)?)))
     }
 
     /// A shard serves reads once it has applied a restore, which can be before its checkpoint has all

@@ -155,8 +155,11 @@ impl StoredReader {
                 return Ok(refusal);
             }
         }
-        let (end_offset, is_cold) =
-            self.find_end_offset(group, &query).await.inspect_err(|&error| self.count_failure(error))?;
+        let result =
+            self.find_end_offset(group, &query).await.inspect_err(|&error| self.count_failure(error));
+        let Some((end_offset, is_cold)) = result? else {
+            return query.build_refusal(None).ok_or(StoredReadError::Replan);
+        };
         self.get_read_counter(is_cold).add(1);
         Ok(query.build_outcome(end_offset))
     }

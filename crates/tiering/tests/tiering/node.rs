@@ -38,6 +38,8 @@ pub struct Shard {
     /// Each check of the bucket's heartbeat takes this long.
     pub verification_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
+    /// Whether writes have a condition. Without one, a group keeps the rules of release 0.1.
+    has_conditions: bool,
     /// How far the upper time bound is ahead.
     pub clock_error_ms: Cell<u64>,
     pub write_access: Cell<WriteAccess>,
@@ -84,7 +86,8 @@ impl Shard {
     fn apply_write(&self, group: GroupId, name: StreamName, operation: Operation) -> WriteResult {
         let (position, time) = (self.allocate_position(), self.get_time().into());
         // A leader's first write has a condition, which selects the rules of version 3.
-        let condition = Some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
+        let condition =
+            self.has_conditions.then_some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
         let command = StreamCommand { name, session: None, condition, operation };
         self.run_with_rows(|machines| machines.apply_write(group, position, time, &command)).result
     }
@@ -248,6 +251,11 @@ pub struct TestNode {
 impl TestNode {
     /// Starts a node with a `hot_retention` of zero.
     pub fn start(group_count: u32, config: TieringConfig) -> Self {
+        Self::start_with_conditions(group_count, config, true)
+    }
+
+    /// See [`Shard::has_conditions`].
+    pub fn start_with_conditions(group_count: u32, config: TieringConfig, has_conditions: bool) -> Self {
         let store_config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
         let (disk, rows) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryRowStore::default()));
         let (replicas, _) = ReplicaStore::open(disk, rows, store_config).unwrap();
@@ -271,6 +279,7 @@ impl TestNode {
             expiry_delay: Cell::default(),
             verification_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
+            has_conditions,
             clock_error_ms: Cell::new(0),
             write_access: Cell::new(WriteAccess::Delete),
             first_unverified_segment: Cell::new(SegmentId(u64::MAX)),

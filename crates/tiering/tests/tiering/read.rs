@@ -7,16 +7,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
-use tailwater_streams::WriteResult;
+use tailwater_streams::{Command, WriteResult};
 use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader, TieringConfig};
 use tailwater_types::limits::REQUEST_TIMEOUT;
 use tailwater_types::{
-    Append, BlockingExecutor, Operation, Outcome, Priority, ProducerFence, ProducerTuple, RequestContext,
-    StreamError, StreamOffset,
+    Append, BlockingExecutor, ClusterVersion, Operation, Outcome, Priority, ProducerFence, ProducerTuple,
+    RequestContext, StreamError, StreamOffset,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::node::{GROUP, TestNode, build_append, build_config};
+use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
 
 /// Has no block cache, so every read reaches the store.
 async fn start_with_objects(object_count: usize, object_bytes: usize) -> TestNode {
@@ -417,60 +417,110 @@ async fn leave_a_thread_free_beside_receipt_searches_in_local_segments() {
     assert!(results.iter().all(|result| matches!(result, Ok(Outcome::Duplicate(_)))), "{results:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
-    const SEQUENCE_COUNT: u64 = 20;
-    let mut node = TestNode::start(1, build_config());
-    let build_append = |epoch, sequence| {
-        let producer = Some(ProducerTuple { id: "writer".into(), epoch, sequence });
-        Operation::Append(Append {
-            media_type: None,
-            data: "x".into(),
-            producer,
-            stream_sequence: None,
-            close: None,
-        })
+const SEQUENCE_COUNT: u64 = 20;
+
+fn build_writer_append(epoch: u64, sequence: u64) -> Operation {
+    let producer = Some(ProducerTuple { id: "writer".into(), epoch, sequence });
+    Operation::Append(Append {
+        media_type: None,
+        data: "x".into(),
+        producer,
+        stream_sequence: None,
+        close: None,
+    })
+}
+
+/// Returns the offset in the refusal of a retry.
+async fn send_fenced_retry(
+    node: &TestNode,
+    epoch: u64,
+    sequence: u64,
+) -> Result<Option<u64>, StoredReadError> {
+    let outcome = match node.shard.apply_operation(GROUP, build_writer_append(epoch, sequence)) {
+        WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await?,
+        WriteResult::Outcome(outcome) => outcome,
+        WriteResult::NeedsArchive => panic!("no stream is archived"),
     };
-    let verify_retries = async |node: &TestNode, ended_epoch_count: u64| {
-        for (epoch, sequence) in (0..ended_epoch_count)
-            .flat_map(|epoch| (0..=SEQUENCE_COUNT).map(move |sequence| (epoch, sequence)))
-        {
-            let outcome = match node.shard.apply_operation(GROUP, build_append(epoch, sequence)) {
-                WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
-                WriteResult::Outcome(outcome) => outcome,
-                WriteResult::NeedsArchive => panic!("no stream is archived"),
-            };
-            let Outcome::Rejected(StreamError::StaleEpoch { original_end, .. }) = outcome else {
-                panic!("unexpected {outcome:?}")
-            };
-            let expected_offset =
-                (sequence < SEQUENCE_COUNT).then_some(epoch * SEQUENCE_COUNT + sequence + 1);
-            assert_eq!(
-                original_end.map(|end| end.offset.0),
-                expected_offset,
-                "epoch {epoch}, sequence {sequence}"
-            );
-        }
+    let Outcome::Rejected(StreamError::StaleEpoch { original_end, .. }) = outcome else {
+        panic!("unexpected {outcome:?}")
     };
+    Ok(original_end.map(|end| end.offset.0))
+}
+
+async fn verify_fenced_retries(node: &TestNode, ended_epoch_count: u64) {
+    for (epoch, sequence) in
+        (0..ended_epoch_count).flat_map(|epoch| (0..=SEQUENCE_COUNT).map(move |sequence| (epoch, sequence)))
+    {
+        let expected_offset = (sequence < SEQUENCE_COUNT).then_some(epoch * SEQUENCE_COUNT + sequence + 1);
+        let result = send_fenced_retry(node, epoch, sequence).await;
+        assert_eq!(result, Ok(expected_offset), "epoch {epoch}, sequence {sequence}");
+    }
+}
+
+fn fence_writer(node: &TestNode, epoch: u64) {
+    node.shard.apply_operation(GROUP, Operation::FenceProducer(ProducerFence { id: "writer".into(), epoch }));
+}
+
+/// The first epoch ends before `version` is activated.
+async fn assert_fenced_retries_have_offsets(mut node: TestNode, version: ClusterVersion) {
     // The first epoch has a full index page, and receipts in objects, in a checkpoint and in memory.
     for (epoch, sequence) in
         (0..2).flat_map(|epoch| (0..SEQUENCE_COUNT).map(move |sequence| (epoch, sequence)))
     {
-        node.shard.apply_operation(GROUP, build_append(epoch, sequence));
+        node.shard.apply_operation(GROUP, build_writer_append(epoch, sequence));
         match (epoch, sequence) {
             (0, ..18) => node.drain_to_store().await,
             (0, 18) => node.shard.write_checkpoint(),
             _ => {}
         }
     }
-    verify_retries(&node, 1).await;
-    node.shard
-        .apply_operation(GROUP, Operation::FenceProducer(ProducerFence { id: "writer".into(), epoch: 1 }));
-    verify_retries(&node, 2).await;
+    node.shard.apply_command(GROUP, Command::ActivateVersion(version));
+    verify_fenced_retries(&node, 1).await;
+    fence_writer(&node, 1);
+    verify_fenced_retries(&node, 2).await;
     node.shard.write_checkpoint();
-    verify_retries(&node, 2).await;
+    verify_fenced_retries(&node, 2).await;
     node.drain_to_store().await;
-    verify_retries(&node, 2).await;
+    verify_fenced_retries(&node, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
+    assert_fenced_retries_have_offsets(TestNode::start(1, build_config()), ClusterVersion::RELEASE_0_2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_offset_of_retry_whose_epoch_ended_under_release_0_1() {
+    for version in [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4_FINAL] {
+        let node = TestNode::start_with_conditions(1, build_config(), false);
+        assert_fenced_retries_have_offsets(node, version).await;
+    }
+}
+
+/// Epoch 0 has no append, and so no page row. Epoch 1 has both.
+#[tokio::test(start_paused = true)]
+async fn scan_bucket_only_for_epoch_without_index_in_stream_from_before_upgrade() {
+    for is_stream_new in [false, true] {
+        let mut node = TestNode::start(1, build_config());
+        node.shard.apply_command(GROUP, Command::ActivateVersion(ClusterVersion::RELEASE_0_4_FINAL));
+        if is_stream_new {
+            node.shard.apply_operation(GROUP, Operation::Delete);
+            node.shard.apply_operation(GROUP, build_create(Default::default()));
+        }
+        node.shard.apply_operation(GROUP, build_writer_append(1, 0));
+        fence_writer(&node, 1);
+        node.drain_to_store().await;
+        node.store.state.lock().is_down = true;
+        assert_eq!(send_fenced_retry(&node, 1, 1).await, Ok(None));
+        assert_eq!(send_fenced_retry(&node, 0, 0).await.ok(), is_stream_new.then_some(None));
+
+        node.store.state.lock().is_down = false;
+        sleep(Duration::from_secs(10)).await;
+        for sequence in [0, 0, 1] {
+            assert_eq!(send_fenced_retry(&node, 0, sequence).await, Ok(None));
+        }
+        assert_eq!(node.get_metrics().receipt_searches.get_value(), if is_stream_new { 0 } else { 2 });
+    }
 }
 
 #[tokio::test(start_paused = true)]
