@@ -9,5 +9,4 @@ With a longer limit, the same run passes every check, including its restore. The
 
 Swarm seed 12025324 at 3726fb31 looks alike: its node still uploads several objects a second when the check ends. It was not run with a longer limit.
 
-**Another seed.** Of the 20,000 swarm seeds from 51000000 at eca25166, only 51018289 failed. After a recovery from copies, one group's erasure was overdue for 200 s, and that group was still committing entries
-when the check for convergence ended. The clients' history had no violation. Whether it has this cause was not examined.
+Swarm seed 51018289 at eca25166 also looked alike, but its backlog had [another cause](lagging-followers-stop-uploads.md).

@@ -23,6 +23,8 @@ use crate::group::{Context, Group};
 /// A comparison takes as many messages as an entry, so a group with fewer new entries waits for a longer interval.
 const MIN_ENTRY_COUNT: u64 = 100;
 const LOW_RATE_INTERVAL_FACTOR: u32 = 6;
+/// Limits the growth of [`Comparison::timeout`], which also delays the repetition of a lost request.
+const MAX_COMPARISON_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A leader's request that waits for this replica to apply `index`.
 #[derive(Debug, Clone, Copy)]
@@ -65,6 +67,9 @@ pub(crate) struct Comparison {
     checksums: SmallVec<[(NodeId, u64); 3]>,
     /// Whether the checksums of an earlier comparison have differed, and no majority has matched since.
     has_conflict: bool,
+    /// How long the replicas have to apply `index`. The next comparison replaces their requests, so this doubles while
+    /// no majority reports. Followers that lag by more than a fixed time would never answer.
+    timeout: Duration,
     /// The earliest and the latest time of the next comparison, if one is needed.
     next_start_times: Range<Duration>,
     /// The checksums at `index` cover the segments before this one.
@@ -172,11 +177,19 @@ impl Group {
         }
         let has_conflict = (previous.has_conflict || previous.has_mismatch())
             && self.find_majority_checksum(previous).is_none();
+        let membership = self.replica.get_log().get_membership();
+        let is_answered = has_quorum(membership, |node| previous.find_checksum(node).is_some());
+        let timeout = if is_answered {
+            interval
+        } else {
+            MAX_COMPARISON_TIMEOUT.min(2 * previous.timeout).max(interval)
+        };
         self.leader.comparison = Some(Box::new(Comparison {
             index,
             checksums: SmallVec::new(),
             has_conflict,
-            next_start_times: now + interval..now + interval * LOW_RATE_INTERVAL_FACTOR,
+            timeout,
+            next_start_times: now + timeout..now + timeout.max(interval * LOW_RATE_INTERVAL_FACTOR),
             open_segment,
             first_unverified_segment: previous.first_unverified_segment,
         }));

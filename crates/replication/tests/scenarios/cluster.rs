@@ -111,7 +111,7 @@ pub struct Packet {
     pub source: u32,
     pub destination: u32,
     pub message: Message,
-    sent_at: Duration,
+    pub sent_at: Duration,
 }
 
 type PacketFilter = Box<dyn Fn(&Packet) -> bool>;

@@ -118,6 +118,24 @@ fn allow_an_upload_soon_after_the_seal_with_one_follower_down() {
 }
 
 #[test]
+fn allow_an_upload_if_reports_lag_by_more_than_the_interval() {
+    let mut cluster = create_cluster(&[], 0);
+    let now = Rc::new(Cell::new(cluster.now));
+    let clock = now.clone();
+    cluster.delay_packets(move |packet| {
+        matches!(find_state_check(packet), Some(StateCheckMessage::Report { .. }))
+            && clock.get() < packet.sent_at + STATE_CHECK_INTERVAL * 3 / 2
+    });
+    seal_first_segment(&mut cluster);
+    for sequence in 0..150 {
+        cluster.append_bytes(1, sequence, 10);
+        cluster.advance_time(STATE_CHECK_INTERVAL / 30);
+        now.set(cluster.now);
+    }
+    assert!(may_upload(&cluster, 1), "no comparison has finished");
+}
+
+#[test]
 fn allow_no_upload_of_a_leader_that_matches_no_majority() {
     let mut cluster = create_cluster(&[1], 0);
     cluster.isolate_node(3);
