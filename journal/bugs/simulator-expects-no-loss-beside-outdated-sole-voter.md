@@ -9,3 +9,5 @@ complete than that disk, and became the survivor. The append was only on the dis
 the sole voter itself was the survivor.
 
 **Fix.** It also allows it if the survivor's log has that node as its only voter. The node must still have had another disk. The seeds and limits are unchanged.
+
+**Narrowed.** Both forms of the exception allowed any loss in the group's earlier streams, also beside a disk that was only corrupt. It now needs a move, and covers only the bytes that clients first saw after it.

@@ -37,6 +37,8 @@ pub(crate) struct Machine {
     pub server_number: Cell<u32>,
     /// How often the node has moved to a new server.
     pub move_count: Cell<u32>,
+    /// When it has first moved. Every later server has started with what it had synced by then, or with an empty disk.
+    pub first_move_time: Cell<Option<Instant>>,
     /// The `distrust_count` of each run whose clean stop no process has claimed. A copy of the cluster shares it.
     pub unclaimed_stops: Rc<RefCell<FxHashMap<RunId, u32>>>,
     /// The error of the wall clock.
@@ -76,6 +78,7 @@ impl Machine {
             marker: RefCell::default(),
             server_number: Cell::new(0),
             move_count: Cell::new(0),
+            first_move_time: Cell::new(None),
             unclaimed_stops: Rc::default(),
             clock_offset_ms: Arc::default(),
             process: RefCell::default(),
@@ -131,6 +134,7 @@ impl Machine {
         tracing::info!(node = %self.id, "moving to a new server");
         self.process.take().inspect(|process| process.replaced.raise());
         self.move_count.set(self.move_count.get() + 1);
+        self.first_move_time.set(self.first_move_time.get().or(Some(Instant::now())));
         OldServer {
             is_corrupt: self.is_corrupt.replace(true),
             has_recovered: self.has_recovered.get(),

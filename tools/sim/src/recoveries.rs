@@ -31,11 +31,26 @@ pub(crate) struct RecoveredGroup {
 
 pub(crate) type RecoveredGroups = BTreeMap<GroupId, RecoveredGroup>;
 
+/// A plan's statement that a group may lose data.
+pub(crate) struct AnnouncedLoss {
+    group: GroupId,
+    /// It concerns only the streams from before this epoch.
+    end_epoch: u32,
+    /// If present, it concerns only the bytes that clients have first seen since then.
+    start_time: Option<Instant>,
+}
+
+impl AnnouncedLoss {
+    /// An interrupted command does not tell its epoch.
+    pub fn new(group: GroupId, start_time: Option<Instant>) -> Self {
+        Self { group, end_epoch: u32::MAX, start_time }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Recoveries {
     groups: RefCell<RecoveredGroups>,
-    /// For each group, the last epoch whose plan said that it may lose data.
-    lossy_epochs: RefCell<BTreeMap<GroupId, u32>>,
+    announced_losses: RefCell<Vec<AnnouncedLoss>>,
     /// When the last command has ended. Absent while one runs, and before the first.
     end_time: Cell<Option<Instant>>,
     is_command_running: Cell<bool>,
@@ -79,22 +94,24 @@ impl Recoveries {
         }
     }
 
-    /// Records that the next command may lose data of `groups`. An interrupted command does not tell its epoch.
-    pub fn announce_loss(&self, groups: impl Iterator<Item = GroupId>) {
-        self.lossy_epochs.borrow_mut().extend(groups.map(|group| (group, u32::MAX)));
+    /// Records that the next command may cause `losses`.
+    pub fn announce_losses(&self, losses: impl IntoIterator<Item = AnnouncedLoss>) {
+        self.announced_losses.borrow_mut().extend(losses);
     }
 
     /// Limits the announced losses to the streams from before `epoch`, which a command has returned.
     pub fn limit_announced_losses(&self, epoch: u32) {
-        self.lossy_epochs
+        self.announced_losses
             .borrow_mut()
-            .values_mut()
-            .for_each(|lossy_epoch| *lossy_epoch = epoch.min(*lossy_epoch));
+            .iter_mut()
+            .for_each(|loss| loss.end_epoch = epoch.min(loss.end_epoch));
     }
 
-    /// Returns whether a plan has announced a loss in the streams that `group` has created in `epoch`.
-    pub fn is_loss_announced(&self, group: GroupId, epoch: u32) -> bool {
-        self.lossy_epochs.borrow().get(&group).is_some_and(|&lossy_epoch| epoch < lossy_epoch)
+    /// Returns whether a plan has announced the loss of a byte that was first seen at `time`, in a stream that `group`
+    /// has created in `epoch`.
+    pub fn is_loss_announced(&self, group: GroupId, epoch: u32, time: Instant) -> bool {
+        (self.announced_losses.borrow().iter())
+            .any(|loss| loss.group == group && epoch < loss.end_epoch && loss.start_time <= Some(time))
     }
 
     /// Ends the exception of each group whose leader in `sample` has `replica_count` committed voters.
@@ -140,10 +157,11 @@ impl Cluster {
         .await;
     }
 
-    /// A sole voter that `planned` reports as outdated may lose data only if its node has had another disk.
+    /// A sole voter that `planned` reports as outdated may lose only what it has acknowledged since it moved to another disk.
     /// The plan of a superseded cluster also has groups with a quorum, which must lose nothing.
-    pub fn is_survivor_on_old_disk(&self, planned: &GroupRecovery) -> bool {
-        let [voter] = planned.missing_voters[..] else { return false };
+    pub fn find_loss_of_old_disk(&self, planned: &GroupRecovery) -> Option<AnnouncedLoss> {
+        let [voter] = planned.missing_voters[..] else { return None };
+        let move_time = self.find_machine(voter)?.first_move_time.get()?;
         // A replica that the sole voter's later disk has begun to fill can be more complete than the old disk.
         let has_sole_voter_in_log = |sample: &Sample| {
             let status = sample.groups.iter().find(|status| status.group == planned.group);
@@ -154,9 +172,8 @@ impl Cluster {
         let survivors =
             self.list_serving_processes().into_iter().filter(|process| process.node_id == planned.survivor);
         let mut samples = survivors.filter_map(|process| process.get_sample());
-        !planned.has_quorum
-            && (voter == planned.survivor || samples.any(|sample| has_sole_voter_in_log(&sample)))
-            && self.find_machine(voter).is_some_and(|machine| machine.may_lack_data())
+        let is_sole_voter = voter == planned.survivor || samples.any(|sample| has_sole_voter_in_log(&sample));
+        (!planned.has_quorum && is_sole_voter).then(|| AnnouncedLoss::new(planned.group, Some(move_time)))
     }
 
     /// Tells the model of each stream which epochs may have closed it.

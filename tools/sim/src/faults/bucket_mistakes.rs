@@ -101,8 +101,8 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
         return;
     };
     cluster.update_stream_epochs();
-    let lossy_groups = plan.groups.iter().filter(|planned| cluster.is_survivor_on_old_disk(planned));
-    recoveries.announce_loss(lossy_groups.map(|planned| planned.group));
+    recoveries
+        .announce_losses(plan.groups.iter().filter_map(|planned| cluster.find_loss_of_old_disk(planned)));
     let (node, plan_id) = (process.get_node().clone(), plan.plan_id.clone());
     let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
     tracing::info!(?result, ?plan, "cluster recover");

@@ -24,7 +24,7 @@ use crate::faults::{inject_matching_faults, move_and_return};
 use crate::machine::Machine;
 use crate::model::DURABILITY;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_range, draw_seed};
-use crate::recoveries::STREAM_IDS_PER_EPOCH;
+use crate::recoveries::{AnnouncedLoss, STREAM_IDS_PER_EPOCH};
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
 use crate::workloads::FeedWorkload;
@@ -51,7 +51,8 @@ pub(super) enum SurvivorCopy {
 /// What clients have seen of one incarnation.
 struct Observed {
     name: StreamName,
-    bytes: BTreeMap<u64, u8>,
+    /// The byte at each offset, and when it was first seen.
+    bytes: BTreeMap<u64, (u8, Instant)>,
 }
 
 #[derive(Default)]
@@ -66,7 +67,7 @@ impl History {
         let stream = streams.entry(start.stream_id).or_insert_with(create_stream);
         verify!(CHECK, stream.name == *name, "{name} has the ID of {}", stream.name);
         for (offset, &byte) in (start.offset.0..).zip(data) {
-            let first_byte = *stream.bytes.entry(offset).or_insert(byte);
+            let (first_byte, _) = *stream.bytes.entry(offset).or_insert((byte, Instant::now()));
             verify!(CHECK, first_byte == byte, "offset {offset} of {name} has had two values");
         }
     }
@@ -144,13 +145,17 @@ async fn run_operator(cluster: &Cluster, lost_nodes: &[NodeId]) {
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
-        let lossy_groups = plan.groups.iter().filter(|group| {
-            group.committed_index.is_some()
-                || group.last_entry.index == LogIndex::ZERO
-                || cluster.is_survivor_on_old_disk(group)
+        let losses = plan.groups.iter().filter_map(|planned| {
+            let is_cut = planned.committed_index.is_some() || planned.last_entry.index == LogIndex::ZERO;
+            if is_cut {
+                Some(AnnouncedLoss::new(planned.group, None))
+            } else {
+                cluster.find_loss_of_old_disk(planned)
+            }
         });
-        let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
-        cluster.recoveries.announce_loss(lossy_groups.iter().copied());
+        let losses: Vec<_> = losses.collect();
+        let is_lossless = losses.is_empty();
+        cluster.recoveries.announce_losses(losses);
         let (node, plan_id) = (process.get_node().clone(), plan.plan_id);
         let result = process.run(async move { node.force_recovery(&plan_id).await }).await;
         tracing::info!(?result, ?plan.groups, "cluster recover");
@@ -162,7 +167,7 @@ async fn run_operator(cluster: &Cluster, lost_nodes: &[NodeId]) {
         if plan.groups.is_empty() {
             return;
         }
-        count_path(if lossy_groups.is_empty() { "recovery without loss" } else { "recovery forced" });
+        count_path(if is_lossless { "recovery without loss" } else { "recovery forced" });
     }
 }
 
@@ -242,7 +247,10 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
         verify!(CHECK, !is_open || epoch == epochs[&group], "{name} of epoch {epoch} is still open");
         let tail_offset = info.map(|info| info.tail_offset);
         if tail_offset.is_none_or(|offset| offset.0 < observed_end) {
-            let is_announced = cluster.recoveries.is_loss_announced(group, epoch);
+            let streams = history.streams.borrow();
+            let mut lost_bytes = streams[&stream_id].bytes.range(tail_offset.map_or(0, |offset| offset.0)..);
+            let is_announced =
+                lost_bytes.all(|(_, &(_, time))| cluster.recoveries.is_loss_announced(group, epoch, time));
             verify!(
                 DURABILITY,
                 is_announced && epoch < epochs[&group],
