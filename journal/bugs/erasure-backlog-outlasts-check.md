@@ -9,4 +9,6 @@ With a longer limit, the same run passes every check, including its restore. The
 
 Swarm seed 12025324 at 3726fb31 looks alike: its node still uploads several objects a second when the check ends. It was not run with a longer limit.
 
-Swarm seed 51018289 at eca25166 also looked alike, but its backlog had [another cause](lagging-followers-stop-uploads.md).
+Swarm seed 51018289 at eca25166 has this cause, and had [a second one](lagging-followers-stop-uploads.md). Its 6,328 bytes for rewrites hold about two objects, and its store takes up to 428 ms, which allows
+3.5 rewrites a second. The group uploads five objects a second, and most need two rewrites. The clients also ran for 88 s after the recovery, until the simulated operators had finished. With a longer
+limit, the run makes 686 rewrites, converges after about 200 s, and passes every check.

@@ -6,9 +6,10 @@
 
 **Cause.** An upload waits for a [comparison of checksums](../state-checksums.md#the-comparison) with a majority. The leader started the next comparison after a fixed interval, and its request replaced the pending one.
 Followers that applied later than that interval therefore never reached a requested index. In the seed, they lagged by 0.9 s behind comparisons 0.5 s apart, and nothing was uploaded for 87 s, until the clients stopped.
-The erasure of the 432 objects of that backlog then took 200 s. With default settings, it needs a lag of 10 s on enough followers to leave no majority. The hot budget would fill, and no divergence would be detected.
+With default settings, it needs a lag of 10 s on enough followers to leave no majority. The hot budget would fill, and no divergence would be detected.
 
-**Wrong guess.** The seed looked like [a slow backlog of erasure](erasure-backlog-outlasts-check.md), and passed with a longer limit. Only a count of the log's commands over time showed the gap in the uploads.
+**Wrong guesses.** The seed looked like [a slow backlog of erasure](erasure-backlog-outlasts-check.md), and passed with a longer limit. Only a count of the log's commands over time showed the gap in the uploads.
+That gap was then taken for the whole cause. With the fix applied to eca25166, the uploads follow the seals within 3 s, but the seed still fails, because it has that backlog too.
 
 **Fix.** While no majority reports, each comparison gets twice the time of the last, up to a minute.
 
