@@ -114,7 +114,22 @@ export class Conversations {
 
   #writeResponse(conversationName, stream, { turnId, cancellation }) {
     const producer = stream.createProducer({ signal: cancellation.signal });
+    const completion = new AbortController();
+    this.#cancelAfterDeletion(conversationName, turnId, completion.signal).catch((error) => {
+      if (!completion.signal.aborted) console.error(`${conversationName}: ${error}`);
+    });
     // The signal aborts after a page has closed the stream.
-    return producer.pipeFrom(this.#generateText(conversationName, turnId, producer.signal));
+    const text = this.#generateText(conversationName, turnId, producer.signal);
+    return producer.pipeFrom(text).finally(() => completion.abort());
+  }
+
+  /** Follows the conversation until `signal` aborts. */
+  async #cancelAfterDeletion(conversationName, turnId, signal) {
+    try {
+      await collectData(this.client.getStream(conversationName).readMessages({ offset: "now", signal }));
+    } catch (error) {
+      if (error.status !== 404 && error.status !== 410) throw error;
+      await this.cancelResponse(conversationName, turnId);
+    }
   }
 }

@@ -80,9 +80,12 @@ export function createRequestHandler({
     // The page has one origin, which `http.cors_origins` names.
     const [, port] = /^localhost(:\d+)$/i.exec(request.headers.host) ?? [];
     if (port) return redirectTo(`http://127.0.0.1${port}${path}`);
-    if (path === "/" || path === "/index.html") return redirectTo(`/c/${randomUUID()}`);
     const userId = identifyUser(request, response);
-    if (path === "/api/session") return sendJson(response, 200, { userId, endpoints: pageEndpoints });
+    // The start of a conversation's ID tells a page that the address is another user's.
+    const ownerTag = createHash("sha256").update(userId).digest("hex").slice(0, 8);
+    if (path === "/" || path === "/index.html") return redirectTo(`/c/${ownerTag}_${randomUUID()}`);
+    if (path === "/api/session")
+      return sendJson(response, 200, { userId, ownerTag, endpoints: pageEndpoints });
     if (path === "/api/token") {
       const token = await signToken(
         userId,

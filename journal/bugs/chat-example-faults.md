@@ -9,10 +9,11 @@
 | Opening one ready answer erased the mark of all others | The position in the notices was saved, but the marks were not | `localStorage` has a mark until its conversation is opened |
 | On a phone, the input showed two to seven characters | The sidebar kept its column beside the form | Below 600 px, the form spans both columns |
 | A second tab kept saying that the conversation was deleted | Only the tab's own message cleared the notice | Any turn clears it |
+| Deleting a conversation did not stop its model | The server watched only the response | It also tails the conversation during a response, which costs one reader |
+| A first message that failed left an empty conversation in the sidebar | The title is stored before the turn | The sidebar omits conversations without a turn. Deleting them could race with a repeated send |
+| Another user's address showed an empty chat without an explanation | It looked like the address of a new conversation | A new conversation's ID starts with a hash of its user's ID |
 
-Five smaller faults were fixed without a test: a message after the cookie's deletion never appeared, a late Stop got no notice, a blank message got no explanation, the focus left the
+Five smaller faults were fixed too: a message after the cookie's deletion never appeared, a late Stop got no notice, a blank message got no explanation, the focus left the
 form after Send, and the error for a missing `KEYS_FILE` did not name it.
 
-Three remain. Deleting a conversation does not stop its model. A first message that fails can leave an empty conversation with its title. Another user's address shows an empty chat without an explanation.
-
-**Tests.** `chat-sidebar.test.js` for the first and third row, and `chat-failures.test.js` for the others.
+**Tests.** `chat-sidebar.test.js` for the first and third row, `main.test.js` for `KEYS_FILE`, and `chat-failures.test.js` for the others.

@@ -9,6 +9,7 @@ const LOAD_DISTANCE_PIXELS = 200;
 const IDLE_CHECK_INTERVAL_MS = 3000;
 const UNCONFIRMED_NOTICE = "Your message is not confirmed. Send it again: it appears only once.";
 const DELETED_NOTICE = "This conversation was deleted. A message starts it again.";
+const OTHER_USER_NOTICE = "This address is that of another user's conversation. A message starts your own.";
 const STATUS_LABELS = { completed: "Completed", cancelled: "Stopped", failed: "The generation failed" };
 const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "#turn"];
 const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.map((selector) =>
@@ -16,7 +17,7 @@ const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.m
 );
 
 const conversationId = location.pathname.split("/")[2];
-const { userId, endpoints } = await fetchSession();
+const { userId, ownerTag, endpoints } = await fetchSession();
 const conversationName = getConversationName(userId, conversationId);
 const conversationPath = `/api/conversations/${conversationId}`;
 const client = new Client({
@@ -172,7 +173,7 @@ async function followResponse(turn) {
 /** Adds a turn at the end of the log, or at its start if it `isEarlier`. */
 function addTurn({ turnId, prompt }, isEarlier = false) {
   confirmMessage(turnId, prompt);
-  if (errorText === DELETED_NOTICE) errorText = "";
+  if ([DELETED_NOTICE, OTHER_USER_NOTICE].includes(errorText)) errorText = "";
   // A send that is repeated after a restart of the server can append its turn again. The first one counts.
   if (turns.has(turnId) && !isEarlier) return;
   if (!turns.has(turnId)) {
@@ -214,7 +215,9 @@ async function followConversation() {
     } catch (error) {
       if (error.status !== 404 && error.status !== 410) throw error;
     }
+    const isOtherUser = /^\w{8}_/.test(conversationId) && !conversationId.startsWith(ownerTag);
     if (turns.size > 0) errorText = DELETED_NOTICE;
+    else if (isOtherUser && !isConversationLoaded) errorText ||= OTHER_USER_NOTICE;
     [isConversationLoaded, earlierOffset] = [true, undefined];
     turns.clear();
     updatePage(() => log.replaceChildren());

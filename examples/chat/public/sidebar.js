@@ -33,7 +33,9 @@ export class Sidebar {
   }
 
   async refreshList() {
-    const { streams } = await this.client.listNewestStreams(this.prefix, { limit: MAX_CONVERSATION_COUNT });
+    const listing = await this.client.listNewestStreams(this.prefix, { limit: MAX_CONVERSATION_COUNT });
+    // A first message that has failed can leave a conversation without a turn.
+    const streams = listing.streams.filter(({ startOffset, nextOffset }) => startOffset !== nextOffset);
     const names = new Set(streams.map(({ name }) => name));
     for (const name of this.#entries.keys()) if (!names.has(name)) this.#removeEntry(name);
     for (const [index, { name, attributes }] of streams.entries()) {

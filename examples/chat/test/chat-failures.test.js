@@ -29,6 +29,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
   let model;
   let handleRequest;
   let isRefusingEndpoints = false;
+  let userId;
   server.on("request", (request, response) => {
     if (request.method === "PUT" && request.url.includes("/turns/")) sends.push(request);
     if (request.url === "/api/session" && isRefusingEndpoints) response.writeHead(502).end();
@@ -47,7 +48,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
       endpoints: [serverProxy.url],
       pageEndpoints: [pageProxy.url],
       generateResponse,
-      identifyUser: () => "test",
+      identifyUser: () => userId,
     });
   }
 
@@ -65,6 +66,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
   const testPage = (name, runTest) =>
     context.test(name, async (subtest) => {
       [pageProxy.isRefusing, serverProxy.isRefusing, isRefusingEndpoints] = [false, false, false];
+      userId = "test";
       startServer();
       const page = await openPage();
       subtest.after(() => page.close());
@@ -202,6 +204,67 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
     assert.doesNotMatch((await getTexts(page, "#notice"))[0], /deleted/);
   });
 
+  await testPage("stops the model of a deleted conversation", async (page) => {
+    await startResponse(page);
+    await client.getStream(`user/test/~/chat/${page.url().split("/").at(-1)}`).delete();
+    await waitUntil("the generation ends", () => !model.isGenerating);
+    await waitUntil(
+      "the response is cancelled",
+      async () => (await getLastResponse().getMetadata()).closeReason === "cancelled",
+    );
+  });
+
+  await testPage("lists no conversation without a turn", async (page) => {
+    userId = "other";
+    const conversation = client.getStream("user/other/~/chat/empty");
+    await conversation.create({ contentType: "application/json" });
+    await conversation.updateMetadata({ attributes: { title: "Failed" } });
+    await page.reload();
+    await startResponse(page);
+    await waitUntil("the sidebar is loaded", async () => (await getTexts(page, ".title")).includes("First"));
+    assert.deepEqual(await getTexts(page, ".title"), ["First"]);
+    await completeResponse(page);
+  });
+
+  await testPage("explains the address of another user", async (page) => {
+    await waitUntil("the conversation is loaded", async () => !(await isSendDisabled(page)));
+    assert.deepEqual(await getTexts(page, "#notice"), [""]);
+    userId = "visitor";
+    await page.reload();
+    await waitForText(page, "#notice", "This address is that of another user");
+    await startResponse(page);
+    await completeResponse(page);
+    assert.deepEqual(await getTexts(page, "#notice"), [""]);
+  });
+
+  await testPage("shows a message that is sent after a change of the user", async (page) => {
+    await waitUntil("the conversation is loaded", async () => !(await isSendDisabled(page)));
+    userId = "successor";
+    await Promise.all([page.waitForNavigation(), sendPrompt(page, "First")]);
+    await waitForText(page, ".prompt", "First");
+    await completeResponse(page);
+  });
+
+  await testPage("reports a stop that arrives after the end", async (page) => {
+    await startResponse(page);
+    startOutage(pageProxy);
+    model.releasedCount = RESPONSE_WORDS.length;
+    await waitUntil("the response ends", async () => (await getLastResponse().getMetadata()).closeReason);
+    await clickButton(page, "#stop");
+    pageProxy.isRefusing = false;
+    await waitForText(page, "#notice", "The answer was complete before Stop arrived");
+  });
+
+  await testPage("moves the focus from Send to the input", async (page) => {
+    await page.bringToFront();
+    await waitUntil("the conversation is loaded", async () => !(await isSendDisabled(page)));
+    await page.type("input", "First");
+    await page.focus("#send");
+    await page.keyboard.press("Enter");
+    await completeResponse(page);
+    assert.equal(await page.evaluate(() => document.activeElement.localName), "input");
+  });
+
   await testPage("gives the input half of a phone's width", async (page) => {
     await page.setViewport({ width: 390, height: 700 });
     assert.ok((await page.$eval("input", ({ offsetWidth }) => offsetWidth)) > 170);
@@ -225,6 +288,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
   await testPage("refuses a message of spaces", async (page) => {
     await sendPrompt(page, "   ");
     assert.equal(await page.$eval("input", ({ validity }) => validity.valid), false);
+    assert.match(await page.$eval("input", ({ title }) => title), /must not be blank/);
     const url = `${page.url().replace("/c/", "/api/conversations/")}/turns/blank`;
     assert.equal((await fetch(url, { method: "PUT", body: "   " })).status, 400);
   });
