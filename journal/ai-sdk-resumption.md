@@ -166,8 +166,8 @@ continues the message. No further `onToolCall` starts, and the parts of those ca
 ### Remaining ambiguities
 
 - **A reload can repeat a step whose request has no answer yet.** The new page cannot know whether that request has arrived. If the `GET`
-  route still names the previous step, the page completes that step and sends the next one again. If it answers 204, the page misses
-  the response until it resumes again or loads the saved messages. A route with [`claimResponse`](bugs/reload-repeats-or-misses-step.md) runs a repeated step once.
+  route still names the previous step, the page completes that step and sends the next one again. A route with `claimResponse` runs
+  it once. Otherwise the page [repeats its lookup](bugs/reload-repeats-or-misses-step.md) for up to 60 s.
 - **A remount without the last question is ambiguous.** During the response and for 2 s after it, the messages count as outdated, and the
   question returns. Later it counts as deleted. To delete it at any time, call `setMessages` or `cancelResponse` before the remount.
 - **With two copies of `ai`, resuming needs `extendChat`.** The SDK passes no messages to a transport that resumes, so it could not

@@ -15,7 +15,7 @@
 | The first chunk holds a random ID | Existing pages expect the header there |
 | A conditional patch stores a random ID | Chosen. Release 0.3 has it, and a read of the attribute settles a lost answer |
 
-**Fix.** The request that stores the attribute `tailwaterClaim` gets a producer with a random ID.
+**Fix.** The request that stores the attribute `tailwaterClaim` gets a producer with a random ID. An [append has since replaced that patch](cleared-attributes-mix-answers.md).
 
 **Cost.** One more round trip for each step after a tool, and the attribute shows in listings.
 

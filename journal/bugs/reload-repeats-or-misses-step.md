@@ -1,16 +1,16 @@
-**Status: open.** A repeated step no longer runs twice, but a reloaded page can still miss a response.
+# A reload during an unanswered request repeated its step, or missed its response
 
-# A reload during an unanswered request repeats its step, or misses its response
-
-**Found by** the AI SDK's stress test, which has since skipped such reloads. An independent tester (a model) pointed out that the repetition is not unavoidable.
+**Found by** the AI SDK's stress test, which then skipped such reloads. An independent tester (a model) pointed out that the repetition is not unavoidable.
 
 **How it showed.** The new page completed the previous step and sent the next one again, so the model and an approved tool ran twice. Two devices did the same without a reload. If the resume
 route answered 204 instead, the page showed nothing of the pending response.
 
 **Cause.** The page cannot know whether the request arrived, and the route gave every request a new stream.
 
-**Fix for the repetition.** `claimResponse` derives the stream's name from a digest of the continued message, and a [conditional patch](claimed-response-mixes-answers.md) selects the one request that writes it.
-The transport is unchanged. A failed or cancelled step gets the next name, or a retry would replay the failure forever.
+## The repetition
+
+`claimResponse` derives the stream's name from a digest of the continued message, and a [conditional append](cleared-attributes-mix-answers.md) selects the one request that writes it.
+A failed or cancelled step gets the next name, or a retry would replay the failure forever.
 
 | Other key | Why not |
 |---|---|
@@ -19,8 +19,26 @@ The transport is unchanged. A failed or cancelled step gets the next name, or a 
 
 **Cost.** An application that deliberately resends an equal step gets the same response while its stream exists. Routes must adopt the function.
 
-**What remains.** To get the missed response, the new page would have to resend the request. It would need all its messages, headers and body in `sessionStorage`, because the saved messages can
-lack the question and the previous answer. That can exceed the storage's quota, keeps credentials there, and would resend a question that the user has since deleted. It was not built, so
-the stress test still skips these reloads.
+## The missed response
 
-**Tests.** `claims.test.js`. Its test of the missed response is marked `todo`.
+The route answers 204 both before the response has started and after it has ended.
+
+| Option | Verdict |
+|---|---|
+| The new page sends the request again | It was first thought to be the only way. A route without `claimResponse` would run the model and its tools twice, and the page cannot tell such a route. It also needs the request's credentials in `sessionStorage` |
+| The page computes the stream's name | It does not know the route's prefix before the first answer |
+| The route always names the last response | Every page load would replay it, and call `onFinish` |
+| The page repeats its lookup, and asks for a finished response too | Chosen. It runs nothing twice, and an unchanged route gains the responses that start late |
+
+**Fix.** The tab saves the request's time and question, and the stream of its previous response. After a reload it repeats the lookup with `?finished=true`, every 0.25 to 2 s, until the request is 60 s old.
+It accepts a finished response only with the request's header, or as an earlier step of the same answer, whose replay sends a lost step again. If the saved messages precede the request,
+the page adds the question, and removes what an edit has replaced.
+
+**Cost.** After such a reload, a request that was lost or refused causes about 40 lookups. `sessionStorage` holds the question until the route has answered.
+
+**What remains.** Both cases need a response that ends before a lookup finds it, and the next load of the saved messages shows it.
+
+- The route ignores `finished=true`. A page then has the same inputs as after a request that never arrived, and its only other action is the `POST`, which would run twice. So no client can fix this.
+- The response regenerates one that this tab has not read. Their headers are equal, so the page could show the replaced answer, and shows neither.
+
+**Tests.** `claims.test.js` and `reloads.test.js`. The stress test and its simulation reload during unanswered requests again, also of questions, edits and regenerations, which they had never done.

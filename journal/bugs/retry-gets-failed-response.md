@@ -7,8 +7,8 @@ a retry waited for the writer timeout, and without that option forever.
 
 **Cause.** The function looked only for an `error` or `abort` among the last four chunks. A refused claim of the epoch also renewed the writer timeout.
 
-**Fix.** It reads the whole response, and also counts that finish reason, and an end without content, as failures. The claim is now a [patch](claimed-response-mixes-answers.md), which
-a repeated request does not send. The writer timeout defaults to 60 s. The manual's route converts the messages, which can throw, before it claims.
+**Fix.** It reads the whole response, and also counts that finish reason, and an end without content, as failures. The claim is now an [append](cleared-attributes-mix-answers.md), whose
+refusal renews nothing. The writer timeout defaults to 60 s. The manual's route converts the messages, which can throw, before it claims.
 
 **Cost.** A repeated request downloads the response so far. After a crash of the route, a retry still waits for the writer timeout. Until then the route may only be slow, and an earlier
 takeover could run an approved tool twice.

@@ -1,8 +1,8 @@
 import { buildBarrierRequest, completeBarriers } from "./barriers.js";
 import type { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
-import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
-import { isAbsentStream, ResponseError } from "./errors.js";
+import { BYTE_ENCODING, encodeContents, JSON_ENCODING } from "./encoding.js";
+import { hasErrorCode, isAbsentStream, ResponseError } from "./errors.js";
 import { fetchIncarnation, getIncarnationId, sendCreation, sendToIncarnation } from "./incarnation.js";
 import {
   fetchEntry,
@@ -165,6 +165,30 @@ export class Stream {
     } catch (error) {
       if (!isAbsentStream(error)) throw error;
       return undefined;
+    }
+  }
+
+  /**
+   * Appends the JSON `message` and returns true, unless the stream is closed or has stored that of another call.
+   * @internal
+   */
+  async tryAppendOnce(message: object): Promise<boolean> {
+    const headers = {
+      "Content-Type": "application/json",
+      "Stream-Seq": "0",
+      // A node acknowledges a producer's duplicate before it compares `Stream-Seq`, so a retry keeps its result.
+      "Producer-Id": crypto.randomUUID(),
+      "Producer-Epoch": "0",
+      "Producer-Seq": "0",
+    };
+    const body = encodeContents([JSON.stringify(message)]);
+    try {
+      const request = { method: "POST", path: this.#path, headers, body, requestClass: "producer" } as const;
+      await sendToIncarnation(this.connection, request, parseOffset);
+      return true;
+    } catch (error) {
+      if (hasErrorCode(error, "stream_seq_regression") || hasErrorCode(error, "stream_closed")) return false;
+      throw error;
     }
   }
 

@@ -2,17 +2,15 @@
 
 import type { UIMessageChunk } from "ai";
 import type { Client } from "../client.js";
-import { hasErrorCode, TailwaterError } from "../errors.js";
+import { hasErrorCode } from "../errors.js";
 import type { Producer } from "../producer.js";
 import type { CreateOptions, Stream } from "../stream.js";
 import { buildHeader, type ChatRequest } from "./header.js";
 
 /** Without a writer timeout, the claim of a route that has crashed would block its step forever. */
 const DEFAULT_WRITER_TIMEOUT_SECONDS = 60;
-/** The attribute with the random ID of the request that writes the stream. */
-const CLAIM_ATTRIBUTE = "tailwaterClaim";
-/** Another patch came first, which may be an earlier attempt of this claim. */
-const CONFLICT_CODES = ["stale_metadata_version", "outcome_unknown"];
+/** The request that stores this chunk writes the stream. It changes no message, and may precede the header. */
+const CLAIM_CHUNK: UIMessageChunk = { type: "start" };
 const CONTENTLESS_CHUNK_TYPES = ["start", "start-step", "finish-step", "finish", "message-metadata"];
 
 export interface ClaimedResponse {
@@ -33,25 +31,6 @@ async function computeDigest(value: unknown): Promise<string> {
     new TextEncoder().encode(JSON.stringify(value, sortKeys)),
   );
   return Array.from(new Uint8Array(digest, 0, 16), (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
-/** Uses a conditional patch, because nodes ignore the claim of an epoch below cluster version 7. */
-async function tryClaimStream(stream: Stream): Promise<boolean> {
-  const claimId = crypto.randomUUID();
-  for (;;) {
-    const entry = await stream.getEntry();
-    if (!entry || entry.closeReason) return false;
-    const storedId = entry.attributes[CLAIM_ATTRIBUTE];
-    if (storedId !== undefined) return storedId === claimId;
-    // The application has removed the attribute of a running response.
-    if (entry.nextOffset !== entry.startOffset) return false;
-    try {
-      await stream.updateMetadata({ attributes: { [CLAIM_ATTRIBUTE]: claimId } }, { ifUnchanged: entry });
-      return true;
-    } catch (error) {
-      if (!(error instanceof TailwaterError && CONFLICT_CODES.includes(error.code))) throw error;
-    }
-  }
 }
 
 function isFailureChunk(chunk: UIMessageChunk): boolean {
@@ -92,7 +71,7 @@ export async function claimResponse(
     const stream = client.getStream(`${prefix}${key}-${attemptIndex}`);
     try {
       await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
-      if (!header.data || (await tryClaimStream(stream)))
+      if (!header.data || (await stream.tryAppendOnce(CLAIM_CHUNK)))
         return { stream, producer: stream.createMessageProducer() };
     } catch (error) {
       // The stream is closed, or another request has created it with other options.

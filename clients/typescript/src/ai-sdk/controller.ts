@@ -14,7 +14,7 @@ import type {
   UIMessageChunk,
 } from "ai";
 import { isAbsentStream } from "../errors.js";
-import { raceWithSignal, sleep } from "../signals.js";
+import { raceWithSignal, sleep, startBackgroundTimer } from "../signals.js";
 import type { Stream } from "../stream.js";
 import { buildHeader, buildRequestKey, type ChatRequest, cloneJson, rewindMessages } from "./header.js";
 import { getTimeMs, type RequestHistory } from "./request-history.js";
@@ -36,8 +36,8 @@ export interface ChatBinding {
 }
 
 export interface ResumeRoute {
-  /** Returns the stream of the chat's unfinished response. */
-  findStream(options: ReconnectOptions): Promise<Stream | undefined>;
+  /** Returns the stream of the chat's unfinished response. With `includesFinished`, the route may name its last one. */
+  findStream(options: ReconnectOptions, includesFinished?: boolean): Promise<Stream | undefined>;
   getStream(name: string): Stream;
 }
 
@@ -69,6 +69,8 @@ export class ChatController {
   #requestSignal: AbortSignal | undefined;
   /** The resumption that has no outcome yet. Until then, the last message may be incomplete. */
   #lookup: AbortController | undefined;
+  /** The number of requests and resumptions. */
+  #operationCount = 0;
   /** The answer to the `sendMessage` call of a resumption. */
   #replay: [ChatResponse, Page] | undefined;
   /** By call ID, the position of the chunk that the SDK is about to pass to `onToolCall`. */
@@ -143,12 +145,17 @@ export class ChatController {
     // Other chats share results only with a chat that exists and is not stopped.
     this.#restoreResults();
     const [messagesKey, { lastAnswer }] = [this.#buildMessagesKey(), this.history];
+    const unansweredRequest = this.history.getUnansweredRequest();
     const [outcome] = await Promise.allSettled([this.#findStoredResponse(route, options, lookup.signal)]);
     // In a new task, the SDK has applied every output that the application has added.
     await sleep(0, undefined);
     if (lookup.signal.aborted) return;
-    // Loaded messages, or the request of another chat with this history, may be newer than the route's answer.
-    if (messagesKey !== this.#buildMessagesKey() || lastAnswer !== this.history.lastAnswer)
+    // Loaded messages, or a request or response of another chat with this history, may be newer than the route's answer.
+    if (
+      messagesKey !== this.#buildMessagesKey() ||
+      lastAnswer !== this.history.lastAnswer ||
+      unansweredRequest !== this.history.getUnansweredRequest()
+    )
       return chat.resumeStream(options);
     const sendOptions = { ...this.history.lastOptions, ...options };
     if (outcome.status === "rejected") {
@@ -156,10 +163,18 @@ export class ChatController {
       if (lookup.signal.aborted || this.#getUnreadResponse()) return;
     } else {
       const stored = outcome.value;
-      const response = stored && this.history.matchResponse(stored.stream, stored.page, chat.messages);
-      if (response && (stored.isNamed || this.#hasTurn(response)))
+      // A chat that has read a response lacks its question only after a deletion.
+      const messages =
+        stored && this.#chunkCount === 0
+          ? this.history.restoreQuestion(stored.page, chat.messages)
+          : chat.messages;
+      const response = stored && this.history.matchResponse(stored.stream, stored.page, messages);
+      if (response && (stored.isNamed || this.#hasTurn(response))) {
+        if (messages !== chat.messages) chat.messages = messages;
         return this.#replayResponse(response, stored.page, sendOptions);
+      }
       chat.clearError();
+      this.#scheduleLookup(options);
     }
     this.#lookup = undefined;
     if (
@@ -168,6 +183,16 @@ export class ChatController {
       !this.#isStopped()
     )
       await chat.sendMessage(undefined, sendOptions);
+  }
+
+  /** The request that preceded a reload may not have started its response yet. */
+  #scheduleLookup(options: ChatRequestOptions): void {
+    const [delayMs, operationCount] = [this.history.getPollDelayMs(), this.#operationCount];
+    if (delayMs === undefined) return;
+    startBackgroundTimer(() => {
+      if (operationCount === this.#operationCount && !this.#isStopped())
+        void this.binding.chat.resumeStream(options);
+    }, delayMs);
   }
 
   #isReading(): boolean {
@@ -228,6 +253,7 @@ export class ChatController {
   #startOperation(lookup: AbortController | undefined): void {
     this.#lookup?.abort();
     this.#lookup = lookup;
+    this.#operationCount++;
     this.#stopCount = this.binding.getStopCount();
   }
 
@@ -257,8 +283,9 @@ export class ChatController {
     await raceWithSignal(this.history.lastAnswer, abortSignal);
     const current = this.history.getCurrentResponse();
     if (current && !this.#response) this.#joinResponse(current, true);
+    const lookupOptions = { ...options, chatId: this.binding.chat.id, abortSignal };
     const namedStream = await raceWithSignal(
-      route.findStream({ ...options, chatId: this.binding.chat.id, abortSignal }),
+      route.findStream(lookupOptions, this.history.getUnansweredRequest() !== undefined),
       abortSignal,
     );
     // The response may have ended since the chat's `stop`, or since the page has loaded its messages.
@@ -287,7 +314,11 @@ export class ChatController {
     this.history.acceptResponse(response);
     this.#joinResponse(response, true);
     this.#shareResults();
-    chat.messages = rewindMessages(response.header, this.#selectPrompt(response), response.messageIds);
+    const messages = rewindMessages(response.header, this.#selectPrompt(response), response.messageIds);
+    // After a reload, only these messages show which answer a regeneration has replaced.
+    const currentIds = new Set([...response.messageIds, ...messages.map(({ id }) => id)]);
+    this.history.supersedeMessages(chat.messages.flatMap(({ id }) => (currentIds.has(id) ? [] : id)));
+    chat.messages = messages;
     this.#replay = [response, storedPage];
     // The SDK copies these into its request. It would continue an earlier message with an approval, or the last one.
     const messageId = response.header.data?.id;

@@ -18,11 +18,17 @@ import {
 import { computeVersion, isSameVersion, type MessageVersion } from "./message-version.js";
 import { isEarlierState, splitAfterQuestion } from "./outdated-messages.js";
 import { ChatResponse, type Page, parseIncarnation } from "./response.js";
+import {
+  getPollDelayMs,
+  isUnrelatedResponse,
+  restoreQuestion,
+  type UnansweredRequest,
+} from "./unanswered-request.js";
 
 /** The time that a framework may take from a snapshot of the messages to the creation of their next chat. */
 const MAX_RENDER_DELAY_MS = 2000;
 
-interface SentRequest {
+interface SentRequest extends Partial<UnansweredRequest> {
   header: Header;
   /** Absent until the response is known. */
   streamName?: string;
@@ -53,6 +59,15 @@ function buildQuestionKey(question: MessageVersion | undefined): string {
   return JSON.stringify([question?.id, question?.textHash]);
 }
 
+function isLaterStep(header: Header, earlierHeader: Header): boolean {
+  const hasMoreParts = (header.data?.parts.length ?? 0) > (earlierHeader.data?.parts.length ?? 0);
+  return hasMoreParts && isSameVersion(header.userMessage, earlierHeader.userMessage);
+}
+
+function describeStream(response: ChatResponse | undefined): UnansweredRequest["previousStream"] {
+  return response?.incarnation === undefined ? undefined : [response.stream.name, response.incarnation];
+}
+
 export class RequestHistory {
   /** The last response that a send has named or a resumption has accepted. */
   lastResponse: ChatResponse | undefined;
@@ -67,11 +82,13 @@ export class RequestHistory {
   readonly dueRequestKeys = new Set<string>();
   /** Outlasts a reload of the tab. */
   #lastRequest: SentRequest | undefined;
+  /** The previous page's unanswered request, until this page starts another turn. */
+  #reloadedRequest: UnansweredRequest | undefined;
   /** The keys of the earlier requests whose response is unknown. */
   readonly #unansweredKeys = new Set<string>();
   /** By stream name, the incarnations of the responses that precede the last request. */
   readonly #supersededStreams = new Map<string, number | undefined>();
-  /** The IDs of those responses' messages. */
+  /** The IDs of those responses' messages, and of the messages that a resumption has replaced. */
   readonly #supersededMessageIds = new Set<string>();
   /** The keys of the last user messages that the chats have had, from the oldest. */
   readonly #questionKeys = new Set([buildQuestionKey(undefined)]);
@@ -84,6 +101,26 @@ export class RequestHistory {
   constructor(chatId: string) {
     this.#storageKey = `tailwater-request/${chatId}`;
     this.#lastRequest = accessTabStorage((storage) => JSON.parse(storage.getItem(this.#storageKey) ?? ""));
+    // Only the record of an unanswered request has `sendTimeMs`.
+    const request = this.#lastRequest?.sendTimeMs ? (this.#lastRequest as UnansweredRequest) : undefined;
+    if (request && getPollDelayMs(request, getTimeMs())) this.#reloadedRequest = request;
+  }
+
+  /** Returns the previous page's last request while its response is unknown. */
+  getUnansweredRequest(): UnansweredRequest | undefined {
+    return this.#lastRequest === this.#reloadedRequest ? this.#reloadedRequest : undefined;
+  }
+
+  /** Returns the delay before the next lookup of that response, if it can still appear. */
+  getPollDelayMs(): number | undefined {
+    const request = this.getUnansweredRequest();
+    return request && getPollDelayMs(request, getTimeMs());
+  }
+
+  /** Returns `messages` with the question of that request, if `storedPage` starts a step of its answer. */
+  restoreQuestion(storedPage: Page, messages: UIMessage[]): UIMessage[] {
+    const request = this.#reloadedRequest;
+    return request ? restoreQuestion(request, storedPage, messages) : messages;
   }
 
   /** Returns `lastResponse` unless a request has followed it. */
@@ -112,9 +149,13 @@ export class RequestHistory {
     return last.endTimeMs === undefined || lacksResponse ? last.streamName : undefined;
   }
 
-  markResponseEnded({ stream }: ChatResponse): void {
-    if (this.#lastRequest?.streamName === stream.name)
-      this.#setLastRequest({ ...this.#lastRequest, endTimeMs: getTimeMs() });
+  markResponseEnded(response: ChatResponse): void {
+    if (this.#lastRequest?.streamName === response.stream.name)
+      this.#setLastRequest({
+        ...this.#lastRequest,
+        endTimeMs: getTimeMs(),
+        previousStream: describeStream(response),
+      });
   }
 
   /** Records the last user message of a chat, and returns its index among those of all chats. */
@@ -160,8 +201,19 @@ export class RequestHistory {
   ): Promise<ChatResponse> {
     const [previous, header] = [this.#lastRequest, buildHeader(request)];
     const isEdit = request.trigger === "submit-message" && request.messageId !== undefined && !header.data;
-    const sent: SentRequest = { header, isEdit };
-    if (!header.data) this.#editedMessageId = isEdit ? request.messageId : undefined;
+    const lastMessage = request.messages.at(-1);
+    const sent: SentRequest = {
+      header,
+      isEdit,
+      sendTimeMs: getTimeMs(),
+      isRegeneration: request.trigger === "regenerate-message",
+      previousStream: describeStream(this.lastResponse) ?? previous?.previousStream,
+      question: lastMessage?.role === "user" ? lastMessage : undefined,
+    };
+    if (!header.data) {
+      this.#editedMessageId = isEdit ? request.messageId : undefined;
+      this.#reloadedRequest = undefined;
+    }
     const questionKey = buildQuestionKey(header.userMessage);
     this.#questionKeys.delete(questionKey);
     this.#questionKeys.add(questionKey);
@@ -201,15 +253,25 @@ export class RequestHistory {
   /** Makes `response` the current one. */
   acceptResponse(response: ChatResponse): void {
     if (this.unacceptedResponse === response) this.unacceptedResponse = undefined;
+    const [previous, { header }] = [this.lastResponse, response];
+    // An earlier page or another device has requested this step, so a chat that is still at the previous one must not.
+    if (previous && isLaterStep(header, previous.header))
+      previous.nextRequest ??= { header, answer: Promise.resolve(response) };
     this.lastResponse = response;
     this.#supersededStreams.delete(response.stream.name);
     this.#setLastRequest({ header: response.header, streamName: response.stream.name });
+  }
+
+  supersedeMessages(ids: Iterable<string>): void {
+    for (const id of ids) this.#supersededMessageIds.add(id);
   }
 
   #findResponse(stream: Stream, storedPage: Page, messages: readonly UIMessage[]): ChatResponse | undefined {
     const incarnations = [undefined, parseIncarnation(storedPage.offset)];
     const [superseded, last] = [this.#supersededStreams, this.lastResponse];
     if (superseded.has(stream.name) && incarnations.includes(superseded.get(stream.name))) return undefined;
+    const unanswered = this.getUnansweredRequest();
+    if (unanswered && isUnrelatedResponse(unanswered, stream, storedPage, messages)) return undefined;
     let response = last?.stream.name === stream.name && incarnations.includes(last.incarnation) && last;
     if (!response) {
       const savedHeader =
@@ -245,15 +307,16 @@ export class RequestHistory {
   #supersedeResponse(response: ChatResponse | undefined): void {
     if (!response) return;
     this.#supersededStreams.set(response.stream.name, response.incarnation);
-    for (const id of response.messageIds) this.#supersededMessageIds.add(id);
+    this.supersedeMessages(response.messageIds);
   }
 
   #setLastRequest(request: SentRequest): void {
     this.#lastRequest = request;
     accessTabStorage((storage) => {
-      // A full storage must not keep the previous request.
+      // A full storage must not keep the previous request. A question with files may exceed the quota.
       storage.removeItem(this.#storageKey);
-      storage.setItem(this.#storageKey, JSON.stringify(request));
+      storage.setItem(this.#storageKey, JSON.stringify({ ...request, question: undefined }));
+      if (request.question) storage.setItem(this.#storageKey, JSON.stringify(request));
     });
   }
 }

@@ -111,8 +111,13 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   }
 
   /** @internal */
-  async findStream(options: ReconnectOptions): Promise<Stream | undefined> {
-    const body = await super.reconnectToStream(options);
+  async findStream(options: ReconnectOptions, includesFinished = false): Promise<Stream | undefined> {
+    const sendRequest = this.fetch ?? globalThis.fetch;
+    const fetch = (url: string, request: RequestInit) =>
+      sendRequest(`${url}${url.includes("?") ? "&" : "?"}finished=true`, request);
+    // The base class builds the URL, and passes it only to its member `fetch`.
+    const transport = includesFinished ? Object.create(this, { fetch: { value: fetch } }) : this;
+    const body = await super.reconnectToStream.call(transport, options);
     return body ? this.#parseAnswer(body) : undefined;
   }
 

@@ -3,7 +3,12 @@
 
 import * as reactSdk from "@ai-sdk/react";
 import * as otherReactSdk from "@ai-sdk/react?copy";
-import { extendChat, includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import {
+  claimResponse,
+  extendChat,
+  includeContinuedMessage,
+  TailwaterChatTransport,
+} from "@tailwater/client/ai-sdk";
 import * as sdk from "ai";
 import { createElement, Fragment, StrictMode, useEffect, useState } from "react";
 import { create as createRenderer } from "react-test-renderer";
@@ -62,6 +67,7 @@ export const CONVERSATION_CASES = [
 export const VARIATIONS = [
   "awaitsTools",
   "delaysLookups",
+  "delaysRequests",
   "delaysResumption",
   "disturbsIdleChat",
   "failsLookups",
@@ -79,6 +85,7 @@ export class Conversation {
   #view;
   #savedMessages = [];
   #activeName;
+  #lastName;
   #pendingCount = 0;
 
   constructor(seed, { reactSdk, isExtended, faults = [], variations = {}, createClient, backendClient }) {
@@ -102,6 +109,7 @@ export class Conversation {
       const { turns, requests } = this.result;
       turns.push({ messages: normalizeMessages(this.#view.helpers.messages), requestCount: requests.length });
       if (!isComplete) break;
+      this.#savedMessages = this.#view.helpers.messages;
     }
     this.#closePage();
     this.result.executions.sort();
@@ -131,7 +139,8 @@ export class Conversation {
       const isIdle = status === "ready" && !this.#pendingCount && requests.length >= requestCount;
       idleCount = isComplete && isIdle ? idleCount + 1 : 0;
       const { disturbsIdleChat, hasFrequentFaults } = this.variations;
-      const mayDisturb = this.faults.length > 0 && (this.#activeName || disturbsIdleChat);
+      const mayDisturb =
+        this.faults.length > 0 && (this.#activeName || status === "submitted" || disturbsIdleChat);
       if (!mayDisturb || this.random(hasFrequentFaults ? 3 : 6) > 0) continue;
       if (faultCount++ >= MAX_FAULTS_PER_TURN * (hasFrequentFaults ? 4 : 1)) continue;
       await this.#injectFault(this.faults[this.random(this.faults.length)]);
@@ -142,10 +151,10 @@ export class Conversation {
 
   async #injectFault(fault) {
     const { helpers, renderer, renderTimeMs } = this.#view;
-    // The routes save no response, so the tab must know this one.
+    // Responses are saved only at the end of a turn, so the tab's last one must be unfinished.
     const { streamName } = JSON.parse(sessionStorage.getItem(`tailwater-request/${this.#id}`));
-    if (fault === "reload" && (!streamName || streamName !== this.#activeName)) return;
-    this.events.push(fault);
+    if (fault === "reload" && streamName && streamName !== this.#activeName) return;
+    this.events.push(fault === "reload" && !streamName ? "reload before answer" : fault);
     if (fault === "stop") await helpers.stop();
     if (fault === "stop" && this.variations.delaysResumption) await sleep(this.random(400));
     if (fault === "stop" || fault === "resume") void helpers.resumeStream();
@@ -172,7 +181,10 @@ export class Conversation {
   async #loadPage() {
     this.#closePage();
     const page = { callKeys: new Set(), stopFunctions: new Set() };
-    const fetch = (_, request) => (this.#page === page ? this.#answerRoute(request) : new Promise(() => {}));
+    const fetch = async (url, request) => {
+      const answer = this.#page === page && (await this.#answerRoute(url, request));
+      return this.#page === page ? answer : new Promise(() => {});
+    };
     page.transport = this.createClient
       ? new TailwaterChatTransport({ fetch, client: this.createClient() })
       : new sdk.DefaultChatTransport({ fetch });
@@ -240,28 +252,35 @@ export class Conversation {
       void view.helpers.addToolOutput({ tool: "client", toolCallId, output: toolCallId });
   }
 
-  async #answerRoute({ method, body }) {
-    if (method === "POST") return this.#startResponse(JSON.parse(body));
-    const stream = this.#activeName;
+  async #answerRoute(url, { method, body }) {
+    if (method === "POST") return this.#answerRequest(JSON.parse(body));
+    const stream = url.endsWith("?finished=true") ? this.#lastName : this.#activeName;
     await sleep(this.random(this.variations.delaysLookups ? 1000 : 60));
     if (this.variations.failsLookups && this.random(4) === 0)
       return new Response("lookup failed", { status: 502 });
     return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
   }
 
-  async #startResponse(request) {
-    this.result.requests.push(normalizeMessages(request.messages));
+  async #answerRequest(request) {
     this.#pendingCount++;
+    if (this.variations.delaysRequests) await sleep(this.random(1000));
+    const answer = await this.#startResponse(request);
+    if (this.variations.delaysRequests) await sleep(this.random(1000));
+    this.#pendingCount--;
+    return answer;
+  }
+
+  async #startResponse(request) {
+    const { stream, producer } = this.createClient
+      ? await claimResponse(this.backendClient, `chat/${this.#id}/`, request)
+      : {};
+    if (stream && !producer) return Response.json({ stream: stream.name });
+    this.result.requests.push(normalizeMessages(request.messages));
     const chunks = await this.#generateChunks(request.messages);
-    if (!this.createClient) {
-      this.#pendingCount--;
-      return sdk.createUIMessageStreamResponse({ stream: chunks });
-    }
-    const stream = this.backendClient.getStream(`chat/${this.#id}/${crypto.randomUUID()}`);
-    await stream.create({ contentType: "application/json", writerTimeoutSeconds: 60 });
-    [this.#activeName, this.#savedMessages] = [stream.name, request.messages];
-    stream
-      .createMessageProducer()
+    if (!stream) return sdk.createUIMessageStreamResponse({ stream: chunks });
+    [this.#activeName, this.#lastName, this.#savedMessages] = [stream.name, stream.name, request.messages];
+    this.#pendingCount++;
+    producer
       .pipeFrom(includeContinuedMessage(request, chunks))
       .catch(({ message }) => this.result.errors.push(message))
       .finally(() => {

@@ -1,6 +1,7 @@
 // The conversations of stress.js in virtual time, with the delays of a busy core and an unreliable network.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import * as reactSdk from "@ai-sdk/react";
@@ -28,6 +29,12 @@ async function simulateConversation(seed, options, expectedResult) {
 
 test("AI SDK conversations in virtual time equal those of DefaultChatTransport", async (context) => {
   installSessionStorage(context);
+  // The real function completes in another thread, and so outside virtual time.
+  context.mock.method(
+    crypto.subtle,
+    "digest",
+    async (_, data) => Uint8Array.from(createHash("sha256").update(data).digest()).buffer,
+  );
   const differences = [];
   let faultCount = 0;
   for (let seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {

@@ -32,6 +32,8 @@ export async function runInVirtualTime(start, getStallMs = () => 0) {
     for (;;) {
       if (findNextTimer()?.timeMs < stallEndMs) {
         await new Promise(process.nextTick);
+        // An unmount has cleared the last timer, and the next mount has not been rendered yet.
+        if (timers.size === 0) continue;
       } else {
         // React renders in one task, and runs effects in the next, which may cause another render.
         for (let index = 0; index < (timers.size > 0 ? 1 : 6); index++) await waitForTask();
@@ -61,6 +63,11 @@ class MemoryStream {
 
   async create() {
     await this.#waitForNetwork();
+  }
+
+  async tryAppendOnce(message) {
+    await this.#waitForNetwork();
+    return this.#messages.length === 0 && this.#messages.push(JSON.stringify(message)) > 0;
   }
 
   createMessageProducer() {
