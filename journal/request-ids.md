@@ -45,8 +45,8 @@ conditional update.
 
 ## What remains
 
-After 16 other patches, a retry is no longer recognized, and the earlier behavior returns. The same holds after a restore, whose objects have neither claims nor IDs, and at a node that has not
-yet heard of the finalization. A bound is unavoidable without storing every ID for the life of the stream.
+After 16 other patches, a retry is no longer recognized. The same holds after a restore, whose objects have neither claims nor IDs. A bound is unavoidable without storing every ID for the
+life of the stream. The clients [report an unknown outcome](bugs/forgotten-patch-applies-twice.md) in both cases. At a node that has not yet heard of the finalization, the earlier behavior returns.
 
 ## Tests
 

@@ -1,9 +1,10 @@
 import asyncio
+from contextlib import nullcontext
 
 import httpx
 import pytest
 
-from tailwater import AsyncClient, Client, TailwaterError
+from tailwater import AsyncClient, Client, Stream, TailwaterError
 
 
 def test_update_list_and_purge_the_streams_of_a_user(endpoints, stream):
@@ -116,3 +117,29 @@ async def test_recognize_own_patch_after_lost_answer(endpoints, stream):
             transport.loss_count = 1
             await handle.update_metadata({"attributes": {"a": 1}}, **options)
         assert int((await handle.get_metadata()).metadata_version) == int(info.metadata_version) + 2
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("later_count", [15, 16])
+async def test_never_repeat_forgotten_patch(endpoints: list[str], stream: Stream, later_count: int) -> None:
+    class OvertakenTransport(httpx.AsyncHTTPTransport):
+        is_answer_lost = False
+
+        async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
+            response = await super().handle_async_request(request)
+            if request.method != "PATCH" or self.is_answer_lost:
+                return response
+            self.is_answer_lost = True
+            for _ in range(later_count):
+                stream.update_metadata({"attributes": {"title": "later"}})
+            await response.aclose()
+            return httpx.Response(504)
+
+    stream.create()
+    async with AsyncClient(
+        endpoints, http_client=httpx.AsyncClient(transport=OvertakenTransport())
+    ) as client:
+        handle = client.get_stream(stream.name)
+        with pytest.raises(TailwaterError, match="outcome_unknown") if later_count == 16 else nullcontext():
+            await handle.update_metadata({"attributes": {"title": "first"}})
+        assert (await handle.get_metadata()).attributes == {"title": "later"}

@@ -12,6 +12,8 @@ import { sleep } from "./signals.js";
 
 /** The longest random delay before a patch is repeated, after its first and after many conflicts with others. */
 const CONFLICT_DELAY_MS = { first: 10, max: 1000 };
+/** A stream remembers the request IDs of this many patches, each of which raises its version by one. */
+const MAX_RECENT_PATCH_COUNT = 16;
 
 /** An absent key changes nothing, and `null` removes a value. */
 export interface MetadataPatch {
@@ -29,6 +31,11 @@ export interface UpdateOptions {
    */
   ifUnchanged?: StreamEntry | undefined;
   signal?: AbortSignal | undefined;
+}
+
+function buildUnknownOutcomeError(cause?: unknown): TailwaterError {
+  const detail = "the metadata has changed, possibly by an attempt of this call whose answer was lost";
+  return new TailwaterError("outcome_unknown", detail, { cause });
 }
 
 export async function sendPatch(
@@ -68,8 +75,7 @@ export async function sendPatch(
     return sendToVersion(getIncarnationId(ifUnchanged.nextOffset), ifUnchanged.metadataVersion).catch(
       (cause) => {
         if (!hasErrorCode(cause, "stale_metadata_version") || !retryState.isOutcomeUnknown) throw cause;
-        const detail = "the metadata has changed, possibly by an attempt of this call whose answer was lost";
-        throw new TailwaterError("outcome_unknown", detail, { cause });
+        throw buildUnknownOutcomeError(cause);
       },
     );
   }
@@ -77,9 +83,10 @@ export async function sendPatch(
   let nameState = await fetchNameState(connection, name, signal);
   const { id } = requireIncarnation(nameState, name);
   for (let delayMs = CONFLICT_DELAY_MS.first; ; delayMs = Math.min(2 * delayMs, CONFLICT_DELAY_MS.max)) {
+    const version = nameState.metadataVersion ?? "0";
     try {
       // If the stream is gone or replaced, the answer to any version tells that.
-      return await sendToVersion(id, nameState.metadataVersion ?? "0");
+      return await sendToVersion(id, version);
     } catch (error) {
       if (!hasErrorCode(error, "stale_metadata_version")) throw error;
       if (delayMs > CONFLICT_DELAY_MS.first && retryState.exceedsTimeout(0))
@@ -87,5 +94,7 @@ export async function sendPatch(
     }
     await sleep(Math.random() * delayMs, signal);
     nameState = await fetchNameState(connection, name, signal);
+    const patchCount = BigInt(nameState.metadataVersion ?? 0) - BigInt(version);
+    if (retryState.isOutcomeUnknown && patchCount > MAX_RECENT_PATCH_COUNT) throw buildUnknownOutcomeError();
   }
 }

@@ -89,7 +89,10 @@ export class Stream {
     return fetchEntry(this.connection, signal);
   }
 
-  /** Changes the attributes or the expiry, also of a closed stream. A retry is recognized within 16 patches. */
+  /**
+   * Changes the attributes or the expiry, also of a closed stream. If an answer is lost and 16 other patches
+   * precede the retry, it fails with `outcome_unknown`.
+   */
   updateMetadata(patch: MetadataPatch, options: UpdateOptions = {}): Promise<void> {
     return sendPatch(this.connection, patch, options);
   }

@@ -102,6 +102,35 @@ test("metadata", TEST_OPTIONS, async (context) => {
     assert.deepEqual(await getAttributes(stream), { title: "later", a: 1, b: 1 });
   });
 
+  await context.test("applies no patch again that the stream may have forgotten", async () => {
+    for (const [laterCount, expectedCode] of [
+      [15, undefined],
+      [16, "outcome_unknown"],
+    ]) {
+      const stream = await createStream();
+      const sendOvertakenPatch = async (url, request) => {
+        await fetch(url, { ...request, signal: null });
+        for (let index = 0; index < laterCount; index++)
+          await stream.updateMetadata({ attributes: { title: "later" } });
+        return new Response(null, { status: 504 });
+      };
+      let firstAnswer;
+      const loseFirstAnswer = async (url, request) => {
+        if (request.method === "PATCH" && !firstAnswer) {
+          firstAnswer = sendOvertakenPatch(url, request);
+          return firstAnswer;
+        }
+        await firstAnswer;
+        return fetch(url, request);
+      };
+      const lossyStream = new Client({ endpoints, fetch: loseFirstAnswer }).getStream(stream.name);
+      const error = await lossyStream
+        .updateMetadata({ attributes: { title: "first" } })
+        .catch((error) => error);
+      assert.deepEqual([error?.code, await getAttributes(stream)], [expectedCode, { title: "later" }]);
+    }
+  });
+
   await context.test("refuses a bad patch, which changes nothing", async () => {
     const stream = await createStream();
     await stream.updateMetadata({ attributes: { count: 1 }, ttlSeconds: 3600 });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use http::Method;
+use http::{HeaderValue, Method};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tailwater_types::Expiry;
@@ -18,6 +18,12 @@ use crate::stream::{Stream, format_expiry_time};
 /// The longest random delay before a patch is repeated, after the first conflict with another one.
 const FIRST_CONFLICT_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(1);
+/// A stream remembers the request IDs of this many patches, each of which raises its version by one.
+const MAX_RECENT_PATCH_COUNT: u64 = 16;
+
+fn parse_version(version: &HeaderValue) -> u64 {
+    version.to_str().ok().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
 
 /// A change of a stream's metadata. An absent field changes nothing.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -51,7 +57,7 @@ impl Stream {
 
     /// Applies `patch`, also to a closed stream. No attempt takes effect after a later patch has succeeded.
     ///
-    /// If an answer is lost, and 16 other patches precede the retry, the patch can be applied twice during the call.
+    /// If an answer is lost, and 16 other patches precede the retry, it fails with [`ClientError::Unavailable`].
     pub async fn update_metadata(&self, patch: &MetadataPatch) -> Result<(), ClientError> {
         let (request, start_time, mut max_delay) =
             (self.build_patch(patch)?, Instant::now(), FIRST_CONFLICT_DELAY);
@@ -61,7 +67,7 @@ impl Stream {
             // If the stream is gone or replaced, the answer to any version tells that.
             let version = name_state.metadata_version.unwrap_or(0.into());
             let refusal = match self
-                .send_request(&request.clone().add_condition(METADATA_VERSION_HEADER, version))
+                .send_request(&request.clone().add_condition(METADATA_VERSION_HEADER, version.clone()))
                 .await
             {
                 Err(error) if error.has_code("stale_metadata_version") => error,
@@ -78,6 +84,11 @@ impl Stream {
                 .fetch_name_state()
                 .await
                 .map_err(|error| error.set_unknown_outcome(is_outcome_unknown))?;
+            let current_version = name_state.metadata_version.as_ref().map_or(0, parse_version);
+            let patch_count = current_version.saturating_sub(parse_version(&version));
+            if is_outcome_unknown && patch_count > MAX_RECENT_PATCH_COUNT {
+                return Err(ClientError::Unavailable { cause: refusal.to_string(), is_outcome_unknown });
+            }
         }
     }
 

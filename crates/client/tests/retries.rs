@@ -357,8 +357,8 @@ async fn report_corrupt_storage_without_retrying() {
     assert!(matches!(reader.read_page().await, Err(ClientError::Rejected { status: 500, .. })));
 }
 
-/// Creates a stream through a server that answers every request, including lookups, with one of `responses`.
-async fn create_with_responses(responses: Vec<String>) -> Result<OffsetToken, ClientError> {
+/// Returns a stream of a server that answers every request, including lookups, with one of `responses`.
+async fn get_scripted_stream(responses: Vec<String>) -> Stream {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
@@ -368,7 +368,11 @@ async fn create_with_responses(responses: Vec<String>) -> Result<OffsetToken, Cl
             connection.write_all(response.as_bytes()).await.unwrap();
         }
     });
-    get_stream(&[&url], ClientConfig::default()).create(&CreateOptions::default()).await
+    get_stream(&[&url], ClientConfig::default())
+}
+
+async fn create_with_responses(responses: Vec<String>) -> Result<OffsetToken, ClientError> {
+    get_scripted_stream(responses).await.create(&CreateOptions::default()).await
 }
 
 fn build_lookup(headers: &str) -> String {
@@ -377,6 +381,24 @@ fn build_lookup(headers: &str) -> String {
 
 fn build_stale_token_refusal() -> String {
     build_response(412, 0, "", r#"{"code":"stale_creation_token","detail":""}"#)
+}
+
+#[tokio::test]
+async fn repeat_a_refused_patch_only_if_the_stream_would_remember_it() {
+    let build_version =
+        |version| build_lookup(&format!("{LOOKUP_HEADERS}stream-metadata-version: {version}\r\n"));
+    for (is_answer_lost, version, is_repeated) in [(true, 17, true), (true, 18, false), (false, 18, true)] {
+        let mut responses = vec![build_version(1)];
+        responses.extend(is_answer_lost.then_some(DISCONNECT));
+        responses.push(build_response(412, 0, "", r#"{"code":"stale_metadata_version","detail":""}"#));
+        responses.extend([build_version(version), build_response(204, 0, "", "")]);
+        let result = get_scripted_stream(responses).await.update_metadata(&MetadataPatch::default()).await;
+        match result {
+            Ok(()) if is_repeated => {}
+            Err(ClientError::Unavailable { is_outcome_unknown: true, .. }) if !is_repeated => {}
+            result => panic!("version {version}, is_answer_lost = {is_answer_lost}: {result:?}"),
+        }
+    }
 }
 
 #[tokio::test]

@@ -156,8 +156,9 @@ class AsyncStream:
         """Changes the attributes or the expiry, also of a closed stream.
 
         With `if_unchanged`, from `get_metadata` or a listing, the patch is applied at most once, and fails
-        with `stale_metadata_version` after any other patch. A retry is recognized within 16 patches.
-        `None`, which `get_metadata` returns for an absent stream, is refused.
+        with `stale_metadata_version` after any other patch. `None`, which `get_metadata` returns for an
+        absent stream, is refused. If an answer is lost and 16 other patches precede the retry, the call
+        fails with `outcome_unknown`.
         """
         if isinstance(if_unchanged, EllipsisType):
             await send_patch(self._connection, patch)

@@ -21,6 +21,8 @@ from ._transport import Request
 # The longest random delay before a patch is repeated, after the first conflict with another one.
 FIRST_CONFLICT_DELAY_SECONDS = 0.01
 MAX_CONFLICT_DELAY_SECONDS = 1.0
+# A stream remembers the request IDs of this many patches, each of which raises its version by one.
+MAX_RECENT_PATCH_COUNT = 16
 
 
 def convert_mapping(value: object) -> dict[object, object]:
@@ -33,6 +35,11 @@ def build_patch(name: str, patch: MetadataPatch) -> Request:
     body = json.dumps(patch, allow_nan=False, default=convert_mapping).encode()
     headers = {"content-type": "application/merge-patch+json", **generate_request_id_header()}
     return Request("PATCH", build_stream_path(name), headers, body, expected_status=204)
+
+
+def build_unknown_outcome_error() -> TailwaterError:
+    detail = "the metadata has changed, possibly by an attempt of this call whose answer was lost"
+    return TailwaterError("outcome_unknown", detail)
 
 
 async def send_to_version(
@@ -50,11 +57,10 @@ async def send_patch(connection: Connection, patch: MetadataPatch) -> None:
     name_state = await fetch_name_state(connection, connection.name)
     incarnation, state = name_state.require_incarnation(connection.name), connection.create_retry_state()
     while True:
+        version = name_state.metadata_version or "0"
         try:
             # If the stream is gone or replaced, the answer to any version tells that.
-            return await send_to_version(
-                connection, request, incarnation.id, name_state.metadata_version or "0", state
-            )
+            return await send_to_version(connection, request, incarnation.id, version, state)
         except ResponseError as error:
             if error.code != "stale_metadata_version":
                 raise
@@ -64,6 +70,9 @@ async def send_patch(connection: Connection, patch: MetadataPatch) -> None:
         await asyncio.sleep(random.uniform(0, max_delay))
         max_delay = min(2 * max_delay, MAX_CONFLICT_DELAY_SECONDS)
         name_state = await fetch_name_state(connection, connection.name)
+        patch_count = int(name_state.metadata_version or 0) - int(version)
+        if state.is_outcome_unknown and patch_count > MAX_RECENT_PATCH_COUNT:
+            raise build_unknown_outcome_error()
 
 
 async def send_conditional_patch(
@@ -83,6 +92,5 @@ async def send_conditional_patch(
         )
     except ResponseError as error:
         if error.code == "stale_metadata_version" and state.is_outcome_unknown:
-            detail = "the metadata has changed, possibly by an attempt of this call whose answer was lost"
-            raise TailwaterError("outcome_unknown", detail) from error
+            raise build_unknown_outcome_error() from error
         raise
