@@ -53,6 +53,12 @@ export interface Chunk<T> {
   closeReason: CloseReason | undefined;
 }
 
+/**
+ * While many readers resume, a node holds the requests of idle tails for up to 15 s, but answers each at its next
+ * append. A catch-up read would lose that priority, so a reader that has had events repeats its request this often.
+ */
+const MAX_HELD_COUNT = 3;
+
 interface ControlEvent {
   streamNextOffset: string;
   upToDate?: boolean;
@@ -79,6 +85,8 @@ class Reader {
   /** Whether a request for events has timed out, and no catch-up read has yet shown that the node is reachable. */
   #areEventsMissing = false;
   #blockedCount = 0;
+  /** The timeouts of requests for events that do not yet set `#areEventsMissing`. */
+  #remainingHeldCount = 0;
 
   constructor(
     private readonly connection: Connection,
@@ -115,7 +123,8 @@ class Reader {
       } catch (error) {
         this.#isAtTail = false;
         if (kind === "sse" || kind === "shared")
-          this.#areEventsMissing = !hasProgress && error instanceof IdleTimeoutError;
+          this.#areEventsMissing =
+            !hasProgress && error instanceof IdleTimeoutError && this.#remainingHeldCount-- <= 0;
         this.#isIsolated ||= isTailError(error);
         if (hasProgress) this.#resetRetryState();
         await this.#prepareRetry(error, endpoint);
@@ -137,7 +146,7 @@ class Reader {
     if (this.#areEventsMissing) liveModes.reportBlockedEvents(++this.#blockedCount);
     this.#areEventsMissing = this.#isIsolated = false;
     if (kind !== "sse" && kind !== "shared") return;
-    this.#blockedCount = 0;
+    [this.#blockedCount, this.#remainingHeldCount] = [0, MAX_HELD_COUNT];
     liveModes.reportEvent();
   }
 
