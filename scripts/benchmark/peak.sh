@@ -74,7 +74,8 @@ stop_node() {
   local pid
   pid=$(<"$data/node-$1.pid")
   kill "$pid"
-  while [[ -e /proc/$pid/exe ]]; do sleep 0.1; done
+  # The last thread to exit releases the data directory.
+  while grep -qsE '^State:\s+[^Z[:space:]]' "/proc/$pid"/task/*/status; do sleep 0.1; done
 }
 
 # wait_for_readiness PATTERN INDEX...
